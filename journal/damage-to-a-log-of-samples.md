@@ -10,7 +10,7 @@ Agents mend what they can see is lost: a position that the log lacks. But once r
 |---|---|
 | One copy | No later roll-up or record of the period can be read, since it held their dictionaries. |
 | Dictionaries and headers twice, samples once. This was built first. | The log opens with a gap. A minute of some hosts is gone, and no agent sends it again. It needed a list of lost pieces in the checkpoint, and parts with no samples. |
-| **Each piece twice** | Nothing is lost. |
+| **Each piece twice, in two folders** | Nothing is lost. |
 
 The second copy costs about 3 bytes a sample for at most half an hour, by estimate. Losing both copies now refuses the log, as losing both copies of the dictionaries did.
 

@@ -21,10 +21,12 @@ type checkpoint struct {
 	Archive archive            `cbor:"archive"`
 }
 
-// rollUp describes the folder of one roll-up.
+// rollUp describes one roll-up.
 type rollUp struct {
-	Folder string `cbor:"folder"`
-	Pieces int    `cbor:"pieces"`
+	// Each of Folders has all its objects. No later roll-up or record can be read without those, and their records'
+	// positions stay in the log, so no agent would mend their loss.
+	Folders [2]string `cbor:"folders"`
+	Pieces  int       `cbor:"pieces"`
 	// Full says that it has every source with all its headers. Of the roll-ups before it, only samples are read.
 	Full bool `cbor:"full"`
 	// Metadata says that it has all the log's metadata.
@@ -74,7 +76,7 @@ func (l *Log) writeCheckpoint(ctx context.Context, next saved, a archive) error 
 	}
 	c := objectlog.Checkpoint{Through: next.through.Seq, State: data}
 	for _, r := range next.rollUps {
-		c.Folders = append(c.Folders, r.Folder)
+		c.Folders = append(c.Folders, r.Folders[:]...)
 	}
 	for _, meta := range slices.Concat(a.Blocks, a.Staged) {
 		c.Folders = append(c.Folders, meta.Folder)

@@ -193,19 +193,29 @@ func (l *Log) gather(ctx context.Context, v view, e *evidence, now int64) error 
 // readWindows reads some metrics of a source in one window.
 func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64, metrics []string) error {
 	l.blockReads.Add(1)
-	querier := l.blockStore().ChunkQuerier(v.Blocks, start, start+blocks.Window-1)
-	defer querier.Close()
 	for _, metric := range metrics {
 		e.windows[metricWindow{metric, start}] = &window{series: map[seriesKey][]chunks.Meta{}}
 	}
-	matchers := append(sourceMatchers(l.sourceLabels, v.source.name)[0], oneOf(model.MetricNameLabel, metrics))
-	set := querier.Select(ctx, false, nil, matchers...)
+	ofSource := sourceMatchers(l.sourceLabels, v.source.name)[0]
+	room := l.resources.maxWindowBytes
+	for _, matcher := range anyOf(model.MetricNameLabel, metrics) {
+		querier := l.blockStore().ChunkQuerier(v.Blocks, start, start+blocks.Window-1)
+		err := e.fillWindows(querier.Select(ctx, false, nil, append(ofSource, matcher)...), start, &room)
+		_ = querier.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillWindows keeps the series of a set. Once they have used up the room, it keeps only those that are wanted.
+func (e *evidence) fillWindows(set storage.ChunkSeriesSet, start int64, room *int) error {
 	var keys keyer
-	total := 0
 	for set.Next() {
 		where := metricWindow{set.At().Labels().Get(model.MetricNameLabel), start}
 		w, key := e.windows[where], keys.of(set.At().Labels())
-		if total > l.resources.maxWindowBytes && !e.wanted[where][key] {
+		if *room < 0 && !e.wanted[where][key] {
 			w.asked = e.wanted[where]
 			continue
 		}
@@ -215,7 +225,7 @@ func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64,
 		}
 		w.series[key] = stored
 		w.bytes += size
-		total += size
+		*room -= size
 	}
 	return set.Err()
 }

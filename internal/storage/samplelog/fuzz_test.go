@@ -128,7 +128,7 @@ func FuzzMetadata(f *testing.F) {
 }
 
 func FuzzCheckpoint(f *testing.F) {
-	f.Add(must(cbor.Marshal(checkpoint{Version: formatVersion, RollUps: []rollUp{{Folder: "1-1/", Pieces: 2}}})))
+	f.Add(must(cbor.Marshal(checkpoint{Version: formatVersion, RollUps: []rollUp{{Folders: [2]string{"1-1/", "1-2/"}, Pieces: 2}}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, err := decodeCheckpoint(data)
 		if err == nil {

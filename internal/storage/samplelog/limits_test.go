@@ -259,6 +259,9 @@ func TestACutNeedsLittleMoreMemoryThanItsTail(t *testing.T) {
 				for _, key := range w.memory.Keys("piece-") {
 					require.Less(w.t, int64(len(must(bucket.ReadAll(w.ctx, w.memory, key)))), w.Stats().TailBytes)
 				}
+				for part := range seriesOfPeriod(w.ctx, w.current(), 1, allTime) {
+					require.Less(w.t, series.Bytes(part), 2*batchBytes)
+				}
 				w.must(w.Cut)
 				querier := must(w.look().Querier(0, math.MaxInt64))
 				defer querier.Close()

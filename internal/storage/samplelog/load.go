@@ -102,10 +102,10 @@ func (s *state) loadRollUps(ctx context.Context, data bucket.Bucket, rollUps []r
 		err := errors.Join(loads.Wait(), ctx.Err())
 		pieces[i] = nil
 		if err == nil && r.Metadata && !slices.ContainsFunc(later, func(r rollUp) bool { return r.Metadata }) {
-			err = s.loadMetadata(ctx, data, r.Folder)
+			err = s.loadMetadata(ctx, data, r)
 		}
 		if err != nil {
-			return fmt.Errorf("loading the roll-up in %s: %w", r.Folder, err)
+			return fmt.Errorf("loading the roll-up in %s: %w", r.Folders[0], err)
 		}
 	}
 	return nil
@@ -150,8 +150,8 @@ func (l *rowLoader) load(r row) error {
 	return nil
 }
 
-func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, folder string) error {
-	body, err := readSealed(ctx, data, folder+metadataObject)
+func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, r rollUp) error {
+	body, err := r.read(ctx, data, metadataName)
 	if errors.Is(err, ErrDamaged) {
 		// Senders repeat their metadata.
 		return nil
@@ -171,7 +171,7 @@ func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) ([][]
 		pieces[i] = make([][]byte, r.Pieces)
 		for number := range r.Pieces {
 			reads.Go(func() (err error) {
-				pieces[i][number], err = readSealed(ctx, data, pieceKey(r.Folder, number))
+				pieces[i][number], err = r.read(ctx, data, pieceName(number))
 				return err
 			})
 		}
@@ -179,11 +179,12 @@ func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) ([][]
 	return pieces, reads.Wait()
 }
 
-// readSealed returns the body of the first sound copy of an object.
-func readSealed(ctx context.Context, data bucket.Bucket, key string) ([]byte, error) {
-	failure := fmt.Errorf("%w: both copies of %s; put one back, or restore the store from a backup", ErrDamaged, key)
-	for _, suffix := range copySuffixes {
-		object, err := bucket.ReadAll(ctx, data, key+suffix)
+// read returns the body of the first sound copy of an object.
+func (r rollUp) read(ctx context.Context, data bucket.Bucket, name string) ([]byte, error) {
+	key := r.Folders[0] + name
+	failure := fmt.Errorf("%w: %s, and its copy in %s; put one back, or restore the store from a backup", ErrDamaged, key, r.Folders[1])
+	for _, folder := range r.Folders {
+		object, err := bucket.ReadAll(ctx, data, folder+name)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			failure = err
 		}

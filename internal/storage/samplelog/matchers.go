@@ -42,8 +42,8 @@ func sourceMatchers(sourceLabels plan.SourceLabels, sources ...plan.Source) (sel
 				values = append(values, value)
 			}
 		}
-		if len(values) > 0 {
-			selectors = append(selectors, append(slices.Clone(absent), oneOf(name, values)))
+		for _, matcher := range anyOf(name, values) {
+			selectors = append(selectors, append(slices.Clone(absent), matcher))
 		}
 		absent = append(absent, labels.MustNewMatcher(labels.MatchEqual, name, ""))
 	}
@@ -51,6 +51,26 @@ func sourceMatchers(sourceLabels plan.SourceLabels, sources ...plan.Source) (sel
 		selectors = append(selectors, absent)
 	}
 	return selectors
+}
+
+// A pattern of more values or bytes than these takes much memory to compile, or may not compile at all.
+const (
+	maxPatternValues = 256
+	maxPatternBytes  = 32 << 10
+)
+
+// anyOf returns matchers that together match a label against some distinct values, and no value twice.
+func anyOf(name string, values []string) (matchers []*labels.Matcher) {
+	for len(values) > 0 {
+		count, bytes := 1, len(values[0])
+		for count < min(len(values), maxPatternValues) && bytes+len(values[count]) <= maxPatternBytes {
+			bytes += len(values[count])
+			count++
+		}
+		matchers = append(matchers, oneOf(name, values[:count]))
+		values = values[count:]
+	}
+	return matchers
 }
 
 // oneOf matches a label against some values, which must be valid UTF-8.

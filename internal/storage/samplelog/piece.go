@@ -13,13 +13,9 @@ import (
 )
 
 // A roll-up is stored in pieces, each with some of the sources, so that a takeover reads them side by side.
-func pieceKey(folder string, piece int) string { return fmt.Sprintf("%spiece-%d", folder, piece) }
+func pieceName(piece int) string { return fmt.Sprintf("piece-%d", piece) }
 
-const metadataObject = "metadata"
-
-// copySuffixes end the keys of the two copies of each object of a roll-up. No later roll-up or record can be read
-// without it, and its records' positions stay in the log, so no agent would mend its loss.
-var copySuffixes = [...]string{"-a", "-b"}
+const metadataName = "metadata"
 
 // row is what a roll-up says of one source.
 type row struct {

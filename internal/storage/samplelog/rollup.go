@@ -43,9 +43,12 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 		return nil
 	}
 
-	folder, done := l.objects.NewFolder()
-	defer done()
-	r := rollUp{Folder: folder, Full: cut != nil}
+	r := rollUp{Full: cut != nil}
+	for i := range r.Folders {
+		folder, done := l.objects.NewFolder()
+		defer done()
+		r.Folders[i] = folder
+	}
 	r.Metadata = r.Full || s.families.changes != l.saved.metadataChanges
 	rolled, err := l.writeRollUp(ctx, s, &r)
 	if err != nil {
@@ -123,28 +126,28 @@ func (r rolledSource) applyTo(src *source) {
 	}
 }
 
-// writeRollUp fills the folder of r, and completes its description.
+// writeRollUp fills the folders of r, and completes its description.
 func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolledSource, err error) {
 	ctx, hold, end := l.upkeep(ctx)
 	defer end()
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(transfers)
 	defer func() { err = errors.Join(uploads.Wait(), err) }()
-	upload := func(key string, body []byte) {
-		object := seal(key, body)
-		for _, suffix := range copySuffixes {
-			uploads.Go(func() error { return bucket.PutBytes(ctx, l.objects.Data(), key+suffix, object) })
+	upload := func(name string, body []byte) {
+		object := seal(r.Folders[0]+name, body)
+		for _, folder := range r.Folders {
+			uploads.Go(func() error { return bucket.PutBytes(ctx, l.objects.Data(), folder+name, object) })
 		}
 	}
 	var piece pieceWriter
 	flush := func() {
-		upload(pieceKey(r.Folder, r.Pieces), piece.data)
+		upload(pieceName(r.Pieces), piece.data)
 		piece = pieceWriter{}
 		r.Pieces++
 	}
 
 	if r.Metadata {
-		upload(r.Folder+metadataObject, s.families.encode())
+		upload(metadataName, s.families.encode())
 	}
 	for _, src := range s.sources.all() {
 		if !r.Full && src.newest().Seq <= l.saved.through.Seq {

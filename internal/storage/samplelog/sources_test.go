@@ -2,11 +2,14 @@ package samplelog
 
 import (
 	"fmt"
+	"math"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -139,5 +142,24 @@ func TestABacklogReadsItsBlockOnceAndHoldsUpNobody(t *testing.T) {
 		// What was read is void once a cut has added to those times.
 		w.must(w.Cut)
 		require.Len(w.t, w.write(floats(`cpu{host="h"}`, 2, times[0]+1)), 1)
+	})
+}
+
+func TestNamesThatNoOnePatternCouldHoldAreReadFromBlocks(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		var all []series.Series
+		sources := []plan.Source{plan.Unlabelled}
+		for i := range 1100 {
+			name := strings.Repeat(".", 1+i)
+			for _, label := range []string{"__name__", "host"} {
+				all = append(all, series.Series{Labels: labels.FromStrings(label, name), Samples: []series.Sample{{T: now()}}})
+			}
+			sources = append(sources, plan.Source("host="+name))
+		}
+		require.Empty(w.t, w.write(all...))
+		w.must(w.Cut)
+		require.Empty(w.t, w.write(all...))
+		require.EqualValues(w.t, len(all), w.Stats().Repeated)
+		requireSame(w.t, sortedByLabels(all), read(w.t, w.look().Only(sources...), 0, math.MaxInt64))
 	})
 }
