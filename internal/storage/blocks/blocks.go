@@ -57,6 +57,8 @@ type Meta struct {
 	// Bytes is the size of all objects, and IndexBytes that of the index.
 	Bytes      int64 `json:"bytes" cbor:"7,keyasint"`
 	IndexBytes int64 `json:"index_bytes" cbor:"8,keyasint"`
+	// HeaderBytes is the size of the parts of the index that every read loads whole.
+	HeaderBytes int64 `json:"header_bytes" cbor:"12,keyasint"`
 	// Segments counts the objects that hold chunks.
 	Segments int `json:"segments" cbor:"9,keyasint"`
 	// Checksum is that of the directory of checksums.

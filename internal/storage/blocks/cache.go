@@ -18,17 +18,21 @@ const (
 type Cache struct {
 	items    *lru.Cache[itemKey, any]
 	requests *semaphore.Weighted
+	capacity int64
 }
 
 // NewCache returns a cache of up to so many bytes. The account, which may be nil, clears it when memory is short.
 func NewCache(bytes int, account *memory.Account) *Cache {
-	c := &Cache{items: lru.New[itemKey, any](bytes), requests: semaphore.NewWeighted(maxRequests)}
+	c := &Cache{items: lru.New[itemKey, any](bytes), requests: semaphore.NewWeighted(maxRequests), capacity: int64(bytes)}
 	account.AddCache(memory.Cache{Bytes: c.Bytes, Clear: c.items.Clear})
 	return c
 }
 
 // Bytes returns what the cache holds.
 func (c *Cache) Bytes() int64 { return int64(c.items.Bytes()) }
+
+// MaxHeaderBytes returns the largest Meta.HeaderBytes that a process with this cache can be expected to read.
+func (c *Cache) MaxHeaderBytes() int64 { return 2 * c.capacity }
 
 type itemKind uint8
 

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
 // The checksums of a block are one object:
@@ -36,6 +37,14 @@ func tableOf(file io.Reader, size int64) (table, error) {
 		t.sums = binary.BigEndian.AppendUint32(t.sums, durable.Checksum(page))
 	}
 	return t, nil
+}
+
+func (r *reader) tableOfObject(ctx context.Context, key string, size int64) (t table, _ error) {
+	err := r.get(ctx, key, 0, bucket.ToEnd, func(body io.Reader) (err error) {
+		t, err = tableOf(body, size)
+		return err
+	})
+	return t, err
 }
 
 // encodeChecksums returns the object, and the checksum of its directory.
@@ -91,6 +100,9 @@ func (r *reader) pageSums(ctx context.Context, file int, entry directoryEntry) (
 }
 
 func (r *reader) readChecksums(ctx context.Context, offset, length int64, checksum uint32) ([]byte, error) {
+	if r.checksums != nil {
+		return r.checksums[offset : offset+length], nil
+	}
 	data := make([]byte, length)
 	err := r.get(ctx, r.meta.checksumsKey(), offset, length, func(body io.Reader) error {
 		return readChecked(body, data, checksum)

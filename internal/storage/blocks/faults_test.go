@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -242,4 +243,21 @@ func TestAReadStaysWithinItsMemory(t *testing.T) {
 	count, err := read()
 	require.NoError(t, err)
 	assert.Equal(t, 4000, count)
+}
+
+// brokenConnection fails as an HTTP client does if a reply ends within its headers.
+type brokenConnection struct{ bucket.Bucket }
+
+func (brokenConnection) Get(context.Context, string, int64, int64) (io.ReadCloser, error) {
+	return nil, io.ErrUnexpectedEOF
+}
+
+// A repair gives up whatever counts as damaged.
+func TestABrokenConnectionIsNoDamage(t *testing.T) {
+	s := newStore(t, buckettest.NewMemory())
+	metas := write(t, s, floats("a", 1, 1))
+	s.Bucket = brokenConnection{s.Bucket}
+	_, err := readAll(t, s, metas)
+	require.Error(t, err)
+	assert.NotErrorIs(t, err, ErrDamaged)
 }

@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sort"
 
@@ -55,6 +56,20 @@ func (r *reader) header(ctx context.Context) (*header, error) {
 		defer pages.release()
 		return readHeader(ctx, pages)
 	})
+}
+
+// headerBytes returns the size of an index's symbols and of its table of postings lists.
+func headerBytes(file io.ReaderAt, size int64) (int64, error) {
+	last := make([]byte, tocBytes)
+	_, err := file.ReadAt(last, size-tocBytes)
+	if err != nil {
+		return 0, err
+	}
+	toc, err := index.NewTOCFromByteSlice(byteSlice(last))
+	if err != nil {
+		return 0, err
+	}
+	return int64(toc.Series-toc.Symbols) + size - int64(toc.PostingsTable), nil
 }
 
 // readHeader returns a header and its size.

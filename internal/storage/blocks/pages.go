@@ -45,6 +45,8 @@ type reader struct {
 	meta  Meta
 	// once says that pages will not be read again, and so should not push others out of the cache.
 	once bool
+	// checksums, if set, stands in for the block's object of that name.
+	checksums []byte
 }
 
 // get hands a range of an object to consume.
@@ -58,7 +60,7 @@ func (r *reader) get(ctx context.Context, key string, offset, length int64, cons
 	if errors.Is(err, bucket.ErrNotFound) {
 		return fmt.Errorf("%w: block %s: the bucket has no %s", ErrDamaged, r.meta.ID, key)
 	}
-	if errors.Is(err, io.ErrUnexpectedEOF) {
+	if errors.Is(err, bucket.ErrTooShort) {
 		return fmt.Errorf("%w: block %s: %s is too short", ErrDamaged, r.meta.ID, key)
 	}
 	if err == nil {

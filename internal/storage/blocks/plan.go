@@ -25,7 +25,8 @@ const (
 // Blocks that lie in one Window are merged once it is over, and then those of one Day. cutUpTo is the time up to which
 // samples have been put in blocks. Days are not merged if they are longer than maxSpan, unless that is 0.
 // Small blocks of late samples are merged with each other, until it is worth rewriting a large one.
-func Plan(metas []Meta, cutUpTo, maxSpan int64) []Meta {
+// The blocks have at most maxHeaderBytes together, or churn could make one that no read has the memory for.
+func Plan(metas []Meta, cutUpTo, maxSpan, maxHeaderBytes int64) []Meta {
 	widths := []int64{Window}
 	if maxSpan == 0 || maxSpan >= Day {
 		widths = append(widths, Day)
@@ -44,7 +45,7 @@ func Plan(metas []Meta, cutUpTo, maxSpan int64) []Meta {
 			if !over && len(windows[start]) < crowd {
 				continue
 			}
-			if chosen := choose(windows[start]); chosen != nil {
+			if chosen := choose(windows[start], maxHeaderBytes); chosen != nil {
 				return chosen
 			}
 		}
@@ -53,20 +54,21 @@ func Plan(metas []Meta, cutUpTo, maxSpan int64) []Meta {
 }
 
 // choose returns as many of a window's smallest blocks as are worth merging.
-func choose(window []Meta) []Meta {
+func choose(window []Meta, maxHeaderBytes int64) []Meta {
 	bySize := slices.Clone(window)
 	slices.SortStableFunc(bySize, func(a, b Meta) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	var chosen []Meta
-	var bytes, indexBytes int64
+	var bytes, indexBytes, headers int64
 	for i, largest := range bySize {
-		if i == maxMergedBlocks || bytes+largest.Bytes > maxMergedBytes || indexBytes+largest.IndexBytes > maxMergedIndex {
+		indexBytes += largest.IndexBytes
+		headers += largest.HeaderBytes
+		if i == maxMergedBlocks || bytes+largest.Bytes > maxMergedBytes || indexBytes > maxMergedIndex || headers > maxHeaderBytes {
 			break
 		}
 		if i > 0 && (largest.Bytes <= smallBytes || bytes >= largest.Bytes/growthDivisor) {
 			chosen = bySize[:i+1]
 		}
 		bytes += largest.Bytes
-		indexBytes += largest.IndexBytes
 	}
 	if chosen == nil {
 		return nil

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 )
 
 const halfHour = Window / 4
@@ -31,11 +33,25 @@ func TestPlan(t *testing.T) {
 		"too large together":              {metas: []Meta{block("a", 0, 20*large), block("b", 1, 20*large)}, cutUpTo: 3 * Day},
 	} {
 		got := ""
-		for _, meta := range Plan(c.metas, c.cutUpTo, c.maxSpan) {
+		for _, meta := range Plan(c.metas, c.cutUpTo, c.maxSpan, 0) {
 			got += meta.ID
 		}
 		assert.Equal(t, c.want, got, name)
 	}
+}
+
+func TestNoMergeMakesAHeaderThatIsTooLargeToRead(t *testing.T) {
+	s := newStore(t, buckettest.NewMemory())
+	var metas []Meta
+	for i := range 8 {
+		metas = append(metas, write(t, s, floats(fmt.Sprintf("%01000d", i), 1, 1))...)
+	}
+	const most = 7000
+	chosen := Plan(metas, Day, 0, most)
+	require.Len(t, chosen, 3)
+	merged, err := s.Merge(t.Context(), chosen)
+	require.NoError(t, err)
+	assert.InDelta(t, most-500, merged.HeaderBytes, 500)
 }
 
 // Each half hour brings a block, and late samples for every window of the 26 hours before it.
@@ -54,7 +70,7 @@ func TestAWeekOfCutsLeavesFewBlocksAndRewritesLittle(t *testing.T) {
 			for back := Window; back <= 13*Window; back += Window {
 				add(now-back, now-back, 10<<10)
 			}
-			for chosen := Plan(metas, now, 0); chosen != nil; chosen = Plan(metas, now, 0) {
+			for chosen := Plan(metas, now, 0, 0); chosen != nil; chosen = Plan(metas, now, 0, 0) {
 				require.Greater(t, len(chosen), 1)
 				merged := Meta{MinTime: latest, MaxTime: earliest}
 				for _, meta := range chosen {

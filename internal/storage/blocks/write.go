@@ -298,6 +298,10 @@ func (w *writer) uploadIndex(ctx context.Context) (table, error) {
 	if err != nil {
 		return table{}, err
 	}
+	w.meta.HeaderBytes, err = headerBytes(file, info.Size())
+	if err != nil {
+		return table{}, err
+	}
 	return w.upload(ctx, w.meta.key(indexFile), file, info.Size())
 }
 

@@ -12,6 +12,8 @@ import (
 var (
 	// ErrNotFound means that no object has the key.
 	ErrNotFound = errors.New("no such object")
+	// ErrTooShort means that an object ends before the range that was asked for. A broken connection never means that.
+	ErrTooShort = errors.New("the object is too short")
 	// ErrExists means that Create found the key taken.
 	ErrExists = errors.New("the object exists")
 	// ErrFull means that the bucket has no room for the object.
@@ -43,7 +45,7 @@ type Bucket interface {
 	Create(ctx context.Context, key string, body []byte) error
 
 	// Get reads length bytes from offset, or all that follow if length is ToEnd. It returns ErrNotFound if the object is
-	// absent. If the object ends before the range does, the error is io.ErrUnexpectedEOF. Do not ask for no bytes.
+	// absent. If the object ends before the range does, the error is ErrTooShort. Do not ask for no bytes.
 	Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 
 	// List yields the objects whose keys begin with prefix and sort after the key after, in byte order. An error ends it.

@@ -50,7 +50,7 @@ func sectionOf(file *os.File, offset, length int64) (io.Reader, error) {
 		length = max(0, info.Size()-offset)
 	}
 	if offset+length > info.Size() {
-		return nil, fmt.Errorf("%s: %w", file.Name(), io.ErrUnexpectedEOF)
+		return nil, fmt.Errorf("%s: %w", file.Name(), ErrTooShort)
 	}
 	return io.NewSectionReader(file, offset, length), nil
 }

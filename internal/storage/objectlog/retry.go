@@ -45,7 +45,7 @@ func retrySized(ctx context.Context, size int64, request func(context.Context) e
 }
 
 func isDefinite(err error) bool {
-	return err == nil || isLost(err) || errors.Is(err, bucket.ErrExists) || errors.Is(err, bucket.ErrFull)
+	return err == nil || isLost(err) || errors.Is(err, bucket.ErrTooShort) || errors.Is(err, bucket.ErrExists) || errors.Is(err, bucket.ErrFull)
 }
 
 // isLost reports whether a read failed because of the object itself, and not the way to it.

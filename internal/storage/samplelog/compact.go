@@ -46,7 +46,7 @@ func (l *Log) Compact(ctx context.Context) error {
 	for {
 		s := l.current()
 		cutUpTo := min(coveredBy(s.Blocks).Hull().To, time.Now().UnixMilli())
-		inputs := blocks.Plan(without(s.Blocks, slices.Concat(l.unmergeable, s.adopted)), cutUpTo, s.Retention/10)
+		inputs := blocks.Plan(without(s.Blocks, slices.Concat(l.unmergeable, s.adopted)), cutUpTo, s.Retention/10, l.resources.config.Cache.MaxHeaderBytes())
 		if len(inputs) == 0 {
 			return damage
 		}

@@ -15,13 +15,14 @@ import (
 func TestARepairKeepsWhatCanBeReadAndTakesTheRestAgain(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		at := now()
-		all := make([]series.Series, 2*repairBatch+100)
+		all := make([]series.Series, 100_100)
 		for i := range all {
 			all[i] = series.Series{Labels: labels.FromStrings("__name__", "cpu", "id", fmt.Sprintf("%06d", i)), Samples: []series.Sample{{T: at, F: 1}}}
 		}
 		w.put("a", all...)
 		w.must(w.Cut)
 		sound := w.current().Blocks[0]
+		w.memory.Lose(w.memory.Keys(sound.ID + "/checksums")...)
 		require.Zero(w.t, must(w.RepairBlock(w.ctx, sound.ID)))
 		block := w.current().Blocks[0]
 		require.NotEqual(w.t, sound.ID, block.ID, "or damage to one label's postings would stay")
@@ -40,7 +41,7 @@ func TestARepairKeepsWhatCanBeReadAndTakesTheRestAgain(t *testing.T) {
 
 		lost := must(w.RepairBlock(w.ctx, block.ID))
 		require.Positive(w.t, lost)
-		require.Less(w.t, lost, int64(repairBatch))
+		require.Less(w.t, lost, int64(1024), "one page has no more")
 		require.Equal(w.t, 1, w.warnings(at, at))
 		w.put("a", all...)
 		require.Equal(w.t, lost, w.Stats().Appended)

@@ -89,9 +89,9 @@ func ranges(t *testing.T, b bucket.Bucket) {
 		{offset: 9, length: 1, want: "9"},
 		{offset: 7, length: bucket.ToEnd, want: "789"},
 		{offset: 4, length: 0},
-		{offset: 8, length: 3, err: io.ErrUnexpectedEOF},
-		{offset: 10, length: 1, err: io.ErrUnexpectedEOF},
-		{offset: 11, length: bucket.ToEnd, err: io.ErrUnexpectedEOF},
+		{offset: 8, length: 3, err: bucket.ErrTooShort},
+		{offset: 10, length: 1, err: bucket.ErrTooShort},
+		{offset: 11, length: bucket.ToEnd, err: bucket.ErrTooShort},
 	} {
 		got, err := get("digits", c.offset, c.length)
 		require.ErrorIs(t, err, c.err, "%+v", c)

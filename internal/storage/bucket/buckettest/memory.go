@@ -81,7 +81,7 @@ func (m *Memory) Get(ctx context.Context, key string, offset, length int64) (io.
 		end = max(offset, int64(len(data)))
 	}
 	if end > int64(len(data)) {
-		return nil, fmt.Errorf("%s: %w", key, io.ErrUnexpectedEOF)
+		return nil, fmt.Errorf("%s: %w", key, bucket.ErrTooShort)
 	}
 	return io.NopCloser(bytes.NewReader(data[offset:end])), nil
 }

@@ -88,7 +88,7 @@ func translate(key string, err error) error {
 	case "PreconditionFailed":
 		err = bucket.ErrExists
 	case "InvalidRange":
-		err = io.ErrUnexpectedEOF
+		err = bucket.ErrTooShort
 	case "QuotaExceeded", "InsufficientCapacity", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
 		err = fmt.Errorf("%w: %w", bucket.ErrFull, err)
 	}
@@ -132,7 +132,7 @@ func checkObject(output *s3.GetObjectOutput, offset, length int64) error {
 		return fmt.Errorf("%w: it ignores the range of a read", bucket.ErrUnfit)
 	}
 	if length != bucket.ToEnd && aws.ToInt64(output.ContentLength) != length {
-		return io.ErrUnexpectedEOF
+		return bucket.ErrTooShort
 	}
 	return checkETag(output.ETag)
 }
