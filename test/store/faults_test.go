@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 )
@@ -62,9 +61,7 @@ func TestAStalledMinIOLosesNothingAndDeposesNobody(t *testing.T) {
 }
 
 func (s *site) epochs() (epochs []uint64) {
-	logs, err := s.admin.Status(s.t.Context())
-	require.NoError(s.t, err)
-	for _, log := range logs {
+	for _, log := range s.logs() {
 		epochs = append(epochs, log.Epoch)
 	}
 	return epochs

@@ -32,7 +32,6 @@ var (
 	fleetSeed  = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the data of BenchmarkFleet")
 	rawNodes   = flag.Int("nodes", 2, "raw nodes on the bucket")
 	rawMemory  = flag.String("memory", "6GiB", "the ceiling of each raw node on the bucket")
-	pauses     = flag.Bool("pause", false, "pause a raw node on the bucket, in place of killing it")
 )
 
 const (
@@ -91,21 +90,25 @@ func measureBucket(b *testing.B) {
 	f := startFleet(b, job{Site: s.access()})
 	steady := f.measure(s.pids()...)
 
-	victim := s.ownerOf(0)
-	failed := time.Now()
-	if *pauses {
-		s.signal(syscall.SIGSTOP, victim)
-	} else {
-		s.end(syscall.SIGKILL, victim)
-	}
+	before := s.logs()
+	faults := map[string]time.Time{"killed": time.Now()}
+	s.end(syscall.SIGKILL, s.named(before[0].Owner.ID))
 	time.Sleep(outageSpan)
+	paused := s.undisturbedSince(before)
+	if paused != nil {
+		faults["paused"] = time.Now()
+		s.signal(syscall.SIGSTOP, paused)
+		time.Sleep(outageSpan)
+		s.end(syscall.SIGKILL, paused)
+	}
 	f.stop()
-	s.end(syscall.SIGKILL, victim)
 
 	f.reportAcks(steady)
-	outage := f.record.Progress(failed, failed.Add(outageSpan))
-	assert.Zero(b, outage.Waiting, "hosts still cannot write")
-	f.report(slices.Max(outage.Acks).Seconds(), "s-longest-write")
+	for name, began := range faults {
+		outage := f.record.Progress(began, began.Add(outageSpan))
+		assert.Zero(b, outage.Waiting, "hosts still cannot write")
+		f.report(slices.Max(outage.Acks).Seconds(), "s-"+name)
+	}
 	f.verify(s.admin)
 }
 
@@ -164,10 +167,25 @@ func (s *site) pids() (pids []int) {
 	return pids
 }
 
-func (s *site) ownerOf(log int) *process {
-	logs, err := s.admin.Status(s.t.Context())
-	require.NoError(s.t, err)
-	return s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return p.id == logs[log].Owner.ID })]
+func (s *site) named(id string) *process {
+	return s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return p.id == id })]
+}
+
+// undisturbedSince returns a node with samples that has taken no log meanwhile, or nil. A second takeover would wait twice as long.
+func (s *site) undisturbedSince(before []storeapi.LogStatus) *process {
+	logs := s.logs()
+	disturbed := map[string]bool{}
+	for i, log := range logs {
+		if log.Epoch != before[i].Epoch {
+			disturbed[log.Owner.ID] = true
+		}
+	}
+	for _, log := range logs {
+		if log.Series > 0 && !disturbed[log.Owner.ID] {
+			return s.named(log.Owner.ID)
+		}
+	}
+	return nil
 }
 
 // report also prints a figure at once, since a run takes long.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -82,7 +83,7 @@ func killDuringHistory(t *testing.T, s *site) {
 func readBack(t testing.TB, client *storeapi.Client, record *fleet.Record) int64 {
 	var verified atomic.Int64
 	var checks errgroup.Group
-	checks.SetLimit(8)
+	checks.SetLimit(max(8, runtime.GOMAXPROCS(0)))
 	for _, host := range record.Hosts {
 		checks.Go(func() error {
 			simulated := record.Model.Host(host.Host)

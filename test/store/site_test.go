@@ -222,3 +222,9 @@ func (s *site) awaitShares() {
 		return slices.Max(counts)-slices.Min(counts) < 2
 	}, 3*time.Minute, 200*time.Millisecond, "the nodes have not shared the logs out")
 }
+
+func (s *site) logs() []storeapi.LogStatus {
+	logs, err := s.admin.Status(s.t.Context())
+	require.NoError(s.t, err)
+	return logs
+}
