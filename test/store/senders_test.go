@@ -33,7 +33,7 @@ const (
 	// hostsPerSender keeps a process's connections within a usual limit of open files.
 	hostsPerSender = 2500
 	// Hosts start during ramp. By the end of warmUp, all but the late ones have connected and made their series.
-	ramp, warmUp = 40 * time.Second, 75 * time.Second
+	ramp, warmUp = 60 * time.Second, 90 * time.Second
 )
 
 var senderJob = flag.String("sender", "", "run no test, and send what this job says; BenchmarkFleet sets it")
@@ -162,7 +162,9 @@ func startFleet(b *testing.B, j job) *liveFleet {
 		j.Record = filepath.Join(dir, fmt.Sprint("record-", from))
 		encoded, err := json.Marshal(j)
 		require.NoError(b, err)
-		sender, err := rig.Spawn(exec.Command(os.Args[0], "-sender", string(encoded)), f.output)
+		command := exec.Command(os.Args[0], "-sender", string(encoded))
+		command.Env = append(os.Environ(), "GOMAXPROCS=1")
+		sender, err := rig.Spawn(command, f.output)
 		require.NoError(b, err)
 		f.senders = append(f.senders, sender)
 		f.saved = append(f.saved, j.Record)

@@ -56,8 +56,9 @@ type Client struct {
 	// guide indexes the address that is asked first.
 	guide atomic.Int64
 
-	mu     sync.Mutex
-	routes map[int]route
+	mu      sync.Mutex
+	routes  map[int]route
+	doubted map[int]time.Time
 }
 
 // NewClient returns a client. It makes no call yet.
@@ -77,7 +78,10 @@ func NewClient(config Config) (*Client, error) {
 	config.Addresses = addresses
 	config.Binding = cmp.Or(config.Binding, new(Binding))
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
-	c := &Client{config: config, transport: wire.HTTPTransport{Client: config.HTTP, Account: config.Account}, routes: map[int]route{}}
+	c := &Client{
+		config: config, transport: wire.HTTPTransport{Client: config.HTTP, Account: config.Account},
+		routes: map[int]route{}, doubted: map[int]time.Time{},
+	}
 	c.guide.Store(rand.Int64N(int64(len(addresses))))
 	return c, nil
 }
@@ -150,6 +154,8 @@ func (c *Client) toOwner(ctx context.Context, log int, attempt func(owner wire.P
 		if mayHaveMoved(err) || wire.Is(err, wire.OtherStore) {
 			suspect = owner.URL
 			c.forget(log, owner)
+		} else {
+			c.endDoubt(log)
 		}
 		return err
 	})

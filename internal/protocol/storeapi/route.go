@@ -2,7 +2,6 @@ package storeapi
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -11,11 +10,19 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
+// A question to a further node costs a TLS handshake. If a fleet made those whenever the store was slow, the store would
+// do nothing else. So a client keeps to the owner and one other node, its guide, for as long as those answer.
 const (
-	// doubtAfter is how long a call waits before, and between, questions of whether its node is still the owner.
-	doubtAfter = time.Second
+	// doubtAfter is how long a call waits before it asks whether its node is still the owner. It asks again every
+	// earlyDoubtEvery, and every doubtAfter once it has waited for takeoverDue.
+	doubtAfter      = time.Second
+	earlyDoubtEvery = 4 * time.Second
+	takeoverDue     = 8 * time.Second
+	// vouchTimeout is how long the owner has to answer the first question itself. Later ones go to the guide, since
+	// an owner that answers may still be unable to write.
+	vouchTimeout = time.Second
 	// hedgeAfter is how long one node has to say who owns a log before the next is asked too, and askTimeout how long all have.
-	hedgeAfter = 500 * time.Millisecond
+	hedgeAfter = 4 * time.Second
 	askTimeout = 10 * time.Second
 )
 
@@ -38,6 +45,22 @@ func (c *Client) forget(log int, owner wire.Peer) {
 	if c.routes[log].owner == owner {
 		delete(c.routes, log)
 	}
+}
+
+// beginDoubt returns since when a log's calls have gone unanswered. That outlasts a call, whose deadline may be short.
+func (c *Client) beginDoubt(log int) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.doubted[log].IsZero() {
+		c.doubted[log] = time.Now()
+	}
+	return c.doubted[log]
+}
+
+func (c *Client) endDoubt(log int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.doubted, log)
 }
 
 func (c *Client) ownerOf(ctx context.Context, log int, suspect string) (wire.Peer, error) {
@@ -113,6 +136,7 @@ func askInTurn[T any](ctx context.Context, c *Client, suspect string, ask func(c
 			}
 		}
 	}
+	c.guide.Add(1) // Time may have run out before the last nodes had their turn.
 	return failed.answer, failed.err
 }
 
@@ -133,10 +157,6 @@ func errorRank(err error) int {
 // guides returns the indexes of the addresses, in the order in which to ask them.
 func (c *Client) guides(suspect string) []int {
 	first, count := int(c.guide.Load()), len(c.config.Addresses)
-	if suspect != "" {
-		// Only a node that is asked takes a log over, and the usual one may have no room for it.
-		first = rand.N(count)
-	}
 	var trusted, suspected []int
 	for i := range count {
 		guide := (first + i) % count
@@ -152,7 +172,7 @@ func (c *Client) guides(suspect string) []int {
 // exchange is one attempt at one owner.
 //
 // A paused owner and a slow call look alike, and no time-out tells them apart. So a call that has waited for a while asks
-// another node who the owner is, and goes on waiting for as long as the answer is the same.
+// who the owner is, and goes on waiting for as long as the answer is the same.
 type exchange struct {
 	client *Client
 	log    int
@@ -184,16 +204,38 @@ func (e *exchange) await(held time.Duration, step func() error) error {
 }
 
 func (e *exchange) watch(ctx context.Context) {
-	for ctx.Err() == nil {
-		known, _ := e.client.routeOf(e.log)
-		owner := known.owner
-		var err error
-		if time.Since(known.learnt) > doubtAfter/2 {
-			owner, err = e.client.locate(ctx, e.log, e.owner.URL)
-		}
-		if err == nil && owner != e.owner && ctx.Err() == nil {
-			e.cancel(wire.Errorf(NotOwner, "%s did not answer, and %s has taken its log", e.owner.ID, owner.ID))
-		}
-		await.Sleep(ctx, doubtAfter)
+	began := e.client.beginDoubt(e.log)
+	vouched := time.Since(began) < doubtAfter && e.ownerVouches(ctx)
+	if vouched {
+		await.Sleep(ctx, earlyDoubtEvery)
 	}
+	for ctx.Err() == nil {
+		e.endIfMoved(ctx)
+		pause := doubtAfter
+		if time.Since(began) < takeoverDue {
+			pause = earlyDoubtEvery
+		}
+		await.Sleep(ctx, pause)
+	}
+}
+
+func (e *exchange) endIfMoved(ctx context.Context) {
+	known, _ := e.client.routeOf(e.log)
+	owner := known.owner
+	var err error
+	if time.Since(known.learnt) > doubtAfter/2 {
+		owner, err = e.client.locate(ctx, e.log, e.owner.URL)
+	}
+	if err == nil && owner != e.owner && ctx.Err() == nil {
+		e.cancel(wire.Errorf(NotOwner, "%s did not answer, and %s has taken its log", e.owner.ID, owner.ID))
+	}
+}
+
+// ownerVouches reports whether the node soon answers that the bucket still names it as the owner.
+func (e *exchange) ownerVouches(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	request := Envelope[wire.Empty]{Store: e.client.layout.Load().Store, Log: e.log}
+	owner, err := Locate.Call(ctx, e.client.transport, e.owner, request)
+	return err == nil && PeerOf(owner) == e.owner
 }

@@ -140,14 +140,23 @@ func (k *keeper) askForShare(statuses map[int]objectlog.Status) (took bool) {
 		if counts[holder] < own.Logs+2 {
 			break
 		}
-		ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
-		released, err := storeapi.Share.Call(ctx, k.transport, storeapi.PeerOf(holder), storeapi.Envelope[storeapi.Load]{Store: k.layout.Store, Request: own})
-		cancel()
+		released, err := k.askForLog(holder, own)
 		if err == nil && released {
 			return true // The next survey finds it released to this node.
 		}
 	}
 	return false
+}
+
+// askForLog first sees that this node can write. Otherwise the log would have no owner until a takeover.
+func (k *keeper) askForLog(holder objectlog.Owner, own storeapi.Load) (released bool, _ error) {
+	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+	defer cancel()
+	err := k.store.Probe(ctx, k.self.ID)
+	if err != nil {
+		return false, err
+	}
+	return storeapi.Share.Call(ctx, k.transport, storeapi.PeerOf(holder), storeapi.Envelope[storeapi.Load]{Store: k.layout.Store, Request: own})
 }
 
 // load describes this node to one that might give it logs.

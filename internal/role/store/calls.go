@@ -43,8 +43,12 @@ func (n *Node) locate(ctx context.Context, e storeapi.Envelope[wire.Empty]) (obj
 	return k.locate(ctx, e.Log)
 }
 
-func (n *Node) weigh(_ context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Load, error) {
+func (n *Node) weigh(ctx context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Load, error) {
 	k, err := n.keeperOf(e.Store, e.Log)
+	if err != nil {
+		return storeapi.Load{}, err
+	}
+	err = k.store.Probe(ctx, k.self.ID) // A node that cannot write must be no heir.
 	if err != nil {
 		return storeapi.Load{}, err
 	}

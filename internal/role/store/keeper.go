@@ -72,6 +72,8 @@ type slot struct {
 	// asked is when someone last wanted the log, and watched is set while its owner's silence is being timed.
 	asked   time.Time
 	watched bool
+	// silentFor is how much of that silence has counted so far.
+	silentFor time.Duration
 	// deposed is set if the last tenure ended because another process took the log.
 	deposed bool
 	// failure is why the last attempt to take the log failed. The next waits until retakeAt.
@@ -147,6 +149,9 @@ func (k *keeper) locate(ctx context.Context, log int) (objectlog.Owner, error) {
 		s.watched = true
 		k.workers.Go(func() { k.watch(log, status) })
 	}
+	if s.silentFor > referAfter && !k.hasRoomFor(log) {
+		return objectlog.Owner{}, k.errNoRoom() // Only a node that is asked takes a log, so the caller must go on to another.
+	}
 	if holderOf(status) == (objectlog.Owner{}) {
 		return objectlog.Owner{}, wire.Errorf(wire.NotReady, "its owner is unknown, and %s is waiting to take it", k.self.ID)
 	}
@@ -183,12 +188,16 @@ func (k *keeper) takeIfAble(log int, status objectlog.Status) error {
 	case time.Now().Before(s.retakeAt):
 		return s.failure
 	case status.Successor != k.self && !k.hasRoomFor(log): // A successor's room was checked against the log's real size.
-		return wire.Errorf(wire.NotReady, "%s has no room for it yet; if that lasts, add a raw node or raise --max-memory", k.self.ID)
+		return k.errNoRoom()
 	}
 	t := &tenure{taken: make(chan struct{})}
 	s.tenure, s.deposed = t, false
 	k.workers.Go(func() { k.hold(log, status, t) })
 	return nil
+}
+
+func (k *keeper) errNoRoom() error {
+	return wire.Errorf(wire.NotReady, "%s has no room for it yet; if that lasts, add a raw node or raise --max-memory", k.self.ID)
 }
 
 // hold runs a tenure from its claim to its end.

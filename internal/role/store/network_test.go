@@ -21,6 +21,8 @@ type network struct {
 	// cut has the pairs of caller and callee between which nothing moves. An empty name stands for all.
 	cut   map[[2]string]bool
 	calls map[string]int
+	// dialled has the pairs of caller and callee that would need a connection.
+	dialled map[[2]string]bool
 }
 
 // port is a listener. Its requests end with ctx.
@@ -31,7 +33,7 @@ type port struct {
 }
 
 func newNetwork() *network {
-	return &network{ports: map[string]*port{}, cut: map[[2]string]bool{}, calls: map[string]int{}}
+	return &network{ports: map[string]*port{}, cut: map[[2]string]bool{}, calls: map[string]int{}, dialled: map[[2]string]bool{}}
 }
 
 func (n *network) listen(host string, p *port) {
@@ -81,6 +83,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	d.mu.Lock()
 	d.calls[r.URL.Path]++
+	d.dialled[[2]string{d.caller.ID, r.URL.Host}] = true
 	p := d.ports[r.URL.Host]
 	d.mu.Unlock()
 	if p == nil || p.ctx.Err() != nil {

@@ -19,6 +19,8 @@ const (
 	// slowRound is the longest that a round of watching may take and still count. After a longer one, the bucket or the
 	// watcher itself has stalled, so the owner's silence proves nothing.
 	slowRound = 3 * time.Second
+	// referAfter is how long an owner must be silent before a node with no room for its log sends callers on.
+	referAfter = 3 * time.Second
 	// watchFor is how long after the last request for a log a watch goes on that cannot end in a takeover.
 	watchFor = time.Minute
 )
@@ -38,6 +40,7 @@ func (k *keeper) watch(log int, first objectlog.Status) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.slots[log].watched = false
+		k.slots[log].silentFor = 0
 	}()
 	k.workers.Go(func() {
 		for await.Sleep(ctx, time.Second) {
@@ -52,13 +55,14 @@ func (k *keeper) watch(log int, first objectlog.Status) {
 			return
 		}
 		if err != nil || time.Since(began) > slowRound {
+			if !k.isWanted(log) {
+				return
+			}
 			silentSince = time.Now()
-		} else if time.Since(silentSince) < takeoverWait(status) {
 			continue
-		} else if k.depose(log, status) {
-			return
 		}
-		if !k.isWanted(log) {
+		over := k.noteSilence(log, status, time.Since(silentSince))
+		if over {
 			return
 		}
 	}
@@ -83,14 +87,20 @@ func (k *keeper) nudge(ctx context.Context, holder objectlog.Owner, log int) {
 	_, _ = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
 }
 
-func (k *keeper) depose(log int, status objectlog.Status) bool {
+// noteSilence takes a log whose holder has been silent for long enough, and reports whether the watch is over.
+func (k *keeper) noteSilence(log int, status objectlog.Status, silentFor time.Duration) (over bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	s := k.slots[log]
+	s.silentFor = silentFor
+	if silentFor < takeoverWait(status) {
+		return false
+	}
 	err := k.takeIfAble(log, status)
 	if err != nil {
 		k.metrics.declined.Inc()
 	}
-	return err == nil
+	return err == nil || time.Since(s.asked) >= watchFor
 }
 
 func (k *keeper) isWanted(log int) bool {

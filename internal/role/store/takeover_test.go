@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 )
@@ -284,5 +285,43 @@ func TestAReadWhoseOwnerIsPausedHalfwayFailsAtTheTakeover(t *testing.T) {
 		}
 		require.ErrorContains(t, set.Err(), "has taken its log")
 		assert.Less(t, time.Since(began), 15*time.Second)
+	})
+}
+
+func TestASlowStoreIsNotSwampedWithConnectionsAndQuestions(t *testing.T) {
+	inWorld(t, 8, strings.Split("abcdefgh", ""), func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.path.SetPlan(buckettest.Latency(1800 * time.Millisecond))
+		}
+		const writes = 20
+		a := w.agent("agent")
+		for range writes {
+			began := time.Now()
+			a.write(point("h", now(), 1))
+			require.Greater(t, time.Since(began), 2*time.Second)
+		}
+		assert.LessOrEqual(t, w.net.count(storeapi.Locate.Name), 1+2*writes)
+		w.net.mu.Lock()
+		defer w.net.mu.Unlock()
+		maps.DeleteFunc(w.net.dialled, func(pair [2]string, _ bool) bool { return pair[0] != "agent" })
+		assert.LessOrEqual(t, len(w.net.dialled), 2)
+	})
+}
+
+func TestAnOwnerThatAnswersButCannotWriteLosesItsLogs(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		finish := w.startWriters()
+		w.nodes["a"].path.SetPlan(func(r buckettest.Request) buckettest.Fault {
+			if r.Writes() {
+				return buckettest.Fault{Before: time.Hour}
+			}
+			return buckettest.Fault{}
+		})
+		time.Sleep(20 * time.Second)
+		settled := w.epochs()
+		time.Sleep(5 * time.Minute)
+		assert.Equal(t, map[string]int{"b": 2}, w.shares())
+		assert.Equal(t, settled, w.epochs(), "it was handed a log again")
+		assert.Less(t, finish(), 20*time.Second)
 	})
 }
