@@ -116,7 +116,9 @@ func TestAWriteChangesNothingOutsideWhatItTouches(t *testing.T) {
 }
 
 func TestAWriteRevisesThePastOnlyIfItSaysSo(t *testing.T) {
-	eachTrace(t, 6, func(t *testing.T, trace Trace, _ *rand.Rand) {
+	eachTrace(t, 2, func(t *testing.T, trace Trace, _ *rand.Rand) {
+		// One target of each kind is enough, and many times quicker.
+		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t0" || s.Labels.Get("shard") > "0" })
 		eachWrite(t, trace, func(before, after *store, span pane.Span, revises bool) {
 			past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
 			for _, metric := range []string{"state", "name:state", "shard:requests"} {

@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -38,7 +39,7 @@ func (e Ending) Left() (metrics pane.Metrics, newest int64) {
 // Endings returns the ending of each of the sources that has samples in a span, as far as that span shows it.
 func Endings(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span) (map[plan.Source]Ending, error) {
 	endings := map[plan.Source]Ending{}
-	err := eachSeries(ctx, q, newSourceSet(sourceLabels, sources), span, nil, func(ls labels.Labels, run *samples.Run) {
+	err := eachSeries(ctx, replica.View(q), newSourceSet(sourceLabels, sources), span, nil, func(ls labels.Labels, run *samples.Run) {
 		var last rawclient.Sample
 		for sample := range run.All() {
 			last = sample

@@ -6,11 +6,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
+
+func TestADeadReplicaIsNeitherBehindNorSilentOnceItsPartnerEndsTheSeries(t *testing.T) {
+	for name, c := range map[string]struct {
+		ends int64
+		left int
+	}{"after the death": {10*minute + 7000, 0}, "long before it": {8*minute + 7000, 1}} {
+		partner := steady(7000, c.ends, "x", "host", "a", replica.Label, "/b")
+		partner.Samples[len(partner.Samples)-1].F = stale
+		all := []rawclient.Series{steady(0, 10*minute, "x", "host", "a", replica.Label, "/a"), partner}
+		all = append(all, replica.Beats(all)...)
+		own := openStore(t, all...)
+		require.NoError(t, own.Sync(nil))
+		require.Len(t, own.Progress(hostA), c.left, name)
+
+		endings, err := evaluate.Endings(t.Context(), memoryOf(t, all...), plan.DefaultSourceLabels(), hostA, pane.Span{From: start, To: start + hour})
+		require.NoError(t, err)
+		left, _ := endings[hostA[0]].Left()
+		require.Len(t, left, c.left, name)
+	}
+}
 
 // BenchmarkReplicas evaluates a live pane on an agent that has 20 targets of 500 series each.
 func BenchmarkReplicas(b *testing.B) {

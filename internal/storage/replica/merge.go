@@ -172,7 +172,7 @@ func endings(copies []*copyOf, picks []pick) []pick {
 	return markers
 }
 
-// borrow gives a copy's values to the picks that are below what it had a lag before, if it has only risen for a lookback.
+// borrow gives a copy's values to the picks that are below what it had a lag before, if it has only risen for a counterSpan.
 // A leader that cannot reach some targets records smaller sums, and its beats do not show that.
 //
 // A replica that has restarted may have targets in its sums that are gone. So it counts only if the leader has not fallen.
@@ -181,7 +181,7 @@ func borrow(picks []pick, c *copyOf) {
 		if p.copy == c || p.copy == nil || !c.wasAbove(p.Sample) {
 			continue
 		}
-		recent := c.between(p.T-lookback, p.T)
+		recent := c.between(p.T-counterSpan, p.T)
 		newest := recent[len(recent)-1]
 		hasRisen := recent.onlyRise() && trendOf(newest, recent[0]) == falling
 		if hasRisen && !recent.overdue(p.T) && (c.line.settled(c.replica, p.T) || p.copy.between(p.T-lookback, p.T).onlyRise()) {
@@ -228,7 +228,7 @@ func unreplicated(plain samples, copies []*copyOf) []pick {
 		}
 		for _, c := range copies {
 			next := c.between(s.T, s.T+backdate)
-			if next.catchUpWith(s) && !c.line.settled(c.replica, next[0].T) {
+			if next.catchUpWith(s) && c.line.at(next[0].T).replica == c.replica && !c.line.settled(c.replica, next[0].T) {
 				s.F, s.H = next[0].F, next[0].H
 			}
 		}

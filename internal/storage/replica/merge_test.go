@@ -195,3 +195,13 @@ func TestTheShortCutForASteadyLeaderChangesNothing(t *testing.T) {
 	}
 	require.Greater(t, taken, 500)
 }
+
+func TestARecordedCounterDoesNotFallWithALeaderThatLosesATarget(t *testing.T) {
+	s := newTestStore(t)
+	for _, name := range []string{`sum{`, `scraped{instance="i",`} {
+		s.write(name+`__replica__="a"}`, slices.Concat(scrapes(100, 900, 0), scrapes(910, 930, -500), scrapes(940, 1000, 0))...)
+		s.write(name+`__replica__="b"}`, scrapes(103, 1003, 0)...)
+	}
+	assert.Equal(t, "900@900 903@910 913@920 923@930 940@940", s.shows("sum", seconds(900, 945)))
+	assert.Equal(t, "900@900 410@910 420@920 430@930 940@940", s.shows("scraped", seconds(900, 945)))
+}

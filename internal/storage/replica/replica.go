@@ -23,6 +23,8 @@ const (
 	lookback = 5 * 60_000
 	// lag is how far apart two healthy replicas' views of a series may be: a scrape, and then a rule.
 	lag = 90_000
+	// counterSpan is how long a series must not have fallen to pass for a counter. With a lag, it is within seriesReach.
+	counterSpan = 8 * 60_000
 	// flush is how long a sample may be in a healthy sender's queue.
 	flush = 5_000
 	// backdate is how long before its election a term may begin.

@@ -43,12 +43,10 @@ func (s samples) onlyRise() bool {
 	return true
 }
 
-// catchUpWith reports whether the samples begin below an earlier one, within a lag of it, and only rise until they are past it.
+// catchUpWith reports whether the samples begin below an earlier one, only rise, and stay below it for no more than a lag.
 func (s samples) catchUpWith(earlier series.Sample) bool {
-	if len(s) == 0 || s[0].T > earlier.T+lag {
-		return false
-	}
-	return trendOf(earlier, s[0]) == falling && s.onlyRise() && trendOf(earlier, s[len(s)-1]) == rising
+	past := slices.IndexFunc(s, func(later series.Sample) bool { return trendOf(earlier, later) != falling })
+	return past > 0 && s[past-1].T <= earlier.T+lag && s[:past+1].onlyRise()
 }
 
 // wasAbove reports whether the newest sample that is a lag older than another has a higher value.
@@ -63,7 +61,7 @@ func (s samples) overdue(t int64) bool {
 		return false
 	}
 	before, last := s[len(s)-2], s[len(s)-1]
-	return isLive(last) && t-last.T > (last.T-before.T)*3/2+flush
+	return isLive(last) && t-last.T > last.T-before.T+flush
 }
 
 // fills reports whether, from one time to another, there is no marker and every silence is shorter than a lag.

@@ -102,11 +102,15 @@ type familyKey struct {
 	target, replica uint64
 }
 
+func (k familyKey) anyReplica() familyKey { return familyKey{metric: k.metric, target: k.target} }
+
 var beats = pane.MetricOf(replica.BeatName)
 
 // family is the series of one source and one metric. Replicated series have one for each target and replica.
 type family struct {
 	source *source
+	// ofReplica has the ends of its series remembered, since they also end those of a dead partner.
+	ofReplica bool
 	// advance is that of all its series, and trailing that of those which trail.
 	advance, trailing advance
 	// overdue, trail and kept are scratch space for a pass over all tails.
@@ -158,23 +162,27 @@ func (t *Tails) Sources() []plan.Source {
 }
 
 // foremost returns the families that say whether a source is behind, in order of metric. Of a target's replicas that is
-// the one which falls overdue last, so that a dead replica whose partner goes on does not count.
+// the one which falls overdue last, so that a dead replica does not count while its partner goes on, or once that has ended the series.
 func (t *Tails) foremost(s *source) []familyKey {
-	due := func(key familyKey) int64 {
-		f := &t.families[s.families[key]]
-		if len(f.overdue) == 0 { // It has ended its series.
-			return f.advance.newest
+	of := func(key familyKey) *family { return &t.families[s.families[key]] }
+	var keys []familyKey
+	ended := map[familyKey]int64{}
+	for key := range s.families {
+		switch shown := key.anyReplica(); {
+		case len(of(key).overdue) == 0:
+			ended[shown] = max(ended[shown], of(key).advance.newest)
+		case key.metric != beats || key == shown:
+			keys = append(keys, key)
 		}
-		return f.overdue[0].From
 	}
-	keys := slices.SortedFunc(maps.Keys(s.families), func(a, b familyKey) int {
+	keys = slices.DeleteFunc(keys, func(key familyKey) bool { return of(key).advance.newest < ended[key.anyReplica()] })
+	slices.SortFunc(keys, func(a, b familyKey) int {
 		if order := cmp.Or(cmp.Compare(a.metric, b.metric), cmp.Compare(a.target, b.target)); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(due(b), due(a)), cmp.Compare(a.replica, b.replica))
+		return cmp.Or(cmp.Compare(of(b).overdue[0].From, of(a).overdue[0].From), cmp.Compare(a.replica, b.replica))
 	})
-	keys = slices.CompactFunc(keys, func(a, b familyKey) bool { return a.metric == b.metric && a.target == b.target })
-	return slices.DeleteFunc(keys, func(key familyKey) bool { return key.metric == beats && key.replica != 0 })
+	return slices.CompactFunc(keys, func(a, b familyKey) bool { return a.anyReplica() == b.anyReplica() })
 }
 
 // lags groups the metrics by when they are overdue. Those of one scrape make one group.

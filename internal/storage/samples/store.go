@@ -131,7 +131,7 @@ func (s *Store) loadTails(span pane.Span) error {
 		if err := series.Read(&run, nil); err != nil {
 			return err
 		}
-		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && !IsStale(all[len(all)-1]) {
+		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && (!IsStale(all[len(all)-1]) || series.IsCopy()) {
 			s.tails.Observe(rawclient.Series{Labels: series.key.Labels(&builder), Samples: all})
 		}
 		return nil

@@ -99,7 +99,7 @@ func (t *Tails) familyOf(series labels.Labels) uint32 {
 			t.free, t.families = append(t.free, uint32(len(t.families))), append(t.families, family{})
 		}
 		i, t.free = t.free[len(t.free)-1], t.free[:len(t.free)-1]
-		s.families[key], t.families[i] = i, family{source: s}
+		s.families[key], t.families[i] = i, family{source: s, ofReplica: key.replica != 0}
 	}
 	return i
 }
@@ -151,7 +151,7 @@ func (t *Tails) forgetBefore(limit int64) {
 		if f.awaits(tail) && f.trailing.liveUntil() >= now {
 			oldest = tail.newest
 		}
-		if tail.stale || tail.newest < max(oldest, limit) {
+		if tail.stale && !f.ofReplica || tail.newest < max(oldest, limit) {
 			t.floor = max(t.floor, tail.newest)
 			delete(t.byHash, hash)
 		} else {
