@@ -29,6 +29,7 @@ import (
 var (
 	fleetHosts = flag.Int("hosts", 250, "full hosts that write in BenchmarkFleet")
 	fleetTime  = flag.Duration("for", time.Minute, "how long BenchmarkFleet measures; blocks are first built after half an hour")
+	fleetPast  = flag.Duration("backlog", 0, "history that the hosts of BenchmarkFleet send while they warm up")
 	fleetSeed  = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the data of BenchmarkFleet")
 	rawNodes   = flag.Int("nodes", 2, "raw nodes on the bucket")
 	rawMemory  = flag.String("memory", "6GiB", "the ceiling of each raw node on the bucket")

@@ -158,12 +158,12 @@ func startFleet(b *testing.B, j job) *liveFleet {
 	model := fleet.DefaultModel()
 	model.Seed = *fleetSeed
 	for from := 0; from < *fleetHosts; from += hostsPerSender {
-		j.Hosts = fleet.WriterConfig{Model: model, From: from, To: min(from+hostsPerSender, *fleetHosts), Protocol: fleet.V1, Start: time.Now(), Ramp: ramp, Once: true}
+		j.Hosts = fleet.WriterConfig{Model: model, From: from, To: min(from+hostsPerSender, *fleetHosts), Protocol: fleet.V1, Start: time.Now().Add(-*fleetPast), Ramp: ramp, Once: true}
 		j.Record = filepath.Join(dir, fmt.Sprint("record-", from))
 		encoded, err := json.Marshal(j)
 		require.NoError(b, err)
 		command := exec.Command(os.Args[0], "-sender", string(encoded))
-		command.Env = append(os.Environ(), "GOMAXPROCS=1")
+		command.Env = append(os.Environ(), "GOMAXPROCS=2")
 		sender, err := rig.Spawn(command, f.output)
 		require.NoError(b, err)
 		f.senders = append(f.senders, sender)

@@ -149,7 +149,7 @@ func (k *keeper) locate(ctx context.Context, log int) (objectlog.Owner, error) {
 		s.watched = true
 		k.workers.Go(func() { k.watch(log, status) })
 	}
-	if s.silentFor > referAfter && !k.hasRoomFor(log) {
+	if s.silentFor > referAfter && !k.hasRoomFor(log, status) {
 		return objectlog.Owner{}, k.errNoRoom() // Only a node that is asked takes a log, so the caller must go on to another.
 	}
 	if holderOf(status) == (objectlog.Owner{}) {
@@ -187,7 +187,7 @@ func (k *keeper) takeIfAble(log int, status objectlog.Status) error {
 		return wire.Errorf(wire.NotReady, "%s is stopping", k.self.ID)
 	case time.Now().Before(s.retakeAt):
 		return s.failure
-	case status.Successor != k.self && !k.hasRoomFor(log): // A successor's room was checked against the log's real size.
+	case !k.hasRoomFor(log, status):
 		return k.errNoRoom()
 	}
 	t := &tenure{taken: make(chan struct{})}

@@ -139,13 +139,20 @@ func (u usage) expected(more int) int64 {
 }
 
 // hasRoomFor must be called with k.mu held. A node with no log takes one, and so learns how large they are.
-func (k *keeper) hasRoomFor(log int) bool {
-	if log == objectlog.Catalog || k.alone {
+func (k *keeper) hasRoomFor(log int, status objectlog.Status) bool {
+	// A successor's room was checked against the log's real size.
+	if log == objectlog.Catalog || k.alone || status.Successor == k.self {
 		return true
 	}
 	u := k.measure()
 	if u.serving == 0 {
 		return u.replaying == 0
 	}
-	return u.expected(1) <= k.budget
+	if u.expected(1) <= k.budget {
+		return true
+	}
+	// A log's need has slack in it, which writes may have used up before a restart. So a node takes its own logs back,
+	// one at a time, for as long as those that it has could have been admitted.
+	own := status.Owner == k.self || status.Former == k.self
+	return own && u.replaying == 0 && u.bytes <= k.budget/4*5
 }

@@ -325,3 +325,28 @@ func TestAnOwnerThatAnswersButCannotWriteLosesItsLogs(t *testing.T) {
 		assert.Less(t, finish(), 20*time.Second)
 	})
 }
+
+func TestANodeAtItsSeriesLimitTakesItsOwnLogsBack(t *testing.T) {
+	for name, stop := range map[string]func(*rawNode){"killed": func(*rawNode) {}, "stopped": (*rawNode).Leave} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 8, nil, func(t *testing.T, w *world) {
+				w.ceiling = buildBytes + 24<<20
+				n, a := w.start("a"), w.agent("agent")
+				for batch, full := 0, false; !full; batch++ {
+					sent := manySeries(w.hostIn(batch%8), 500)
+					for i := range sent { // With short labels the limit comes before any cut.
+						sent[i].Labels = labels.NewBuilder(sent[i].Labels).Set("n", fmt.Sprint(batch*500+i)).Labels()
+					}
+					full = len(a.write(sent...).Refusals) > 0
+					require.Less(t, batch, 1000)
+					time.Sleep(100 * time.Millisecond)
+				}
+				stop(n)
+				n.kill()
+				w.start("a")
+				_, err := w.admin().Heads(t.Context())
+				require.NoError(t, err)
+			})
+		})
+	}
+}

@@ -36,6 +36,8 @@ type Status struct {
 	// Released means that nobody owns the log. Successor is whom its last owner meant it for, if anyone.
 	Released  bool
 	Successor Owner
+	// Former is the last owner of a log that was released to nobody, if that is known.
+	Former Owner
 	// Takeovers counts the owners that were deposed lately, each soon after the one before.
 	Takeovers int
 	Beat      uint64
@@ -107,6 +109,12 @@ func (s *Store) Peek(ctx context.Context, log int) (Status, error) {
 		Released:  claim.Released,
 		Successor: claim.Successor,
 		Takeovers: claim.recentTakeovers(),
+	}
+	if claim.Released && claim.Successor == (Owner{}) {
+		last, err := readClaim(ctx, objects, epoch-1)
+		if err == nil {
+			status.Former = last.Owner
+		}
 	}
 	if claim.Released {
 		return status, nil
