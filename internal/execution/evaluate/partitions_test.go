@@ -44,7 +44,6 @@ func pairEvaluator(t testing.TB, kind plan.Kind, input, splitBy string) (*evalua
 	p.SetGeneration(1)
 	e, err := evaluate.Prepare(p)
 	require.NoError(t, err)
-	e.SetMemoBytes(0) // A summary that is worth splitting has too many series for a memo.
 	return e, s
 }
 
@@ -73,6 +72,22 @@ func TestAPartitionThatIsScannedAloneHasAllItsGroups(t *testing.T) {
 			require.Equal(t, wantBytes, gotBytes, "partition %d by %q", want.Key.Partition, splitBy)
 		}
 	}
+}
+
+func TestNoMemoIsMadeForAPartition(t *testing.T) {
+	store, last := openStore(t), pane.Span{From: 180 * 60_000, To: 180 * 60_000}
+	addPairs(t, store, 100, pane.Span{From: 0, To: last.To})
+	e, s := pairEvaluator(t, plan.Sum, "rate(x[3h])", "lane")
+	var wants []pull.Want
+	for _, partition := range s.Pulled() {
+		wants = append(wants, pull.Want{Key: partition.Key, Span: last})
+	}
+	for range 3 {
+		for _, result := range e.Panes(t.Context(), store, pairSources, wants) {
+			require.Nil(t, result.Err)
+		}
+	}
+	require.Zero(t, e.Bytes())
 }
 
 // BenchmarkPartitions times one scan for the newest pane. The planner's constants for split summaries are fitted to it.
