@@ -261,3 +261,10 @@ func TestABrokenConnectionIsNoDamage(t *testing.T) {
 	require.Error(t, err)
 	assert.NotErrorIs(t, err, ErrDamaged)
 }
+
+// A node that starts on a full disk cannot make that folder.
+func TestAWriteMakesItsScratchFolder(t *testing.T) {
+	s := newStore(t, buckettest.NewMemory())
+	s.Scratch += "/absent"
+	assert.Len(t, write(t, s, floats("a", 1, 1)), 1)
+}

@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -53,6 +54,10 @@ type indexBuilder struct {
 }
 
 func newIndexBuilder(scratch string, hold *memory.Hold) (*indexBuilder, error) {
+	err := os.MkdirAll(cmp.Or(scratch, os.TempDir()), 0o750)
+	if err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp(scratch, "block-")
 	if err != nil {
 		return nil, err

@@ -41,6 +41,11 @@ func (l *Log) NewFolder() (folder string, done func()) {
 	return folder, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		u := l.uploads[folder]
+		if u != nil && !u.finished && len(u.begun) > 0 {
+			l.abandoned = append(l.abandoned, folder)
+			l.sweepWanted.Send()
+		}
 		delete(l.uploads, folder)
 	}
 }

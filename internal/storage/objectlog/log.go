@@ -86,17 +86,18 @@ type Log struct {
 	sweeper sweeper
 	pages   pageCache
 
-	mu       sync.Mutex
-	manifest *manifest // The last one that passed the fence.
-	tail     []span    // The durable segments after manifest.Base. The last may not be applied yet.
-	head     RecordID  // The last record that was applied.
-	gaps     []storedGap
-	newGaps  []queuedGap
-	queue    queue
-	round    *round // What the next look at the fence will confirm.
-	counter  uint64 // The last number that this epoch gave to a manifest, a page or a folder.
-	uploads  map[string]*upload
-	trouble  error // The last failure of the bucket, until a segment is next acknowledged.
+	mu        sync.Mutex
+	manifest  *manifest // The last one that passed the fence.
+	tail      []span    // The durable segments after manifest.Base. The last may not be applied yet.
+	head      RecordID  // The last record that was applied.
+	gaps      []storedGap
+	newGaps   []queuedGap
+	queue     queue
+	round     *round // What the next look at the fence will confirm.
+	counter   uint64 // The last number that this epoch gave to a manifest, a page or a folder.
+	uploads   map[string]*upload
+	abandoned []string // The folders that were closed since the last sweep, and that no checkpoint tried to name.
+	trouble   error    // The last failure of the bucket, until a segment is next acknowledged.
 }
 
 // Take makes the caller the owner of a log, and deposes any other. It returns once machine has the whole log. If it

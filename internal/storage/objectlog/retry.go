@@ -2,11 +2,9 @@ package objectlog
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -59,45 +57,6 @@ func read(ctx context.Context, b bucket.Bucket, key string) (object []byte, err 
 		return err
 	})
 	return object, err
-}
-
-// openStream is a Get that is retried. Its body outlives the time limit of the attempt, and fails only if it stalls.
-func openStream(ctx context.Context, b bucket.Bucket, key string, offset, length int64) (opened io.ReadCloser, err error) {
-	err = retry(ctx, func(attempt context.Context) error {
-		streaming, cancel := context.WithCancel(ctx)
-		detach := context.AfterFunc(attempt, cancel)
-		body, err := b.Get(streaming, key, offset, length)
-		if err != nil {
-			return cmp.Or(attempt.Err(), err)
-		}
-		inTime := detach()
-		if !inTime {
-			return errors.Join(attempt.Err(), body.Close())
-		}
-		opened = stream{body: body, cancel: cancel}
-		return nil
-	})
-	return opened, err
-}
-
-type stream struct {
-	body   io.ReadCloser
-	cancel context.CancelFunc
-}
-
-func (s stream) Read(into []byte) (int, error) {
-	watchdog := time.AfterFunc(longestStall, s.cancel)
-	n, err := s.body.Read(into)
-	inTime := watchdog.Stop()
-	if !inTime {
-		return n, fmt.Errorf("the bucket sent nothing for %v", longestStall)
-	}
-	return n, err
-}
-
-func (s stream) Close() error {
-	defer s.cancel()
-	return s.body.Close()
 }
 
 // list goes on where a failed attempt left off, so that a long listing ends too.

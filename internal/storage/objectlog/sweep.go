@@ -67,6 +67,11 @@ func (l *Log) Sweep(ctx context.Context) error {
 		return err
 	}
 
+	l.mu.Lock()
+	abandoned := l.abandoned
+	l.abandoned = nil
+	l.mu.Unlock()
+
 	// The listing comes first. Whatever it shows was begun before the needs are taken, so they account for it.
 	var listed []string
 	for _, dir := range []string{manifestDir, segmentDir, historyDir, dataDir, beatDir} {
@@ -89,13 +94,13 @@ func (l *Log) Sweep(ctx context.Context) error {
 			l.stop(errCloned)
 			return l.Err()
 		case needs.has(dir, n):
-		case dir == dataDir:
+		case dir == dataDir && !slices.Contains(abandoned, n.String()+"/"):
 			data = append(data, key)
 		default:
 			own = append(own, key)
 		}
 	}
-	// Only the Machine's objects can be under a running read.
+	// Only the Machine's objects can be under a running read, and only if a checkpoint once named them.
 	due := append(own, l.sweeper.garbage.update(data, l.options.DeleteAfter)...)
 
 	// Pins come last. A backup whose pin this listing misses reads the manifest above, or a later one.

@@ -53,6 +53,19 @@ func TestAFolderIsKeptWhileItIsOpen(t *testing.T) {
 	})
 }
 
+// A merge that fails for lack of room has filled the disk, and writes fail until its objects are gone.
+func TestAFolderThatNoCheckpointNamedIsDeletedAtOnce(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		o := w.fill()
+		time.Sleep(time.Second)
+		folder, done := o.NewFolder()
+		require.NoError(t, o.Data().Create(t.Context(), folder+"failed/merge", []byte("x")))
+		done()
+		time.Sleep(time.Second)
+		assert.Empty(t, w.Keys("failed/merge"))
+	})
+}
+
 func TestADroppedFolderOutlastsARunningRead(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		o := w.fill()
