@@ -43,5 +43,11 @@ Only `aggregator/endings.go` reads the roster.
 The warning is worked out anew in each round, from the sources that are still silent. So it ends once those are a tenth or fewer, or under 10.
 Keeping it until the last is back would need a record of who was in the outage, and one host that never returned would keep every answer warning for a day.
 
-Silence goes by source. One that drops a metric without staleness markers, and goes on with others, is behind for five minutes and then not counted.
-That includes a host for which only a ruler still writes.
+## By source or by metric
+
+The first version went by source, and kept the metrics that were live at its last sample. An independent test broke that: a rule that keeps `instance`,
+as the node mixin's do, writes the source for the length of its window, and then ends its series. With any window of 5 minutes or more, 0 of 20 lost hosts counted.
+
+Silence now goes by metric. A source can then stop several times, so each group also has the metrics that its sources had stopped before, and a query counts a source at its first.
+The search in the store goes on past recorded names, until it finds a scrape that was left open. A source that is still live is searched only if one of its writers has never answered this aggregator.
+Searching all would read the fleet's whole day at each failover. So a new aggregator misses a metric that stopped while the source's agents went on.

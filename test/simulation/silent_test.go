@@ -44,18 +44,23 @@ func inTwoRegions(t *testing.T, script func(twoRegions)) {
 // report writes one sample for each host of some agents.
 func (s twoRegions) report(agents []*machine, at time.Time, v float64) {
 	for _, m := range agents {
-		var series []rawclient.Series
-		for host := range hostsPerAgent {
-			series = append(series, rawclient.Series{
-				Labels:  labels.FromStrings("__name__", "up", "host", fmt.Sprint(m.id, "-", host)),
-				Samples: []rawclient.Sample{{T: at.UnixMilli(), F: v}},
-			})
-		}
-		life, agent, _ := s.process(m)
-		refusals, err := agent.Write(life.ctx, series)
-		require.NoError(s.t, err)
-		require.Empty(s.t, refusals)
+		s.send(m, m, "up", at, v)
 	}
+}
+
+// send writes a metric for each host of one agent, through another.
+func (s twoRegions) send(of, through *machine, metric string, at time.Time, v float64) {
+	var series []rawclient.Series
+	for host := range hostsPerAgent {
+		series = append(series, rawclient.Series{
+			Labels:  labels.FromStrings("__name__", metric, "host", fmt.Sprint(of.id, "-", host)),
+			Samples: []rawclient.Sample{{T: at.UnixMilli(), F: v}},
+		})
+	}
+	life, agent, _ := s.process(through)
+	refusals, err := agent.Write(life.ctx, series)
+	require.NoError(s.t, err)
+	require.Empty(s.t, refusals)
 }
 
 // run has the hosts of some agents report every half minute.
@@ -139,6 +144,53 @@ func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 		s.run(s.all("agent"), time.Minute)
 		s.requireAbsent(absent{})
 	})
+}
+
+// A rule that keeps the host's label writes that source for as long as its window has samples.
+func TestARulerDoesNotHideASilentRegion(t *testing.T) {
+	for name, last := range map[string]float64{"it ends its series": math.Float64frombits(value.StaleNaN), "it just stops": 1} {
+		t.Run(name, func(t *testing.T) {
+			inTwoRegions(t, func(s twoRegions) {
+				record := func(v float64) {
+					for _, m := range s.west {
+						s.send(m, s.east[0], "host:up:avg1h", time.Now(), v)
+					}
+				}
+				runWithRuler := func(agents []*machine, length time.Duration) {
+					for range length / (30 * time.Second) {
+						record(1)
+						s.run(agents, 30*time.Second)
+					}
+				}
+				forget := func() {
+					for _, m := range s.all("aggregator") {
+						s.wipe(m)
+					}
+				}
+				s.run(s.all("agent"), time.Minute)
+				runWithRuler(s.all("agent"), time.Minute)
+				s.requireAbsent(absent{})
+
+				s.cutWest(true)
+				runWithRuler(s.east, 5*time.Minute)
+				s.requireAbsent(westIsSilent)
+				runWithRuler(s.east, 15*time.Minute)
+				s.requireAbsent(westIsSilent)
+				forget()
+				runWithRuler(s.east, 2*time.Minute)
+				s.requireAbsent(westIsSilent)
+
+				record(last)
+				s.run(s.east, 7*time.Minute)
+				s.requireAbsent(westIsSilent)
+				forget()
+				s.run(s.east, time.Minute)
+				s.requireAbsent(westIsSilent)
+				both := query.Request{Query: "sum(up) or sum(host:up:avg1h)", End: time.Now().UnixMilli()}
+				s.requireAnswer(s.all("engine")[0], both, westIsSilent)
+			})
+		})
+	}
 }
 
 func TestRemovingItsAgentsEndsARegionsSilence(t *testing.T) {

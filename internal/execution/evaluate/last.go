@@ -2,12 +2,12 @@ package evaluate
 
 import (
 	"context"
-	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -15,26 +15,21 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// Ending is how the samples of a source end.
-type Ending struct {
+// Ending is how the samples of each metric of a source end.
+type Ending map[pane.Metric]MetricEnding
+
+// MetricEnding is how the samples of one metric of a source end.
+type MetricEnding struct {
 	// Newest is the time of its last sample, which may be a staleness marker.
 	Newest int64
-	// Unended has, for each metric, the last sample of the series that no staleness marker ends.
-	Unended map[pane.Metric]int64
+	// Unended is the last sample of the series that no staleness marker ends, or 0.
+	Unended int64
+	// Recorded says that its name is a ruler's.
+	Recorded bool
 }
 
-// Left returns the metrics that were still live when the source stopped, and the time of their last sample.
-// There are none if it ended its series.
-func (e Ending) Left() (metrics pane.Metrics, newest int64) {
-	for metric, last := range e.Unended {
-		if last > e.Newest-samples.Silence {
-			metrics = append(metrics, metric)
-			newest = max(newest, last)
-		}
-	}
-	slices.Sort(metrics)
-	return metrics, newest
-}
+// Open reports whether some series was still live at the metric's last sample, and has not been ended.
+func (e MetricEnding) Open() bool { return e.Unended > max(0, e.Newest-samples.Silence) }
 
 // Endings returns the ending of each of the sources that has samples in a span, as far as that span shows it.
 func Endings(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span) (map[plan.Source]Ending, error) {
@@ -45,16 +40,17 @@ func Endings(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 			last = sample
 		}
 		source := sourceLabels.Of(ls)
-		ending, known := endings[source]
-		if !known {
-			ending.Unended = map[pane.Metric]int64{}
+		if endings[source] == nil {
+			endings[source] = Ending{}
 		}
+		name := ls.Get(model.MetricNameLabel)
+		ending := endings[source][pane.MetricOf(name)]
 		ending.Newest = max(ending.Newest, last.T)
+		ending.Recorded = dialect.IsRecorded(name)
 		if !samples.IsStale(last) {
-			metric := pane.MetricOf(ls.Get(model.MetricNameLabel))
-			ending.Unended[metric] = max(ending.Unended[metric], last.T)
+			ending.Unended = max(ending.Unended, last.T)
 		}
-		endings[source] = ending
+		endings[source][pane.MetricOf(name)] = ending
 	})
 	return endings, err
 }

@@ -29,8 +29,8 @@ func TestADeadReplicaIsNeitherBehindNorSilentOnceItsPartnerEndsTheSeries(t *test
 
 		endings, err := evaluate.Endings(t.Context(), memoryOf(t, all...), plan.DefaultSourceLabels(), hostA, pane.Span{From: start, To: start + hour})
 		require.NoError(t, err)
-		left, _ := endings[hostA[0]].Left()
-		require.Len(t, left, c.left, name)
+		require.Len(t, endings[hostA[0]], 1, "no beats")
+		require.Equal(t, c.left > 0, endings[hostA[0]][pane.MetricOf("x")].Open(), name)
 	}
 }
 

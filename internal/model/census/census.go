@@ -70,6 +70,8 @@ type Census struct {
 	bytes   int64
 	// sets has the rows that recent queries have found for a time or for a matcher.
 	sets *lru.Cache[setKey, rowSet]
+	// outages are by region and set of metrics.
+	outages *lru.Cache[[2]string, []Outage]
 }
 
 // placed is a list, and the number of its first row.
@@ -99,7 +101,9 @@ func New(shards ...Shard) *Census {
 	// This is room for some 250 sets.
 	cacheBytes := 256 * (c.rows/8 + 256)
 	c.sets = lru.New[setKey, rowSet](cacheBytes)
-	c.bytes += int64(cacheBytes)
+	const outageBytes = 16 << 10
+	c.outages = lru.New[[2]string, []Outage](outageBytes)
+	c.bytes += int64(cacheBytes + outageBytes)
 	return c
 }
 
@@ -131,10 +135,27 @@ func (c *Census) Count(t int64, selectors ...pane.Selector) Count {
 		metrics = metrics.Union(selector.Metrics())
 	}
 	for _, r := range c.regions {
-		count.Silent += r.silent(metrics, pane.Span{To: t})
-		count.Outages = append(count.Outages, r.outagesOf(metrics, t)...)
+		silent := r.silent(metrics, t)
+		if silent > 0 {
+			count.Silent += silent
+			count.Outages = append(count.Outages, r.largest(c.outagesOf(r, metrics), metrics, t)...)
+		}
 	}
 	return count
+}
+
+func (c *Census) outagesOf(r region, metrics pane.Metrics) []Outage {
+	key := [2]string{r.name}
+	// The outages are the same for all metrics that no live source has stopped.
+	if slices.ContainsFunc(r.Groups, func(g SilentGroup) bool { return g.Kind.Live && g.Metrics.Meets(metrics) }) {
+		key[1] = " " + keyOf(metrics)
+	}
+	outages, known := c.outages.Get(key)
+	if !known {
+		outages = r.outages(metrics)
+		c.outages.Put(key, outages, 192+len(key[1])+64*len(outages))
+	}
+	return outages
 }
 
 // Behind returns the progress of the listed sources that Count counts as behind. Their labels are left open.

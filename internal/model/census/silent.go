@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -24,17 +25,28 @@ const (
 	minute = int64(time.Minute / time.Millisecond)
 )
 
-// Silent counts the sources of one shard that stopped without ending their series. It names none of them.
+// Silent counts the sources of one shard that stopped some metrics without ending their series. It names none of them.
 type Silent struct {
-	// Live counts the shard's other sources that have not ended, whether they are punctual or behind.
+	// Live counts the shard's sources that still write some metric, whether punctually or behind.
 	Live   int           `cbor:",omitempty"`
 	Groups []SilentGroup `cbor:",omitempty"`
 }
 
-// SilentGroup is the silent sources that had one set of metrics.
+// SilentGroup is the sources that stopped one set of metrics at once. A source that stopped several sets is in a group for each.
 type SilentGroup struct {
 	Metrics pane.Metrics `cbor:",omitempty"`
+	// Earlier are the metrics that they had stopped before, if Kind.Later is set.
+	Earlier pane.Metrics `cbor:",omitempty"`
+	Kind    StopKind
 	Stops   []Stop
+}
+
+// StopKind keeps a source from counting twice.
+type StopKind struct {
+	// Later is set unless this is the sources' first stop, and Soon if an outage would count both.
+	Later, Soon bool `cbor:",omitempty"`
+	// Live means that they count in Silent.Live too.
+	Live bool `cbor:",omitempty"`
 }
 
 // Stop is some sources that count as silent from one time on.
@@ -44,24 +56,51 @@ type Stop struct {
 	Sources int
 }
 
-// Stopped is one source that counts as silent from a time on, and the metrics of the series that it left unended.
-type Stopped struct {
-	Since   int64
-	Metrics pane.Metrics
+// Source is what a shard knows of one source.
+type Source struct {
+	// Live means that it still writes some metric.
+	Live bool
+	// Silent has the metrics that it left unended, and from when each counts as silent.
+	Silent map[pane.Metric]int64
 }
 
-// NewSilent counts the stopped sources of a shard, which has so many live ones besides.
-func NewSilent(live int, stopped []Stopped) Silent {
+// NewSilent counts the sources of a shard.
+func NewSilent(sources []Source) (silent Silent) {
 	groups := map[string]SilentGroup{}
-	for _, source := range stopped {
-		key := keyOf(source.Metrics)
-		groups[key] = SilentGroup{source.Metrics, append(groups[key].Stops, Stop{Since: source.Since, Sources: 1})}
+	for _, source := range sources {
+		if source.Live {
+			silent.Live++
+		}
+		for _, g := range source.groups() {
+			key := fmt.Sprint(g.Kind, len(g.Metrics)) + " " + keyOf(g.Metrics) + keyOf(g.Earlier)
+			g.Stops = append(groups[key].Stops, g.Stops...)
+			groups[key] = g
+		}
 	}
-	silent := Silent{Live: live}
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
-		silent.Groups = append(silent.Groups, SilentGroup{groups[key].Metrics, joinStops(1, groups[key])})
+		g := groups[key]
+		g.Stops = joinStops(1, g)
+		silent.Groups = append(silent.Groups, g)
 	}
 	return silent
+}
+
+// groups returns one for each time that the source stopped. Metrics that stopped within a minute, as those of
+// several scrapes do, count from the last of them.
+func (s Source) groups() (groups []SilentGroup) {
+	left := slices.SortedFunc(maps.Keys(s.Silent), func(a, b pane.Metric) int { return cmp.Compare(s.Silent[a], s.Silent[b]) })
+	var earlier pane.Metrics
+	var last int64
+	for len(left) > 0 {
+		n := sort.Search(len(left), func(i int) bool { return s.Silent[left[i]] > s.Silent[left[0]]+minute })
+		since := s.Silent[left[n-1]]
+		kind := StopKind{Later: last != 0, Soon: since-last <= together, Live: s.Live}
+		metrics := slices.Sorted(slices.Values(left[:n]))
+		groups = append(groups, SilentGroup{metrics, earlier, kind, []Stop{{Since: since, Sources: 1}}})
+		earlier = slices.Sorted(slices.Values(slices.Concat(earlier, metrics)))
+		left, last = left[n:], since
+	}
+	return groups
 }
 
 // joinStops returns the stops of some groups in order, with their times rounded down to a step, and one for each time.
@@ -80,24 +119,37 @@ func joinStops(step int64, groups ...SilentGroup) (stops []Stop) {
 
 func (s Silent) bytes() (n int64) {
 	for _, g := range s.Groups {
-		n += int64(groupBytes + indexBytes*len(g.Metrics) + 16*len(g.Stops))
+		n += int64(groupBytes + indexBytes*(len(g.Metrics)+len(g.Earlier)) + 16*len(g.Stops))
 	}
 	return n
 }
 
 // within returns s if it fits. Otherwise its sources count for all metrics, from the start of the minute in which they fell silent.
 func (s Silent) within(bytes int64) Silent {
-	if s.bytes() > bytes && len(s.Groups) > 0 {
-		s.Groups = []SilentGroup{{Stops: joinStops(minute, s.Groups...)}}
+	if s.bytes() <= bytes {
+		return s
 	}
+	var bare []SilentGroup
+	for _, g := range s.Groups {
+		i := slices.IndexFunc(bare, func(other SilentGroup) bool { return other.Kind == g.Kind })
+		if i < 0 {
+			i = len(bare)
+			bare = append(bare, SilentGroup{Kind: g.Kind})
+		}
+		bare[i].Stops = append(bare[i].Stops, g.Stops...)
+	}
+	for i, g := range bare {
+		bare[i].Stops = joinStops(minute, g)
+	}
+	s.Groups = bare
 	return s
 }
 
 // Outage is many sources of a region that fell silent together, and are still silent.
 type Outage struct {
 	Region string
-	// Sources is how many they are, and Live how many of the region are not silent.
-	Sources, Live int
+	// Sources is how many they are, and Of how many the region has with them.
+	Sources, Of int
 	// Since has the times from which the first and the last of them count as silent.
 	Since pane.Span
 }
@@ -110,13 +162,13 @@ func (o Outage) String() string {
 	}
 	stopped := time.UnixMilli(o.Since.From - BehindFor).UTC().Format(time.RFC3339)
 	return fmt.Sprintf("Terrace: %d of %d sources%s fell silent together at about %s, and this answer has nothing of them since. "+
-		"Restore them, or run `terrace node remove` for agents that are gone for good.", o.Sources, o.Sources+o.Live, where, stopped)
+		"Restore them, or run `terrace node remove` for agents that are gone for good.", o.Sources, o.Of, where, stopped)
 }
 
 // region is the silent sources of one region's shards.
 type region struct {
-	groups  []SilentGroup
-	outages []Outage
+	name string
+	Silent
 }
 
 func regionsOf(shards []Shard) (regions []region) {
@@ -126,58 +178,87 @@ func regionsOf(shards []Shard) (regions []region) {
 		byName[shard.Region] = Silent{sum.Live + shard.Silent.Live, append(sum.Groups, shard.Silent.Groups...)}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		regions = append(regions, region{byName[name].Groups, findOutages(name, byName[name])})
+		regions = append(regions, region{name, byName[name]})
 	}
 	return regions
 }
 
-// findOutages slides a window over the stops of a region. Windows with too many sources make one outage if they overlap.
-func findOutages(name string, s Silent) (outages []Outage) {
-	stops := joinStops(1, s.Groups...)
-	first, inWindow := 0, 0
-	// counted is the first stop that is in no outage yet.
-	counted := 0
+// outages slides a window over the stops of a region. Windows with too many sources make one outage if they overlap.
+// A source that still writes takes part only if it has stopped one of the metrics.
+func (r region) outages(metrics pane.Metrics) (outages []Outage) {
+	groups := slices.DeleteFunc(slices.Clone(r.Groups), func(g SilentGroup) bool {
+		if g.Kind.Live {
+			return !g.Metrics.Meets(metrics) || g.Kind.Soon && g.Earlier.Meets(metrics)
+		}
+		return g.Kind.Soon
+	})
+	stops := joinStops(1, groups...)
+	goneAt := map[int64]int{}
+	for _, stop := range joinStops(1, slices.DeleteFunc(groups, func(g SilentGroup) bool { return g.Kind.Live })...) {
+		goneAt[stop.Since] = stop.Sources
+	}
+	// These count the sources before each stop, and those of them that write nothing.
+	stopped, gone := make([]int, len(stops)+1), make([]int, len(stops)+1)
+	for i, stop := range stops {
+		stopped[i+1] = stopped[i] + stop.Sources
+		gone[i+1] = gone[i] + goneAt[stop.Since]
+	}
+	between := func(first, last int) Outage {
+		since := pane.Span{From: stops[first].Since, To: stops[last].Since}
+		return Outage{r.name, stopped[last+1] - stopped[first], r.Live + gone[last+1] - gone[first], since}
+	}
+
+	// The last outage has the stops from began to ended.
+	first, began, ended := 0, 0, -1
 	for last, stop := range stops {
-		inWindow += stop.Sources
 		for stop.Since-stops[first].Since > together {
-			inWindow -= stops[first].Sources
 			first++
 		}
-		if inWindow < leastOutage || inWindow*outageShare <= s.Live+inWindow {
+		window := between(first, last)
+		if window.Sources < leastOutage || window.Sources*outageShare <= window.Of {
 			continue
 		}
-		if first >= counted {
-			outages = append(outages, Outage{Region: name, Live: s.Live, Since: pane.Span{From: stops[first].Since}})
-			counted = first
+		if first > ended {
+			began = first
+			outages = append(outages, Outage{})
 		}
-		outage := &outages[len(outages)-1]
-		outage.Since.To = stop.Since
-		for ; counted <= last; counted++ {
-			outage.Sources += stops[counted].Sources
-		}
+		ended = last
+		outages[len(outages)-1] = between(began, ended)
 	}
 	return outages
 }
 
-// silent counts the sources with one of the metrics that fell silent in a span.
-func (r region) silent(metrics pane.Metrics, span pane.Span) (n int) {
-	for _, g := range r.groups {
-		if !g.Metrics.Meets(metrics) {
-			continue
-		}
-		for _, stop := range g.Stops {
-			if has(span, stop.Since) {
-				n += stop.Sources
-			}
+// stoppedIn counts the group's sources that fell silent in a span.
+func (g SilentGroup) stoppedIn(span pane.Span) (n int) {
+	for _, stop := range g.Stops {
+		if has(span, stop.Since) {
+			n += stop.Sources
 		}
 	}
 	return n
 }
 
-// outagesOf returns the region's largest outage that has taken a source of the metrics by t, if there is one.
-func (r region) outagesOf(metrics pane.Metrics, t int64) []Outage {
-	shown := slices.DeleteFunc(slices.Clone(r.outages), func(o Outage) bool {
-		return r.silent(metrics, o.Since.Intersect(pane.Span{To: t})) == 0
+// silent counts the sources that are silent at t for one of the metrics, each at its first such stop.
+func (r region) silent(metrics pane.Metrics, t int64) (n int) {
+	for _, g := range r.Groups {
+		counted := g.Kind.Later && g.Earlier.Meets(metrics)
+		if !counted && g.Metrics.Meets(metrics) {
+			n += g.stoppedIn(pane.Span{To: t})
+		}
+	}
+	return n
+}
+
+// largest returns the largest of the region's outages that has taken a source of the metrics by t, if there is one.
+func (r region) largest(outages []Outage, metrics pane.Metrics, t int64) []Outage {
+	shown := slices.DeleteFunc(slices.Clone(outages), func(o Outage) bool {
+		return !slices.ContainsFunc(r.Groups, func(g SilentGroup) bool {
+			span := o.Since
+			if g.Kind.Soon { // The outage has the stop before this one.
+				span.To += together
+			}
+			return g.Metrics.Meets(metrics) && g.stoppedIn(span.Intersect(pane.Span{To: t})) > 0
+		})
 	})
 	if len(shown) == 0 {
 		return nil

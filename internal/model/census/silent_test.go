@@ -12,15 +12,16 @@ import (
 const noon = 1799150400_000
 
 // stopping returns sources of a metric that count as silent one after another.
-func stopping(sources int, first, gap int64, metric string) (all []Stopped) {
+func stopping(sources int, first, gap int64, metric string) (all []Source) {
 	for i := range int64(sources) {
-		all = append(all, Stopped{first + i*gap, pane.MetricsOf(metric)})
+		all = append(all, Source{Silent: map[pane.Metric]int64{pane.MetricOf(metric): first + i*gap}})
 	}
 	return all
 }
 
-func shardOf(region string, live int, stopped ...[]Stopped) Shard {
-	return Shard{region, Report{Silent: NewSilent(live, slices.Concat(stopped...))}}
+func shardOf(region string, live int, stopped ...[]Source) Shard {
+	sources := append(slices.Concat(stopped...), slices.Repeat([]Source{{Live: true}}, live)...)
+	return Shard{region, Report{Silent: NewSilent(sources)}}
 }
 
 func named(metric string) pane.Selector { return pane.Selector{equal("__name__", metric)} }
@@ -73,4 +74,28 @@ func TestSilentSourcesCountForTheirMetricsFromWhenTheyFellSilent(t *testing.T) {
 	bare := New(shard).Count(noon, named("up"))
 	require.Equal(t, 14, bare.Silent, "without room for metrics, all count")
 	require.Len(t, bare.Outages, 1)
+}
+
+func TestASourceThatStopsItsMetricsOneByOneCountsOnce(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		silent := map[pane.Metric]int64{pane.MetricOf("up"): noon, pane.MetricOf("soon"): noon + 3*minute, pane.MetricOf("late"): noon + 30*minute}
+		shard := shardOf("eu", 8, slices.Repeat([]Source{{Live: live, Silent: silent}}, 12))
+		require.Equal(t, Count{}, New(shard).Count(noon+minute, named("late")))
+		for _, room := range []int64{1 << 20, 1} {
+			c := New(Shard{"eu", sent(t, shard.Within(room))})
+			for _, selectors := range [][]pane.Selector{{named("up")}, {named("soon")}, {named("late")}, {named("up"), named("soon"), named("late")}, {nil}} {
+				count := c.Count(noon+60*minute, selectors...)
+				require.Equal(t, 12, count.Silent)
+				require.Len(t, count.Outages, 1)
+				require.Contains(t, count.Outages[0].String(), "12 of 20 sources")
+			}
+		}
+	}
+}
+
+func TestAMetricThatHostsHaveDroppedIsNoOutageOfOthers(t *testing.T) {
+	dropped := Source{Live: true, Silent: map[pane.Metric]int64{pane.MetricOf("renamed"): noon}}
+	c := New(shardOf("eu", 0, slices.Repeat([]Source{dropped}, 50), stopping(1, noon, 0, "up")))
+	require.Equal(t, Count{Silent: 1}, c.Count(noon, named("up")))
+	require.Len(t, c.Count(noon, named("renamed")).Outages, 1)
 }

@@ -5,6 +5,7 @@ package dialect
 
 import (
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -131,4 +132,10 @@ func Tokens(text string) (n int) {
 		}
 	}
 	return n
+}
+
+// IsRecorded reports whether a metric's name is a ruler's. Prometheus reserves the colon for recording rules,
+// and every ruler writes the state of its alerts under two fixed names.
+func IsRecorded(name string) bool {
+	return strings.Contains(name, ":") || name == "ALERTS" || name == "ALERTS_FOR_STATE"
 }

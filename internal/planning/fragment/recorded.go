@@ -34,8 +34,7 @@ func (x *Index) selectsRecorded(matchers []*labels.Matcher) bool {
 	return slices.ContainsFunc(onName, namesRecorded) || len(onName) > 0 && slices.ContainsFunc(x.recorded, selects)
 }
 
-// namesRecorded knows the names of rules that are not in the plan: Prometheus reserves the colon for
-// recording rules, and every ruler writes the state of its alerts under two fixed names.
+// namesRecorded knows the names of rules that are not in the plan.
 func namesRecorded(m *labels.Matcher) bool {
 	names := m.SetMatches()
 	if m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp && len(names) == 0 {
@@ -43,7 +42,5 @@ func namesRecorded(m *labels.Matcher) bool {
 	} else if m.Type != labels.MatchRegexp {
 		return false
 	}
-	return slices.ContainsFunc(names, func(name string) bool {
-		return strings.Contains(name, ":") || name == "ALERTS" || name == "ALERTS_FOR_STATE"
-	})
+	return slices.ContainsFunc(names, dialect.IsRecorded)
 }

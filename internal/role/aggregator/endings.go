@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 
@@ -23,6 +22,7 @@ func sightings(v view, learned []news) []sighting {
 	all := make([]sighting, len(learned))
 	for i, c := range v.contributors {
 		all[i] = sighting{sources: c.sourceNames(), progress: learned[i].behind, changed: learned[i].changed.Times()}
+		all[i].unheardWriter = slices.ContainsFunc(c.writers, func(w *writer) bool { return !w.answered && w.resting() })
 	}
 	return all
 }
@@ -60,10 +60,12 @@ func removedSources(roster *plan.Roster) map[plan.Source]bool {
 	return removed
 }
 
-// findEndings is silences.find. It searches backwards, so it reads only the last hour of any source.
+// findEndings is silences.find. It searches backwards for the last scrape of each source that left series open.
+// What a ruler has written for the source since does not end the search.
 func (a *Aggregator) findEndings(ctx context.Context, sources []plan.Source, from int64) (map[plan.Source]evaluate.Ending, error) {
 	ctx = schedule.With(ctx, schedule.Repair)
 	endings := map[plan.Source]evaluate.Ending{}
+	lately := a.now().Add(-restAfter).UnixMilli()
 	to, width := a.now().UnixMilli()+searchAhead, int64(firstSearch)
 	for len(sources) > 0 && to >= from {
 		start := max(from, to-width+1)
@@ -75,9 +77,19 @@ func (a *Aggregator) findEndings(ctx context.Context, sources []plan.Source, fro
 		if err != nil {
 			return nil, err
 		}
-		maps.DeleteFunc(found, func(_ plan.Source, ending evaluate.Ending) bool { return ending.Newest < start })
-		maps.Copy(endings, found)
-		sources = slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return found[source].Newest != 0 })
+		stopped := map[plan.Source]bool{}
+		for source, metrics := range found {
+			if endings[source] == nil {
+				endings[source] = evaluate.Ending{}
+			}
+			for metric, ending := range metrics {
+				if ending.Newest >= max(start, endings[source][metric].Newest) {
+					endings[source][metric] = ending
+					stopped[source] = stopped[source] || ending.Open() && !ending.Recorded && ending.Unended < lately
+				}
+			}
+		}
+		sources = slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return stopped[source] })
 		to, width = start-1, min(2*width, longestSearch)
 	}
 	return endings, nil

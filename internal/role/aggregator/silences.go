@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -27,6 +28,8 @@ const (
 	lookUpBatch               = 64
 	// silentAhead is how long before it counts as silent a source is reported so. Raw answers are newer than the last round.
 	silentAhead = 60_000
+	// remembered is how long after it falls silent a metric is sure to be in a round's progress.
+	remembered = 4 * 60_000
 
 	nothingUnread = math.MaxInt64
 )
@@ -38,24 +41,32 @@ type silences struct {
 
 	mu      sync.Mutex
 	sources map[plan.Source]*heard
+	// now is the time of the last round.
+	now int64
 	// looking is set while a look-up runs. lookedUp is when the last one ended, and failed whether it did so in error.
 	looking  bool
 	lookedUp time.Time
 	failed   bool
 }
 
-// heard is what is known of one source's last samples.
+// heard is what is known of one source's last samples. It goes by metric, since a ruler may write a source whose host is gone.
 type heard struct {
-	// live means that the last round found it punctual or behind.
+	// live means that the last round found some metric punctual or behind. until is when that would end.
 	live    bool
+	until   int64
 	removed bool
-	// newest is the time of its last known sample. since is when it counts as silent, or 0 if it has ended its series.
-	newest, since int64
-	// metrics are those that it left unended. They are kept only once it is silent, or nearly.
-	metrics pane.Metrics
+	// newest is the time of its last known sample.
+	newest int64
+	// silent has when each metric counts as silent, if that is past or near. listed are those of them that the last round had.
+	silent map[pane.Metric]int64
+	listed pane.Metrics
 	// unread is the time from which it may have samples that the rest does not reflect. pressing means that this is likely.
 	unread   int64
 	pressing bool
+	// searched is set once its last day has been taken as unread.
+	searched bool
+	// known is set after its first round.
+	known bool
 }
 
 // sighting is what a round learned of some sources.
@@ -65,6 +76,8 @@ type sighting struct {
 	progress []pane.Progress
 	// changed has the times of all that was written to any of them since the last round.
 	changed pane.Spans
+	// unheardWriter means that one of their writers stopped before the first round. Others may keep them live.
+	unheardWriter bool
 }
 
 // note takes in a round. Its sightings have all the shard's sources, and removed those of agents that are gone for good.
@@ -80,46 +93,91 @@ func (s *silences) note(sightings []sighting, removed map[plan.Source]bool, now 
 		for _, source := range seen.sources {
 			h := s.sources[source]
 			if h == nil {
-				h = &heard{unread: now - census.SilentFor, pressing: true}
+				h = &heard{silent: map[pane.Metric]int64{}, unread: nothingUnread}
 			}
 			h.removed = removed[source]
-			h.note(progress[source], seen.changed, now)
+			h.note(progress[source], seen, now)
 			next[source] = h
 		}
 	}
-	s.sources = next
+	s.sources, s.now = next, now
 }
 
-func (h *heard) note(p pane.Progress, changed pane.Spans, now int64) {
-	var since int64
+func (h *heard) note(p pane.Progress, seen sighting, now int64) {
+	var until int64
 	for _, lag := range p.Lags {
-		since = max(since, lag.Spans.Hull().To+1)
+		until = max(until, silentFrom(lag))
 	}
+	h.noteMetrics(p.Lags, now)
 	switch {
-	case since > now, h.live && since >= h.since:
-		// It is live, or has just been seen to fall silent.
-		*h = heard{live: since > now, removed: h.removed, newest: samples.Newest(p), since: since, unread: nothingUnread}
-		if since <= now+silentAhead {
-			h.metrics = unended(p)
-		}
-	case h.live:
+	case until > now:
+	case h.live && until < h.until:
 		// Most likely it has ended its series. But its agent may only have forgotten it.
-		*h = heard{removed: h.removed, newest: h.newest, unread: h.newest, pressing: h.since <= now+silentAhead}
-	default:
-		h.suspect(changed, now)
+		h.reread(h.newest, h.until <= now+silentAhead)
+	case !h.live:
+		h.suspect(seen.changed, now)
 	}
+	h.live, h.until = until > now, until
+	h.newest = max(h.newest, samples.Newest(p))
+	if !h.searched && (seen.unheardWriter || !h.live && !h.known) {
+		h.searched = true
+		h.reread(now-census.SilentFor, true)
+	}
+	h.known = true
 }
 
-// unended returns the metrics that were live at a source's last sample.
-func unended(p pane.Progress) (metrics pane.Metrics) {
-	newest := samples.Newest(p)
-	for _, lag := range p.Lags {
-		if lag.Spans.Hull().To >= newest {
-			metrics = append(metrics, lag.Metrics...)
+func silentFrom(lag pane.Lag) int64 { return lag.Spans.Hull().To + 1 }
+
+// noteMetrics takes in the metrics that are falling silent, and those that are back.
+func (h *heard) noteMetrics(lags []pane.Lag, now int64) {
+	// An agent may have forgotten the staleness marker that followed an older sample.
+	lags = slices.DeleteFunc(slices.Clone(lags), func(lag pane.Lag) bool { return silentFrom(lag) < now-remembered })
+	// A metric may be in several lags, and the last to end counts.
+	slices.SortFunc(lags, func(a, b pane.Lag) int { return cmp.Compare(silentFrom(a), silentFrom(b)) })
+	var listed pane.Metrics
+	for _, lag := range lags {
+		since := silentFrom(lag)
+		if since > now+silentAhead && len(h.silent) == 0 {
+			break
+		}
+		for _, metric := range lag.Metrics {
+			delete(h.silent, metric)
+			if since <= now+silentAhead {
+				h.silent[metric] = since
+				listed = append(listed, metric)
+			}
 		}
 	}
-	slices.Sort(metrics)
-	return slices.Compact(metrics)
+	slices.Sort(listed)
+
+	// A metric that leaves the list early has been ended, or its agent has lost its disk.
+	for _, metric := range h.listed {
+		_, stays := slices.BinarySearch(listed, metric)
+		since, silent := h.silent[metric]
+		if silent && !stays && since >= now-remembered {
+			h.reread(min(h.newest, since-census.BehindFor), true)
+		}
+	}
+	h.listed = listed
+	maps.DeleteFunc(h.silent, func(_ pane.Metric, since int64) bool { return since-census.BehindFor <= now-census.SilentFor })
+}
+
+// reread has the source's samples from a time on looked up.
+func (h *heard) reread(from int64, pressing bool) {
+	h.unread = min(h.unread, from)
+	h.pressing = h.pressing || pressing
+}
+
+// ended takes in what a look-up found. A round may have learned more meanwhile, and the next corrects that.
+func (h *heard) ended(ending evaluate.Ending, now int64) {
+	for metric, e := range ending {
+		h.newest = max(h.newest, e.Newest)
+		delete(h.silent, metric)
+		since := e.Unended + census.BehindFor
+		if e.Open() && (since <= now+silentAhead || !h.live) {
+			h.silent[metric] = since
+		}
+	}
 }
 
 // suspect takes in writes that may be those of a source that is not live. If they are recent and its own, they can
@@ -130,9 +188,8 @@ func (h *heard) suspect(changed pane.Spans, now int64) {
 		return
 	}
 	late := changed[0].From <= now-census.BehindFor
-	if late || h.since != 0 {
-		h.unread = min(h.unread, changed[0].From)
-		h.pressing = h.pressing || late
+	if late || len(h.silent) > 0 {
+		h.reread(changed[0].From, late)
 	}
 }
 
@@ -204,14 +261,8 @@ func (s *silences) lookUpBatch(ctx context.Context, batch []plan.Source, unread 
 	for _, source := range batch {
 		delete(unread, source)
 		h := s.sources[source]
-		ending, found := endings[source]
-		if !found || h == nil || h.live || ending.Newest < h.newest {
-			continue
-		}
-		metrics, last := ending.Left()
-		h.newest, h.metrics, h.since = ending.Newest, metrics, 0
-		if len(metrics) > 0 {
-			h.since = last + census.BehindFor
+		if h != nil {
+			h.ended(endings[source], s.now)
 		}
 	}
 	return nil
@@ -223,26 +274,21 @@ func (s *silences) endLookUp(unread map[plan.Source]int64, err error) {
 	defer s.mu.Unlock()
 	s.looking, s.lookedUp, s.failed = false, time.Now(), err != nil
 	for source, from := range unread {
-		if h := s.sources[source]; h != nil && !h.live {
-			h.unread = min(h.unread, from)
+		if h := s.sources[source]; h != nil {
+			h.reread(from, false)
 		}
 	}
 }
 
-// count returns the sources that are silent at a time, or nearly.
-func (s *silences) count(now int64) census.Silent {
+// count returns the sources that were silent at the last round, or nearly.
+func (s *silences) count() census.Silent {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	live := 0
-	var stopped []census.Stopped
+	var sources []census.Source
 	for _, h := range s.sources {
-		switch {
-		case h.since == 0 || h.removed || !h.live && h.newest <= now-census.SilentFor:
-		case len(h.metrics) == 0 || h.since > now+silentAhead:
-			live++
-		default:
-			stopped = append(stopped, census.Stopped{Since: h.since, Metrics: h.metrics})
+		if !h.removed {
+			sources = append(sources, census.Source{Live: h.until > s.now+silentAhead, Silent: h.silent})
 		}
 	}
-	return census.NewSilent(live, stopped)
+	return census.NewSilent(sources)
 }

@@ -191,7 +191,7 @@ func TestPromises(t *testing.T) {
 
 func TestAResponseWarnsOfASilentRegion(t *testing.T) {
 	w := httptest.NewRecorder()
-	outage := census.Outage{Region: "west", Sources: 12, Live: 3}
+	outage := census.Outage{Region: "west", Sources: 12, Of: 15}
 	respond(w, &query.Answer{Origin: query.FromRaw, SourcesSilent: 12, Outages: []census.Outage{outage}}, "", func(out *encoder) { out.raw(`1`) })
 	var got reply
 	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))
