@@ -35,6 +35,9 @@ A cut or a roll-up that can never fit keeps the node full for good. A review fou
 | A long label that many series share | Definitions were whole labels under Snappy, and were expanded to be written or read. | They spell each distinct label out once. |
 | Scattered samples | Headers outgrew their 12 KiB, and no cut frees them. | Past 35% of the memory, they are made coarser. |
 
+A takeover had no bound either, so a smaller node could load a log that it could never cut. It now gives up at 115%.
+A limit alone would refuse a full log on the very node that wrote it, since stored segments are not merged as those in memory are. So a load merges them once memory is filling.
+
 ## What remains
 
 A flood of sources keeps new hosts out until retention removes them, or the ceiling is raised. Nothing removes a source sooner, since its samples would then be in no roster.

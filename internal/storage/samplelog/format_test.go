@@ -37,7 +37,7 @@ func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 	replayed := &state{}
 	require.NoError(t, replayed.apply(objectlog.RecordID{Seq: 7, Nonce: 8, Time: 9, Digest: 10}, must(decodeRecord([]byte(recordV1)))))
 	require.Equal(t, []description{{"cpu", metadata.Metadata{Type: "gauge", Help: "Load."}}}, replayed.families.list())
-	loader := &rowLoader{state: &state{}, withHeaders: true}
+	loader := &rowLoader{state: &state{}, withHeaders: true, resources: NewResources(ResourceConfig{})}
 	require.NoError(t, decodePiece([]byte(pieceV1), loader.load))
 
 	gauge := &histogram.FloatHistogram{

@@ -104,7 +104,7 @@ func FuzzPiece(f *testing.F) {
 	addWithHugeNumbers(f, piece.data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireBounded(t, data, func() {
-			loader := &rowLoader{state: &state{}, withHeaders: true}
+			loader := &rowLoader{state: &state{}, withHeaders: true, resources: NewResources(ResourceConfig{})}
 			err := decodePiece(data, loader.load)
 			if err != nil {
 				return

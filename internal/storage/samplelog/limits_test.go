@@ -288,3 +288,42 @@ func TestScatteredSamplesNeverFillTheNodeWithHeaders(t *testing.T) {
 		w.requireCovered(w.headersAfter(objectlog.Position{}), sent)
 	})
 }
+
+func TestAFullLogOpensWithTheSameMemoryAndIsRefusedWithLess(t *testing.T) {
+	const budget = 1 << 20
+	for name, failing := range map[string]string{"in roll-ups": "/index", "in records": "/data/"} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{RollUpEvery: time.Second}, func(w *world) {
+				w.withMemory(budget)
+				w.fail(failing)
+				var scrape []series.Series
+				for round := 0; ; round++ {
+					if round%60 == 0 {
+						scrape = nil
+						for pod := range 500 {
+							scrape = append(scrape, floats(fmt.Sprintf(`cpu{host="%d",pod="%d"}`, round, pod), 1e12, 0))
+						}
+					}
+					for _, s := range scrape {
+						s.Samples[0].T = now()
+					}
+					_, err := w.Write(w.ctx, Write{Series: scrape})
+					if err != nil {
+						require.ErrorIs(w.t, err, memory.ErrShort)
+						break
+					}
+					time.Sleep(time.Second)
+				}
+				stored := read(w.t, w.look(), 0, math.MaxInt64)
+				w.Close()
+
+				w.config.Resources = NewResources(ResourceConfig{Bytes: budget / 2})
+				require.ErrorIs(w.t, w.tryTakeOver(), memory.ErrShort)
+				require.Zero(w.t, w.config.Resources.Bytes())
+				w.withMemory(budget)
+				w.requireStored(stored...)
+				require.Empty(w.t, w.look().Head().Gaps)
+			})
+		})
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
@@ -54,7 +56,18 @@ func (m *machine) Apply(r objectlog.Record) (err error) {
 			l.noteUntidy(s.sources.get(decoded.updates[i].source))
 		}
 	})
-	return err
+	if err != nil || r.Local != nil || r.Gap != nil {
+		return err
+	}
+	return l.checkReplayFits()
+}
+
+// checkReplayFits first merges what the last owner had merged, so that a log fits wherever it did before.
+func (l *Log) checkReplayFits() error {
+	if !l.resources.isFilling() {
+		return nil
+	}
+	return errors.Join(l.tidy(context.Background()), l.resources.admitLoading())
 }
 
 // Load runs before anything else can reach the Log.
@@ -67,42 +80,46 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 		return err
 	}
 	s := &state{applied: c.Through, archive: c.Archive}
-	err = s.loadRollUps(ctx, data, c.RollUps)
+	loader := &rowLoader{state: s, resources: m.log.resources}
+	defer loader.resources.update(&loader.reported, usage{})
+	err = loader.loadRollUps(ctx, data, c.RollUps)
 	if err != nil {
 		return err
 	}
 	for _, src := range s.sources.all() {
 		src = src.copy()
 		src.noteBlocks(s.Cut)
-		src.history = src.history.thinned(s.applied.Time)
-		src.historyBytes = src.history.coarsen(m.log.resources.maxHeaderBytes(s.tableBytes))
+		src.thin(s.applied.Time, loader.resources)
 		s.put(src)
+		m.log.noteUntidy(src)
 	}
-	m.log.state = s
+	m.log.change(func(live *state) { *live = *s })
 	m.log.saved = saved{through: c.Through, rollUps: c.RollUps, metadataChanges: s.families.changes}
 	m.log.rollUps = len(c.RollUps)
 	return nil
 }
 
 // loadRollUps takes roll-ups in order, and the pieces of each side by side, since no two of those share a source.
-func (s *state) loadRollUps(ctx context.Context, data bucket.Bucket, rollUps []rollUp) error {
-	pieces, err := readPieces(ctx, data, rollUps)
-	if err != nil {
-		return err
-	}
-	loader := &rowLoader{state: s}
+func (l *rowLoader) loadRollUps(ctx context.Context, data bucket.Bucket, rollUps []rollUp) error {
+	nextPiece, stop := iter.Pull2(readPieces(ctx, data, rollUps))
+	defer stop()
 	for i, r := range rollUps {
 		later := rollUps[i+1:]
-		loader.withHeaders = !slices.ContainsFunc(later, func(r rollUp) bool { return r.Full })
-		var loads errgroup.Group
-		loads.SetLimit(runtime.GOMAXPROCS(0))
-		for _, piece := range pieces[i] {
-			loads.Go(func() error { return decodePiece(piece, loader.load) })
+		l.withHeaders = !slices.ContainsFunc(later, func(r rollUp) bool { return r.Full })
+		loads, loading := errgroup.WithContext(ctx)
+		loads.SetLimit(min(runtime.GOMAXPROCS(0), transfers))
+		for n := 0; n < r.Pieces && loading.Err() == nil; n++ {
+			piece, err, _ := nextPiece()
+			loads.Go(func() error {
+				if err != nil {
+					return err
+				}
+				return decodePiece(piece, l.load)
+			})
 		}
 		err := errors.Join(loads.Wait(), ctx.Err())
-		pieces[i] = nil
 		if err == nil && r.Metadata && !slices.ContainsFunc(later, func(r rollUp) bool { return r.Metadata }) {
-			err = s.loadMetadata(ctx, data, r)
+			err = l.state.loadMetadata(ctx, data, r)
 		}
 		if err != nil {
 			return fmt.Errorf("loading the roll-up in %s: %w", r.Folders[0], err)
@@ -117,11 +134,15 @@ type rowLoader struct {
 	withHeaders bool
 	mu          sync.Mutex
 	state       *state
+	resources   *Resources
+	reported    usage
+	untidy      []plan.Source
 }
 
 func (l *rowLoader) load(r row) error {
 	l.mu.Lock()
-	src, cut := l.state.edit(r.name, r.home), l.state.Cut
+	src := l.state.edit(r.name, r.home)
+	cut, now := l.state.Cut, l.state.applied.Time
 	l.mu.Unlock()
 	for _, a := range r.additions {
 		if a.period <= cut {
@@ -142,12 +163,42 @@ func (l *rowLoader) load(r row) error {
 		src.home, src.first, src.mended, src.writers = r.home, r.first, r.mended, r.writers
 		src.history = append(src.history, r.history...)
 	}
-	if l.withHeaders || len(src.parts) > 0 {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.state.put(src)
+	if len(src.history) > 4*exactHeaders {
+		src.thin(now, l.resources)
 	}
-	return nil
+	if !l.withHeaders && len(src.parts) == 0 {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.put(src)
+	if src.isUntidy() {
+		l.untidy = append(l.untidy, src.name)
+	}
+	// Unless memory is filling, merging is left until the log serves.
+	for len(l.untidy) > 0 && l.resources.isFilling() {
+		merged := l.state.sources.get(l.untidy[0]).copy()
+		l.untidy = l.untidy[1:]
+		for i := range merged.parts {
+			err := merged.parts[i].mergeAllDue()
+			if err != nil {
+				return err
+			}
+		}
+		l.put(merged)
+	}
+	return l.resources.admitLoading()
+}
+
+// put must be called with l.mu held.
+func (l *rowLoader) put(src *source) {
+	l.state.put(src)
+	l.resources.update(&l.reported, usage{all: l.state.tailBytes + l.state.tableBytes, table: l.state.tableBytes})
+}
+
+func (s *source) thin(now int64, resources *Resources) {
+	s.history = s.history.thinned(now)
+	s.historyBytes = s.history.coarsen(resources.maxHeaderBytes())
 }
 
 func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, r rollUp) error {
@@ -162,21 +213,40 @@ func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, r rollUp) 
 	return s.families.decode(body)
 }
 
-// readPieces returns the pieces of each roll-up.
-func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) ([][][]byte, error) {
-	pieces := make([][][]byte, len(rollUps))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(transfers)
-	for i, r := range rollUps {
-		pieces[i] = make([][]byte, r.Pieces)
-		for number := range r.Pieces {
-			reads.Go(func() (err error) {
-				pieces[i][number], err = r.read(ctx, data, pieceName(number))
-				return err
-			})
+// readPieces yields the pieces of some roll-ups in order, and reads a few ahead.
+func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		type result struct {
+			piece []byte
+			err   error
+		}
+		var ahead []chan result
+		yieldFirst := func() bool {
+			first := <-ahead[0]
+			ahead = ahead[1:]
+			return yield(first.piece, first.err)
+		}
+		for _, r := range rollUps {
+			for number := range r.Pieces {
+				if len(ahead) == transfers && !yieldFirst() {
+					return
+				}
+				done := make(chan result, 1)
+				ahead = append(ahead, done)
+				readers.Go(func() {
+					piece, err := r.read(ctx, data, pieceName(number))
+					done <- result{piece, err}
+				})
+			}
+		}
+		for more := true; more && len(ahead) > 0; {
+			more = yieldFirst()
 		}
 	}
-	return pieces, reads.Wait()
 }
 
 // read returns the body of the first sound copy of an object.

@@ -57,6 +57,8 @@ const (
 	// At cutPercent the logs cut early. At newSeriesPercent new series wait for that, and at 100% all writes do.
 	cutPercent       = 70
 	newSeriesPercent = 85
+	// A log that is being loaded may pass 100% by so much, since it is not laid out just as its last owner had it.
+	loadingSlackPercent = 15
 
 	maxWindowCacheBytes    = 256 << 20
 	defaultBlockCacheBytes = 64 << 20
@@ -96,9 +98,8 @@ func (r *Resources) hasRoomForSeries(more int64) bool { return r.Series()+more <
 func (r *Resources) hasRoomForSource() bool { return r.tables.Load() < r.percent(tablePercent) }
 
 // maxHeaderBytes bounds the headers of one source, once the tables have outgrown what was reserved for them.
-// unreported is the size of a table that is being loaded.
-func (r *Resources) maxHeaderBytes(unreported int64) int {
-	if r.tables.Load()+unreported > r.percent(coarsePercent) {
+func (r *Resources) maxHeaderBytes() int {
+	if r.tables.Load() > r.percent(coarsePercent) {
 		return liveSourceBytes
 	}
 	return math.MaxInt
@@ -109,11 +110,22 @@ func (r *Resources) maxMetadataBytes() int {
 	return int(min(r.percent(metadataPercent)/max(r.logs.Load(), 1), maxMetadataBytes))
 }
 
+func (r *Resources) isFilling() bool { return r.used.Load() > r.percent(cutPercent) }
+
+// admitLoading ends a takeover that has passed the room. A node that kept such a log could never cut it.
+func (r *Resources) admitLoading() error {
+	if r.used.Load()-r.config.Bytes <= r.percent(loadingSlackPercent) {
+		return nil
+	}
+	r.refused.Store(true)
+	return fmt.Errorf("%w: the log's newest samples do not fit; raise --max-memory to what its last owner had", memory.ErrShort)
+}
+
 // wantsCut reports whether memory is filling, and a log with so large a tail should be among those that free some.
 func (r *Resources) wantsCut(tailBytes int64) bool {
 	tails := r.tails.Load()
 	worthIt := tails > r.percent(5) && tailBytes*r.logs.Load() >= tails
-	return worthIt && (r.refused.Load() || r.used.Load() > r.percent(cutPercent))
+	return worthIt && (r.refused.Load() || r.isFilling())
 }
 
 // admit refuses a record if there is no room for it until a cut.

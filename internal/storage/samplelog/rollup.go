@@ -157,7 +157,7 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 		if err != nil {
 			return nil, err
 		}
-		rolled, err := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time, l.resources.maxHeaderBytes(0))
+		rolled, err := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time, l.resources.maxHeaderBytes())
 		if err != nil {
 			return nil, err
 		}

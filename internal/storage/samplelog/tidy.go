@@ -60,6 +60,18 @@ func (l *Log) mergeSome(name plan.Source) (bool, error) {
 	return false, nil
 }
 
+// mergeAllDue is for a part that nobody reads yet.
+func (p *part) mergeAllDue() error {
+	for from, to := p.dueMerge(); from < to; from, to = p.dueMerge() {
+		merged, err := mergeSegments(p.segments[from:to])
+		if err != nil {
+			return err
+		}
+		p.replace(from, to, merged)
+	}
+	return nil
+}
+
 func (s *source) isUntidy() bool {
 	for i := range s.parts {
 		p := &s.parts[i]
