@@ -12,8 +12,8 @@ import (
 // While the raw store is down, one dead agent stops all rounds. A minute later every pane is past max_lag, and raw cannot
 // stand in. Whoever is on call is then better served by a graph that says how old it is than by a refusal.
 
-// anyLag is longer than the history of any summary.
-const anyLag = 100 * 365 * 24 * time.Hour
+// anyLag is longer than the history of any summary. It does not reach back to 1970, the as_of of panes that no round has vouched for.
+const anyLag = 365 * 24 * time.Hour
 
 // errOutdated begins the warning of an outdated answer.
 var errOutdated = fmt.Errorf("%w: this graph is out of date", annotations.PromQLWarning)
