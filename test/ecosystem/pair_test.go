@@ -2,11 +2,14 @@ package ecosystem
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"regexp"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,14 +67,14 @@ remote_write:
 		t.Helper()
 		await(t, "scrapes", func() bool {
 			query := load.Instant(fmt.Sprintf("min(timestamp(requests_total)) > %d", since.Add(4*interval).Unix()), time.Now())
-			query.Source = "raw"
+			query.Source = "store"
 			return len(c.Ask(query).Data.Result) > 0
 		})
 	}
 	boot(0)
 	boot(1)
 	both := time.Now()
-	// The first is the chosen one. It comes back, and then the second, which has filled in, dies.
+	// The first leads. It comes back, and then the second, which has filled in, dies.
 	require.NoError(t, running[0].Process.Kill())
 	awaitScrapes(time.Now())
 	boot(0)
@@ -101,6 +104,75 @@ remote_write:
 	t.Logf("the widest gap is %d ms", widest)
 	// On a busy machine Prometheus itself scrapes late.
 	require.LessOrEqual(t, widest, (2*interval + interval/4).Milliseconds())
+}
+
+// Two Prometheus servers with rules write to different agents. They get a rolling restart on empty disks, and then the leader is killed.
+func TestAPairOutlastsARollingRestartAndAKill(t *testing.T) {
+	long(t)
+	const (
+		targets, interval, down = 6, 2 * time.Second, 12 * time.Second
+		p99                     = `max(histogram_quantile(0.99, sum by (instance, le) (rate(latency_bucket[20s]))))`
+		joined                  = `sum(up * on (instance) group_left (phase) state)`
+		resets                  = `sum(resets(all:requests[5m]))`
+	)
+	prometheus, began := peer(t, peers.Prometheus), time.Now()
+	var addresses []string
+	for range targets {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			age := time.Since(began).Seconds()
+			requests := int(1e6 + 100*age + 200*math.Sin(age/3))
+			w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+			fmt.Fprintf(w, "state{phase=\"%d\"} 1\n", int(age/7))
+			for _, le := range []string{"0.005", "0.1", "10", "+Inf"} {
+				fmt.Fprintf(w, "latency_bucket{le=%q} %d\n", le, requests)
+			}
+		}))
+		t.Cleanup(server.Close)
+		addresses = append(addresses, strconv.Quote(server.Listener.Addr().String()))
+	}
+	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, p99, joined, resets)}, Agents: 2})
+	rules := cluster.File(t, "rules.yml", `groups: [{name: sums, rules: [{record: "all:requests", expr: 'sum(latency_bucket{le="+Inf"})'}]}]`)
+
+	var running [2]*exec.Cmd
+	var listening [2]string
+	boot := func(replica int) {
+		t.Helper()
+		config := cluster.File(t, "prometheus.yml", fmt.Sprintf(`
+global: {scrape_interval: %v, evaluation_interval: 1s, external_labels: {cluster: eu, prometheus_replica: "%d"}}
+rule_files: [%q]
+scrape_configs: [{job_name: web, static_configs: [{targets: [%s]}]}]
+remote_write: [{url: %q, queue_config: {batch_send_deadline: 1s, min_shards: 4}}]
+`, interval, replica, rules, strings.Join(addresses, ", "), c.Agents[replica].Write))
+		listening[replica] = freeAddress(t)
+		running[replica], _ = startProcess(t, prometheus, "--config.file", config, "--web.listen-address="+listening[replica])
+		await(t, "five scrapes of each target", func() bool { return sentSamples(t, listening[replica]) > 5*10*targets })
+	}
+	boot(0)
+	boot(1)
+	from := time.Now()
+	for _, replica := range []int{1, 0} {
+		require.NoError(t, running[replica].Process.Signal(syscall.SIGTERM))
+		time.Sleep(down)
+		boot(replica)
+	}
+	require.NoError(t, running[1].Process.Kill())
+	time.Sleep(2 * down)
+
+	at := settledPane(t, c, joined)
+	for expr, want := range map[string]float64{p99: 0.00495, joined: targets, resets: 0} {
+		requireServed(t, c, expr, at)
+		graph := load.Range(expr, at, at.Sub(from).Truncate(time.Second), time.Second)
+		graph.Source = "store"
+		result := c.Ask(graph).Data.Result
+		require.Len(t, result, 1, expr)
+		require.Len(t, result[0].Values, int((graph.End-graph.Start)/graph.Step+1), expr)
+		for _, point := range result[0].Values {
+			require.InDelta(t, want, point.V, 1e-9, "%s, %d ms after the start", expr, point.T-began.UnixMilli())
+		}
+	}
+	_, own := c.Try("http://"+listening[0], load.Instant(`sum(count_over_time(latency_bucket[15s]))`, at))
+	require.InDelta(t, own.Data.Result[0].Value.V, c.Value(`sum(count_over_time(latency_bucket{__replica__="0"}[15s]))`, at, "store"), 0)
+	requireZero(t, listening[0], "prometheus_remote_storage_samples_failed_total")
 }
 
 // sentSamples returns how many samples a Prometheus has sent.

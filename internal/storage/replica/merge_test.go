@@ -205,3 +205,18 @@ func TestARecordedCounterDoesNotFallWithALeaderThatLosesATarget(t *testing.T) {
 	assert.Equal(t, "900@900 903@910 913@920 923@930 940@940", s.shows("sum", seconds(900, 945)))
 	assert.Equal(t, "900@900 410@910 420@920 430@930 940@940", s.shows("scraped", seconds(900, 945)))
 }
+
+func TestAPairThatScrapesEveryFiveOrTenMinutesCountsOnce(t *testing.T) {
+	for _, interval := range []int64{300_000, 600_000} {
+		for offset := int64(10_000); offset < interval; offset += 35_000 {
+			s := newTestStore(t)
+			for i := range int64(30) {
+				late := i % 2 * 3
+				s.write(`x{instance="i",__replica__="a"}`, series.Sample{T: i*interval + late})
+				s.write(`x{instance="i",__replica__="b"}`, series.Sample{T: i*interval + offset + late})
+			}
+			shown := s.shows("x", pane.Span{From: 10 * interval, To: 20*interval - 1})
+			assert.Len(t, strings.Fields(shown), 10, "every %d ms, %d apart", interval, offset)
+		}
+	}
+}

@@ -53,11 +53,11 @@ func beatsAt(stored samples) []beat {
 		}
 		switch gaps := i - first; gaps {
 		case 0:
-			interval = lag
+			interval = lookback
 		case 1:
 			interval = longest
 		}
-		beats[i].until = s.T + min(max(interval*3/2, shortestBreak), lookback)
+		beats[i].until = s.T + min(max(interval*3/2, shortestBreak), lookback+flush)
 	}
 	return beats
 }
