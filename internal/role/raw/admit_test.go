@@ -180,3 +180,16 @@ func TestAtTheSeriesLimitBeatsAreKeptOnlyWithTheirSamples(t *testing.T) {
 	require.Len(t, refusals, 2)
 	require.Equal(t, []int{0, 2}, []int{refusals[0].Series, refusals[1].Series}, "the new replica's series and beats")
 }
+
+func TestACopyOfASeriesThatWasStoredWithoutAReplicaIsPastNoLimit(t *testing.T) {
+	s, now := open(t, t.TempDir(), ceiling(40)), time.Now().UnixMilli()
+	series := storetest.Series("x", "h", rawclient.Sample{T: now})
+	s.take(t, series)
+	s.fill(t, rawclient.Sample{T: now})
+
+	series.Labels = labels.NewBuilder(series.Labels).Set(replica.Label, "/a").Labels()
+	refusals, err := s.write(t.Context(), []rawclient.Series{series}, nil)
+	require.NoError(t, err)
+	require.Len(t, refusals, 1)
+	require.True(t, refusals[0].ForNow && !refusals[0].AtSeriesLimit(), refusals[0].Cause)
+}

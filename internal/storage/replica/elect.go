@@ -9,6 +9,8 @@ import (
 type term struct {
 	replica  string
 	from, to int64
+	// shownTo is when its samples stop being shown: to, or half an interval sooner if another term follows.
+	shownTo int64
 	// since is when the replica's last break before the term ended, or about a lookback before the term if that is later.
 	since int64
 }
@@ -122,7 +124,7 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 	if n := len(l.terms); n > 0 && now < l.terms[n-1].to {
 		last := &l.terms[n-1]
 		if last.replica == best.replica {
-			last.to = now + lookback
+			last.to, last.shownTo = now+lookback, now+lookback
 			return
 		}
 		// The old leader's last scrape may have come in part. If it has died, so may several before that.
@@ -131,28 +133,36 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 		if !alive && best.seasoned {
 			doubtful = now - backdate
 		}
-		from = best.backdated(doubtful)
-		l.endBefore(from)
+		var margin int64
+		from, margin = best.backdated(doubtful)
+		l.endBefore(from, margin)
 	}
-	l.terms = append(l.terms, term{replica: best.replica, from: from, to: now + lookback, since: best.since})
+	l.terms = append(l.terms, term{replica: best.replica, from: from, to: now + lookback, shownTo: now + lookback, since: best.since})
 }
 
 // backdated returns the beat at which a new leader's term begins: the last one up to a doubtful time, or the nearest
 // to that from which the replica has been as healthy as it is now.
-func (c candidate) backdated(doubtful int64) int64 {
+//
+// A scrape of the old leader within the margin before that would be one too many.
+func (c candidate) backdated(doubtful int64) (from, margin int64) {
 	i := c.newest
 	earliest := max(c.since, c.beats[i].t-backdate)
 	for i > 0 && c.beats[i].t > doubtful && c.beats[i-1].t >= earliest && c.failing(c.beats[i-1].t) <= c.failures {
 		i--
 	}
-	return c.beats[i].t
+	from = c.beats[i].t
+	if i > 0 && c.beats[i-1].t >= c.since {
+		margin = min((from-c.beats[i-1].t)/2, from-earliest)
+	}
+	return from, margin
 }
 
-// endBefore takes all times from t on out of the terms.
-func (l *timeline) endBefore(t int64) {
+// endBefore takes all times from t on out of the terms, and has the last show nothing in a margin before.
+func (l *timeline) endBefore(t, margin int64) {
 	n := sort.Search(len(l.terms), func(i int) bool { return l.terms[i].from >= t })
 	l.terms = l.terms[:n]
 	if n > 0 {
 		l.terms[n-1].to = min(l.terms[n-1].to, t)
+		l.terms[n-1].shownTo = min(l.terms[n-1].shownTo, t-margin)
 	}
 }

@@ -53,7 +53,7 @@ func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
 	leader, newest := copies[i], span.From
 	for _, c := range copies {
 		own := c.between(span.From, span.To)
-		unled := len(own) > 0 && (own[0].T < terms[0].from || own[len(own)-1].T >= terms[0].to)
+		unled := len(own) > 0 && (own[0].T < terms[0].from || own[len(own)-1].T >= terms[0].shownTo)
 		if c.line != line || unled || c != leader && (c.acrossTargets || slices.ContainsFunc(own, series.Sample.Stale)) {
 			return nil
 		}
@@ -100,7 +100,10 @@ func follow(copies []*copyOf, line *timeline, span pane.Span) []pick {
 			picks = append(picks, pick{Sample: marker(t.from)})
 		}
 		for _, s := range leader.between(t.from, t.to-1) {
-			picks = append(picks, pick{Sample: s, copy: leader})
+			// A scrape that is one too many still begins and ends series.
+			if s.T < t.shownTo || !isLive(s) || !shownAt(picks, s.T) {
+				picks = append(picks, pick{Sample: s, copy: leader})
+			}
 		}
 	}
 	return picks

@@ -38,7 +38,7 @@ func TestALeaderWhoseScrapeFailsLosesTheLead(t *testing.T) {
 	s.write(`up{__replica__="a"}`, append(scrapes(0, 990, 1), series.Sample{T: 1_000_000}, series.Sample{T: 1_010_000})...)
 	s.write(`x{__replica__="a"}`, append(scrapes(0, 990, 0), marker(1_000_000))...)
 	s.write(`x{__replica__="b"}`, scrapes(3, 1013, 0)...)
-	assert.Equal(t, "980@980 983@983 993@993 1003@1003 1013@1013", s.shows("x", seconds(980, 1100)))
+	assert.Equal(t, "983@983 993@993 1003@1003 1013@1013", s.shows("x", seconds(980, 1100)))
 }
 
 func TestAChangeOfLeaderEndsTheSeriesThatTheHeirLacks(t *testing.T) {

@@ -94,6 +94,7 @@ func (l *timeline) clipped(span pane.Span) []term {
 	terms := slices.Clone(l.overlapping(span.From, span.To))
 	for i, t := range terms {
 		terms[i].from, terms[i].to = max(t.from, span.From), min(t.to, span.To+1)
+		terms[i].shownTo = min(t.shownTo, span.To+1)
 	}
 	return terms
 }
