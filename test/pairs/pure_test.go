@@ -130,6 +130,13 @@ func TestAWriteRevisesThePastOnlyIfItSaysSo(t *testing.T) {
 	})
 }
 
+func TestWhatAWatchRemembersHidesNoRevision(t *testing.T) {
+	eachTrace(t, 4, func(t *testing.T, trace Trace, _ *rand.Rand) {
+		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t1" || s.Labels.Has("le") })
+		eachWrite(t, trace, func(*store, *store, pane.Span, bool) {})
+	})
+}
+
 func TestNoWriteOfAHealthyPairRevisesThePast(t *testing.T) {
 	eachWrite(t, play(stories[0], *first), func(_, after *store, _ pane.Span, revises bool) {
 		require.False(t, revises && after.now > 10*minute, after.now)
@@ -140,15 +147,18 @@ func TestNoWriteOfAHealthyPairRevisesThePast(t *testing.T) {
 func eachWrite(t *testing.T, trace Trace, visit func(before, after *store, span pane.Span, revises bool)) {
 	t.Helper()
 	rest := trace.stored()
-	st := newStore(rest)
+	st, watch := newStore(rest), new(replica.Watch)
 	for len(rest) > 0 {
 		now := rest[0].At
 		n := sort.Search(len(rest), func(i int) bool { return rest[i].At > now })
 		write := seriesOf(rest[:n])
 		rest = rest[n:]
 		span := rawclient.Hull(write)
-		revises, err := replica.Revises(t.Context(), st.asOf(now-1), write, span)
+		revises, err := watch.Revises(t.Context(), st.asOf(now-1), write, span)
 		require.NoError(t, err)
+		afresh, err := new(replica.Watch).Revises(t.Context(), st.asOf(now-1), write, span)
+		require.NoError(t, err)
+		require.False(t, afresh && !revises, "what the watch remembers misleads it at %d", now)
 		visit(st.asOf(now-1), st.asOf(now), span, revises)
 	}
 }
@@ -199,6 +209,8 @@ func TestAHealthyFirstReplicaIsTheAnswer(t *testing.T) {
 	healthyA := story{set: func(w *world, a, b *server, at int64) {
 		mix.set(w, a, b, at)
 		*a = server{name: "a", stalls: a.stalls}
+		// After a restart that shows no break, another replica's rules fill in labels that are gone.
+		w.scrape = min(w.scrape, 30*second)
 		w.upgrade, w.reboots = 0, nil
 	}}
 	for i := range runs(8, 200) {

@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -43,6 +44,7 @@ type database struct {
 	metrics     *prometheus.Registry
 	users       sync.WaitGroup
 	stripes     [1024]stripe
+	pairs       replica.Watch
 	window      *window
 	shares      shares
 	census      census

@@ -89,7 +89,7 @@ func (s *store) store(ctx context.Context, f remotewrite.Forward) ([]rawclient.R
 		return nil, err
 	}
 	if f.KeepsPast != nil {
-		*f.KeepsPast = w.keepsPast && len(w.refusals) == 0
+		*f.KeepsPast = w.keepsPast
 	}
 	// The head lacks known series only once an overfull store has shed them.
 	rawclient.ExemptKnown(ctx, s, series, w.refusals, time.UnixMilli(horizon).Add(-remotewrite.DefaultFuture))
@@ -140,8 +140,9 @@ func (w *write) apply(ctx context.Context) (err error) {
 	defer func() { w.db.census.promised.Add(-w.promised) }()
 	if w.limited && replica.HasCopies(w.series) {
 		// Writes of one target share the stripe of its beats.
-		revises, err := replica.Revises(ctx, newest{w.db}, w.series, rawclient.Hull(w.series))
-		w.keepsPast = err == nil && !revises
+		revises, unknown := w.db.pairs.Revises(ctx, newest{w.db}, w.series, rawclient.Hull(w.series))
+		w.keepsPast = unknown == nil && !revises
+		defer func() { w.retractVotes(err) }()
 	}
 	late, err := w.addInOrder(ctx)
 	if w.late = len(late) > 0; err != nil || !w.late {
@@ -157,6 +158,19 @@ func (w *write) apply(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// retractVotes voids what was concluded from those of the write's beats and `up` that were not stored.
+func (w *write) retractVotes(failure error) {
+	if failure != nil {
+		w.db.pairs.Forget(w.series...)
+	}
+	for _, refusal := range w.refusals {
+		if s := w.series[refusal.Series]; replica.IsVote(s.Labels) {
+			w.db.pairs.Forget(s)
+			w.keepsPast = false
+		}
+	}
 }
 
 // addInOrder adds the series if the samples of each follow its newest, and fit in one transaction. Otherwise it adds none

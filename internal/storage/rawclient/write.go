@@ -24,7 +24,7 @@ const ForwardPath = "/terrace/v1/write"
 // ForwardReply is the body of a 200 from ForwardPath.
 type ForwardReply struct {
 	Refusals []Refusal `json:"refusals"`
-	// KeepsPast says that the write changed nothing that reads show before its oldest sample. See replica.Revises.
+	// KeepsPast says that the write changed nothing that reads show before its oldest sample. See replica.Watch.
 	KeepsPast bool `json:"keeps_past,omitempty"`
 }
 

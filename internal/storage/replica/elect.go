@@ -75,8 +75,7 @@ func elect(witnesses []*witness) *timeline {
 		if !more {
 			return line
 		}
-		// It is rounded, so that replicas which start together come of age together.
-		ofAge := now/lag*lag - lookback
+		ofAge := ofAgeAt(now)
 		candidates = candidates[:0]
 		for r, w := range witnesses {
 			if passed[r] < len(w.beats) && w.beats[passed[r]].t == now {
@@ -97,6 +96,10 @@ func elect(witnesses []*witness) *timeline {
 		line.vote(now, candidates)
 	}
 }
+
+// ofAgeAt returns the time up to which all runs of beats count as equally long. It is rounded, so that replicas which
+// start together come of age together.
+func ofAgeAt(now int64) int64 { return now/lag*lag - lookback }
 
 // nextBeat returns the time of the first beat that has not been passed.
 func nextBeat(witnesses []*witness, passed []int) (t int64, found bool) {

@@ -91,6 +91,12 @@ func (e *Elections) of(stored labels.Labels) *election {
 }
 
 func (e *election) run(span pane.Span) (*timeline, error) {
+	witnesses, err := e.witnesses(span)
+	return elect(witnesses), err
+}
+
+// witnesses decodes a span of the target's beats and `up`. They are in order of name.
+func (e *election) witnesses(span pane.Span) ([]*witness, error) {
 	byName := map[string]*witness{}
 	var it chunkenc.Iterator
 	for _, s := range e.stored {
@@ -115,5 +121,5 @@ func (e *election) run(span pane.Span) (*timeline, error) {
 			w.ups = append(w.ups, read)
 		}
 	}
-	return elect(slices.SortedFunc(maps.Values(byName), func(a, b *witness) int { return strings.Compare(a.replica, b.replica) })), nil
+	return slices.SortedFunc(maps.Values(byName), func(a, b *witness) int { return strings.Compare(a.replica, b.replica) }), nil
 }

@@ -3,9 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -13,77 +17,162 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
+// Watch tells a store which writes change what reads showed before them. It must see every write of a replica.
+// The zero value is ready, and it is safe for concurrent use.
+type Watch struct {
+	mu sync.Mutex
+	// reigns spare most writes a read of their targets' beats. They are by the targets' keys, and losing any only costs time.
+	reigns map[string]*reign
+	// sweepAt is the number of reigns at which those that are over are next deleted.
+	sweepAt int
+}
+
+// ballot is a write's beats and `up` of one target.
+type ballot struct {
+	target labels.Labels
+	votes  []series.Series
+}
+
+// IsVote reports whether a stored series is one that leaders are elected by.
+func IsVote(stored labels.Labels) bool {
+	name := stored.Get(model.MetricNameLabel)
+	return (name == BeatName || name == upName) && IsCopy(stored)
+}
+
+func ballotsOf(write []series.Series) map[string]ballot {
+	ballots := map[string]ballot{}
+	for _, s := range write {
+		if IsVote(s.Labels) {
+			target := TargetOf(s.Labels)
+			key := keyOf(target)
+			ballots[key] = ballot{target, append(ballots[key].votes, s)}
+		}
+	}
+	return ballots
+}
+
 // Revises reports whether a write may change what reads show before its oldest sample. Nearly always it does not, and then
 // Touched need not reach back. That spares all tiers two minutes of panes in each round.
 //
 // The write must have its beats, and span must cover its samples. The store must lack it as yet, and take no other write
-// of these targets until it has taken all of this one.
-func Revises(ctx context.Context, store storage.Queryable, write []series.Series, span pane.Span) (revises bool, err error) {
-	targets := targetSet{}
-	var votes []series.Series
-	for _, s := range write {
-		if IsCopy(s.Labels) && (IsBeat(s.Labels) || s.Labels.Get(model.MetricNameLabel) == upName) {
-			targets.add(TargetOf(s.Labels))
-			votes = append(votes, s)
-		}
-	}
-	if len(votes) == 0 || span.To-span.From > lookback { // A backlog touches many panes anyway.
+// of these targets until it has taken this one. If it does not take all the votes, the answer is void, and it must call Forget.
+func (w *Watch) Revises(ctx context.Context, store storage.Queryable, write []series.Series, span pane.Span) (revises bool, err error) {
+	ballots := ballotsOf(write)
+	if len(ballots) == 0 || span.To-span.From > lookback { // A backlog touches many panes anyway.
+		w.Forget(write...)
 		return HasCopies(write), nil
 	}
+	young := w.extendReigns(ballots, span.From)
+	if len(ballots) == 0 && len(young) == 0 {
+		return false, nil
+	}
 
-	past := pane.Span{From: span.From - backdate, To: span.From - 1}
-	q, err := store.Querier(Needed(past).From, Needed(past).To)
+	onward := Needed(pane.Span{From: span.From - backdate, To: math.MaxInt64})
+	q, err := store.Querier(onward.From, onward.To)
 	if err != nil {
 		return true, err
 	}
 	defer func() { err = errors.Join(err, q.Close()) }()
-	before := SelectElections(ctx, q, past, targets.matchers()...)
-	defer before.Release()
-	err = before.load()
-	if err != nil {
-		return true, err
+	if len(ballots) > 0 {
+		revises, err = w.electAgain(ctx, q, ballots, span.From, young)
 	}
-	after := before.with(votes)
-
-	young := targetSet{}
-	for key, election := range after.targets {
-		was, errBefore := before.targets[key].result()
-		is, errAfter := election.result()
-		if errBefore != nil || errAfter != nil {
-			return true, errors.Join(errBefore, errAfter)
-		}
-		if !slices.Equal(was.clipped(past), is.clipped(past)) || is.awaitsSeries(span.From) {
-			return true, nil
-		}
-		if is.hasStartSince(past.From - lookback) {
-			young.add(election.target)
-		}
-	}
-	if len(young) == 0 {
-		return false, nil
+	if revises || err != nil || len(young) == 0 {
+		return revises || err != nil, err
 	}
 	// The first samples of a replica can change those that were stored without one. See unreplicated.
-	hints := &storage.SelectHints{Start: past.From, End: past.To, Func: labelsOnly, Limit: 1}
+	hints := &storage.SelectHints{Start: span.From - backdate, End: span.From, Func: labelsOnly, Limit: 1}
 	plain := q.Select(ctx, false, hints, and(young.matchers(), noCopies, named)...)
 	return plain.Next(), plain.Err()
 }
 
-// with returns the elections of some series' targets, as they will be once those beats and `up` are stored too.
-func (e *Elections) with(votes []series.Series) *Elections {
-	after := &Elections{needed: e.needed, targets: map[string]*election{}}
-	for _, s := range votes {
-		target := after.of(s.Labels)
-		if target.stored == nil {
-			target.stored = slices.Clone(e.of(s.Labels).stored)
+// Forget must be told of the series of a write that the store did not take whole.
+func (w *Watch) Forget(refused ...series.Series) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for key := range ballotsOf(refused) {
+		delete(w.reigns, key)
+	}
+}
+
+// extendReigns deletes the ballots that change no leader. It returns those of their targets that have a young replica.
+func (w *Watch) extendReigns(ballots map[string]ballot, oldest int64) targetSet {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	young := targetSet{}
+	for key, b := range ballots {
+		r := w.reigns[key]
+		goesOn := r != nil && oldest >= r.from && r.extend(b.votes)
+		if !goesOn {
+			delete(w.reigns, key)
+			continue
 		}
+		delete(ballots, key)
+		if r.young {
+			young[key] = b.target
+		}
+	}
+	return young
+}
+
+// electAgain reports whether some ballots change any term before their write's oldest sample. It adds to young.
+func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[string]ballot, oldest int64, young targetSet) (revises bool, _ error) {
+	targets := targetSet{}
+	for key, b := range ballots {
+		targets[key] = b.target
+	}
+	past := pane.Span{From: oldest - backdate, To: oldest - 1}
+	stored := SelectElections(ctx, q, pane.Span{From: past.From, To: math.MaxInt64}, targets.matchers()...)
+	defer stored.Release()
+	err := stored.load()
+	if err != nil {
+		return true, err
+	}
+	for key, b := range ballots {
+		before := stored.of(b.votes[0].Labels)
+		was, errBefore := before.result()
+		witnesses, errAfter := before.with(b.votes).witnesses(stored.needed)
+		if errBefore != nil || errAfter != nil {
+			return true, errors.Join(errBefore, errAfter)
+		}
+		is := elect(witnesses)
+		revises = revises || !slices.Equal(was.clipped(past), is.clipped(past)) || is.awaitsSeries(oldest)
+		if is.hasStartSince(past.From - lookback) {
+			young[key] = b.target
+		}
+		// Another queue of the pair may be a little behind this one.
+		if r := reignFrom(oldest-shortestBreak, witnesses, is); r != nil {
+			r.young = is.hasStartSince(r.from - backdate - lookback)
+			w.keep(key, r)
+		}
+	}
+	return revises, nil
+}
+
+func (w *Watch) keep(key string, r *reign) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.reigns) >= w.sweepAt {
+		maps.DeleteFunc(w.reigns, func(_ string, old *reign) bool { return old.to < r.from })
+		w.sweepAt = 2*len(w.reigns) + 1
+	}
+	if w.reigns == nil {
+		w.reigns = map[string]*reign{}
+	}
+	w.reigns[key] = r
+}
+
+// with returns the target's series as they will be once some beats and `up` are stored too.
+func (e *election) with(votes []series.Series) *election {
+	after := &election{stored: slices.Clone(e.stored)}
+	for _, s := range votes {
 		added := &storage.SeriesEntry{Lset: s.Labels, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
 			return series.NewIterator(s.Samples, nil)
 		}}
-		i := slices.IndexFunc(target.stored, func(stored storage.Series) bool { return compareSeries(stored, added) == 0 })
+		i := slices.IndexFunc(after.stored, func(stored storage.Series) bool { return compareSeries(stored, added) == 0 })
 		if i < 0 {
-			target.stored = append(target.stored, added)
+			after.stored = append(after.stored, added)
 		} else {
-			target.stored[i] = storage.ChainedSeriesMerge(target.stored[i], added)
+			after.stored[i] = storage.ChainedSeriesMerge(after.stored[i], added)
 		}
 	}
 	return after

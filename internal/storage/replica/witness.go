@@ -1,5 +1,11 @@
 package replica
 
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
 // witness is what one replica has stored of a target.
 type witness struct {
 	replica string
@@ -66,9 +72,14 @@ func beatsAt(stored samples) []beat {
 func (w *witness) failing(t int64) int {
 	n := 0
 	for _, up := range w.ups {
-		if i := up.last(t); i >= 0 && up[i].H == nil && up[i].F == 0 && up[i].T > t-lookback {
+		if i := up.last(t); i >= 0 && isFailure(up[i]) && up[i].T > t-lookback {
 			n++
 		}
 	}
 	return n
 }
+
+func isFailure(up series.Sample) bool { return up.H == nil && up.F == 0 }
+
+// fail reports whether any sample of an `up` series is of a failed scrape.
+func (s samples) fail() bool { return slices.ContainsFunc(s, isFailure) }

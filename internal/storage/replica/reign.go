@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// keptBeats is enough to know the interval of a target whose rules and paths have times of their own.
+const keptBeats = 16
+
+// reign is a short proof that a target's leader wins every vote from one time until just before another, whatever other
+// replicas send for those times. It holds while the leader has no failing scrape and no break. No beat is past its end.
+type reign struct {
+	leader   string
+	from, to int64
+	// beats are the leader's last. They can only understate its interval.
+	beats samples
+	// newest is the last beat of any replica.
+	newest int64
+	// young is set if a replica may be new or just back.
+	young bool
+}
+
+// reignFrom returns the reign that begins at a time, or nil if there is none. The witnesses must have all their later beats.
+func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
+	terms := line.overlapping(from-1, math.MaxInt64)
+	if len(terms) != 1 || terms[0].from >= from || line.awaitsSeries(from) {
+		return nil
+	}
+	leader := witnesses[slices.IndexFunc(witnesses, func(w *witness) bool { return w.replica == terms[0].replica })]
+	since := leader.beats[len(leader.beats)-1].since
+	if since >= from || leader.failing(from) > 0 || slices.ContainsFunc(leader.ups, func(up samples) bool { return up.between(from, math.MaxInt64).fail() }) {
+		return nil
+	}
+
+	r := &reign{leader: leader.replica, from: from, to: from + lookback}
+	for _, w := range witnesses {
+		open := slices.IndexFunc(w.beats, func(b beat) bool { return b.until >= from })
+		if open < 0 {
+			continue // Like a replica that is yet to come, it cannot come of age before r.to.
+		}
+		r.newest = max(r.newest, w.beats[len(w.beats)-1].t)
+		switch rival := w.beats[open].since; {
+		case w == leader:
+		case max(rival, ofAgeAt(from)) < since || rival == since && w.replica < r.leader:
+			return nil
+		case w.replica < r.leader:
+			r.to = min(r.to, rival+lookback)
+		}
+	}
+	for _, b := range leader.beats[max(0, len(leader.beats)-keptBeats):] {
+		r.beats = append(r.beats, series.Sample{T: b.t})
+	}
+	if !r.holdsFrom(len(r.beats)) {
+		return nil
+	}
+	return r
+}
+
+// extend takes in a write's beats and `up` of the target, and reports whether the reign goes on. If not, r is of no more use.
+func (r *reign) extend(votes []series.Series) bool {
+	firstNew := len(r.beats)
+	for _, s := range votes {
+		leads := replicaOf(s.Labels) == r.leader
+		if !IsBeat(s.Labels) {
+			if leads && samples(s.Samples).fail() {
+				return false
+			}
+			continue
+		}
+		for _, b := range s.Samples {
+			r.newest = max(r.newest, b.T)
+			if at, known := series.Find(r.beats, b.T); leads && !known {
+				r.beats = slices.Insert(r.beats, at, b)
+				firstNew = min(firstNew, at)
+			}
+		}
+	}
+	holds := r.holdsFrom(firstNew)
+	r.beats = slices.Delete(r.beats, 0, max(0, len(r.beats)-keptBeats))
+	return holds
+}
+
+// holdsFrom reports whether the leader is never silent from just before its beat with an index up to the newest of all.
+func (r *reign) holdsFrom(index int) bool {
+	const firstWithTwoGaps = 2
+	if index <= firstWithTwoGaps || r.newest >= r.to {
+		return false
+	}
+	beats := beatsAt(r.beats)[index-1:]
+	for i, b := range beats {
+		next := r.newest
+		if i+1 < len(beats) {
+			next = beats[i+1].t
+		}
+		if next > b.until || next >= b.t+lookback {
+			return false
+		}
+	}
+	return true
+}
