@@ -1,6 +1,6 @@
 # An HA pair is deduplicated series by series, at one agent
 
-The choice for each series was wrong, and [has been replaced](bug-pair-mixes-replicas.md). The lease stands.
+The choice for each series was wrong, and [was replaced](bug-pair-mixes-replicas.md). Choosing at write time, and the lease, [have since gone too](ha-pairs-merged-when-read.md).
 
 **Problem.** Two Prometheus servers that differ in a replica label doubled every sum, and `group_left` joins failed on duplicate
 matches. Removing the label alone is worse: the two runs interleave, and any skew between the servers' clocks reads as a counter reset.
