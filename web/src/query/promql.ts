@@ -1,6 +1,6 @@
 // PromQL for the editor: Prometheus's own support, taught Terrace's one added function.
-import type { Completion, CompletionContext, CompletionResult } from "@codemirror/autocomplete";
-import { Language } from "@codemirror/language";
+import { CompletionContext, type Completion, type CompletionResult } from "@codemirror/autocomplete";
+import { forceParsing, Language } from "@codemirror/language";
 import { linter, type Diagnostic } from "@codemirror/lint";
 import type { Extension } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
@@ -38,8 +38,16 @@ const pooledCompletion: Completion = {
   info: `${pooled}(q, range, "label", …) ranks every sample in the window, for each group of the labels.`,
 };
 
+/** The editor parses for only 20 ms after a key, and completing from half a tree offers nothing. */
+function fullyParsed(context: CompletionContext): CompletionContext {
+  const { view, pos, explicit } = context;
+  if (!view) return context;
+  forceParsing(view, view.state.doc.length, Infinity);
+  return new CompletionContext(view.state, pos, explicit, view);
+}
+
 async function complete(context: CompletionContext): Promise<CompletionResult | null> {
-  const result = await support.getComplete().promQL(context);
+  const result = await support.getComplete().promQL(fullyParsed(context));
   // After the closing bracket of `by (region)`, the library offers to replace a range that ends before it starts.
   if (!result || (result.to ?? context.pos) < context.pos) return null;
   const offersFunctions = result.options.some((option) => option.label === sibling);
