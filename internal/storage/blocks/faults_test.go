@@ -268,3 +268,21 @@ func TestAWriteMakesItsScratchFolder(t *testing.T) {
 	s.Scratch += "/absent"
 	assert.Len(t, write(t, s, floats("a", 1, 1)), 1)
 }
+
+// Prometheus asks for the next matcher's postings after a failure, and those may lie in the same page.
+func TestTwoMatchersThatMeetOneDamagedPageNameTheDamage(t *testing.T) {
+	sound := buckettest.NewMemory()
+	s := newStore(t, sound)
+	metas := write(t, s, collect(tidy(60, 100, 1))...)
+	for at := 0; at < int(metas[0].IndexBytes); at += pageBytes {
+		harmed := sound.Clone()
+		harmed.Damage(metas[0].key(indexFile), at)
+		s.Bucket = harmed
+		q := cold(s).Querier(metas, earliest, latest)
+		_, err := drain(q.Select(t.Context(), true, nil, selector(t, `{__name__=~".+", host=~".+", service=~".+"}`)...))
+		require.NoError(t, q.Close())
+		if err != nil {
+			assert.ErrorIs(t, err, ErrDamaged)
+		}
+	}
+}

@@ -133,14 +133,17 @@ func (s *pageSet) load(ctx context.Context, extents []extent) error {
 		}
 	}
 	err = s.share.Grow(int64(len(s.pages)-had) * pageBytes)
+	if err == nil && len(missing) > 0 {
+		slices.Sort(missing)
+		err = s.fetch(ctx, missing)
+	}
 	if err != nil {
-		return err
+		// A later load must not take these for loaded.
+		for _, page := range missing {
+			delete(s.pages, page)
+		}
 	}
-	if len(missing) == 0 {
-		return nil
-	}
-	slices.Sort(missing)
-	return s.fetch(ctx, missing)
+	return err
 }
 
 // take adds a page to the set, and returns false if it is new and the cache lacks it.
