@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sort"
 	"strings"
@@ -135,6 +136,18 @@ func TestWhatAWatchRemembersHidesNoRevision(t *testing.T) {
 		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t1" || s.Labels.Has("le") })
 		eachWrite(t, trace, func(*store, *store, pane.Span, bool) {})
 	})
+}
+
+func TestTheWriteThatShowsADeathRevisesThePast(t *testing.T) {
+	revisions := 0
+	death := story{set: func(_ *world, a, _ *server, at int64) { a.dies(at) }}
+	eachWrite(t, play(death, *first), func(before, after *store, span pane.Span, revises bool) {
+		past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
+		if revises && !reflect.DeepEqual(read(t, before, past, "up"), read(t, after, past, "up")) {
+			revisions++
+		}
+	})
+	require.Positive(t, revisions)
 }
 
 func TestNoWriteOfAHealthyPairRevisesThePast(t *testing.T) {

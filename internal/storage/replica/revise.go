@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
@@ -16,6 +15,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
+
+// farFuture is later than any sample. Unlike the largest time, a store can add to it.
+const farFuture = 1 << 49
 
 // Watch tells a store which writes change what reads showed before them. It must see every write of a replica.
 // The zero value is ready, and it is safe for concurrent use.
@@ -67,7 +69,7 @@ func (w *Watch) Revises(ctx context.Context, store storage.Queryable, write []se
 		return false, nil
 	}
 
-	onward := Needed(pane.Span{From: span.From - backdate, To: math.MaxInt64})
+	onward := Needed(pane.Span{From: span.From - backdate, To: farFuture})
 	q, err := store.Querier(onward.From, onward.To)
 	if err != nil {
 		return true, err
@@ -121,7 +123,7 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 		targets[key] = b.target
 	}
 	past := pane.Span{From: oldest - backdate, To: oldest - 1}
-	stored := SelectElections(ctx, q, pane.Span{From: past.From, To: math.MaxInt64}, targets.matchers()...)
+	stored := SelectElections(ctx, q, pane.Span{From: past.From, To: farFuture}, targets.matchers()...)
 	defer stored.Release()
 	err := stored.load()
 	if err != nil {
