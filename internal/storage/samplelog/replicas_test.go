@@ -105,3 +105,13 @@ func TestAReplicaWhoseBeatsWouldHaveAnotherSourceIsRefused(t *testing.T) {
 		})
 	})
 }
+
+func TestNoLimitRefusesTheReplicasOfASeriesThatWasImportedWithoutThem(t *testing.T) {
+	config := manual
+	config.Limits.SeriesPerSource = 1
+	inWorld(t, config, func(w *world) {
+		must(w.Import(w.ctx, stream(floats(`x{host="h"}`, 1, now()-10*minute))))
+		w.put("a", copyOf(`x{host="h",replica="a"}`, 1, now()), copyOf(`x{host="h",replica="b"}`, 1, now()))
+		require.Equal(w.t, []series.RefusalKind{series.KindLimit}, kinds(w.write(copyOf(`y{host="h",replica="a"}`, 1, now()))))
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // rules is what a write is held to.
@@ -80,9 +81,18 @@ func (t *trial) limitOn(s *knownSeries, name labels.Labels, isNew, activates boo
 	default:
 		return ""
 	}
+	if s.isCopy && t.isActiveWithoutReplica(name) {
+		return ""
+	}
 	t.atLimit = true
 	t.needActive()
 	return cause
+}
+
+// isActiveWithoutReplica reports whether a replica's series is active as earlier releases and other stores kept it.
+func (t *trial) isActiveWithoutReplica(name labels.Labels) bool {
+	at, found := t.judge.find(t.keys.of(labels.NewBuilder(name).Del(replica.Label).Labels()))
+	return found && t.judge.series[at].active
 }
 
 // needActive asks for the series that blocks show to be active, unless the judge knows them all.
