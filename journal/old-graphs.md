@@ -16,7 +16,8 @@ In outages of 180 s, panels were refused for 132 and 134 s, even those that ende
 | Give it only to a graph for drawing that named no `max_lag`, with a warning | Chosen |
 
 The old graph is a second try, after the first has been refused for want of raw samples. So healthy requests pay nothing, and whatever raw can answer stays fresh.
-The price is that a frozen store must first be found silent, which takes up to 9 s.
+The price is that a frozen store must first be found silent, which takes up to 9 s. That finding lapses after 15 s, so a panel that refreshed every 30 s took 9.6 s each time,
+and one with a timeout of 5 s was never drawn. An engine that is behind now keeps probing the store, and such a graph waits 2 s.
 
 An engine that alone is cut off would now keep drawing old graphs behind a load balancer. So one that is 50 s behind asks the others for their lag, and is not ready if one is fresh.
 Being unready whenever it is behind would leave the balancer with no engine in the very outage that this is for. The other must lead by 20 s, since engines that one fault stops pass 50 s at different moments.

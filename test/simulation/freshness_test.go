@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -119,6 +120,27 @@ func TestAGraphIsDrawnWithItsAgeWhileNothingFreshCanBeHad(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOldGraphDoesNotFindAFrozenStoreAnewAtEachRefresh(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, _, _ := s.threeEngines()
+		s.crash(s.all("agent")[0], s.rng)
+		s.pause(true, s.all("raw")[0])
+		time.Sleep(40 * time.Second)
+
+		for refresh := range 4 {
+			time.Sleep(30 * time.Second)
+			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+			a, err := asker.engine.Queries.Query(ctx, lastHalfHour())
+			cancel()
+			if assert.NoError(s.t, err, "refresh %d", refresh) {
+				assert.True(s.t, a.Outdated)
+				a.Close()
+			}
+		}
+		s.pause(false, s.machines...)
+	})
 }
 
 func TestAnEngineThatIsBehindIsNotReadyWhileAnotherIsFresh(t *testing.T) {

@@ -24,6 +24,9 @@ type nothingFresh struct{ error }
 
 func (n nothingFresh) Unwrap() error { return n.error }
 
+// CheckStore finds out whether the raw store is silent, so that the next requests need not wait to learn it.
+func (e *Answerer) CheckStore(ctx context.Context) { e.raw.Check(ctx) }
+
 // acceptsOutdated reports whether the request would rather have what summaries last knew than some failure.
 func (r Request) acceptsOutdated(failure error) bool {
 	_, lacksRaw := errors.AsType[nothingFresh](failure)

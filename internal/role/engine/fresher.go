@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // An engine whose rounds have stopped still draws graphs, with their age. It is not ready while another engine is fresh, so
@@ -46,6 +47,16 @@ func (c *collector) tellLag(context.Context, wire.Empty) (time.Duration, error) 
 func (e *Engine) watchForFresher(ctx context.Context) {
 	for await.Sleep(ctx, compareLagEvery) {
 		e.outpaced.Store(new(e.findFresher(ctx)))
+	}
+}
+
+// watchStoreWhileBehind probes the raw store from shortly before graphs fall out of date, until ctx ends.
+// Each refresh would otherwise find a frozen store for itself, which can take longer than its timeout.
+func (e *Engine) watchStoreWhileBehind(ctx context.Context) {
+	for await.Sleep(ctx, rawclient.ProbeEvery) {
+		if e.currentLag() >= readyLag-rawclient.ProbeTimeout {
+			e.Queries.CheckStore(ctx)
+		}
 	}
 }
 
