@@ -3,14 +3,12 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,7 +20,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 )
@@ -67,6 +64,10 @@ func killDuringHistory(t *testing.T, s *site) {
 	}
 	require.NoError(t, <-loaded)
 
+	// So small a node would rightly refuse to read all hosts' days at once.
+	s.end(syscall.SIGKILL, s.nodes...)
+	s.flags[slices.Index(s.flags, smallCeiling)] = "2GiB"
+	s.start(s.nodes...)
 	assert.Equal(t, writer.Stats().Samples, readBack(t, s.admin, writer.Record()))
 	logs, err := s.admin.Status(t.Context())
 	require.NoError(t, err)
@@ -88,7 +89,7 @@ func readBack(t testing.TB, client *storeapi.Client, record *fleet.Record) int64
 		checks.Go(func() error {
 			simulated := record.Model.Host(host.Host)
 			from, to := simulated.Time(host.First), simulated.Time(host.AckedBefore(math.MaxInt64))
-			stored, err := readWhenThereIsRoom(t.Context(), client, fleet.HostName(host.Host), from, to)
+			stored, err := readSeries(t.Context(), client, fleet.HostName(host.Host), from, to)
 			if err != nil {
 				return err
 			}
@@ -104,18 +105,6 @@ func readBack(t testing.TB, client *storeapi.Client, record *fleet.Record) int64
 	}
 	require.NoError(t, checks.Wait())
 	return verified.Load()
-}
-
-// readWhenThereIsRoom asks again, for a while, if the node is short of memory.
-func readWhenThereIsRoom(ctx context.Context, client *storeapi.Client, host string, from, to int64) (map[string][]series.Sample, error) {
-	giveUp := time.Now().Add(2 * time.Minute)
-	for {
-		stored, err := readSeries(ctx, client, host, from, to)
-		if err == nil || !strings.Contains(err.Error(), memory.ErrShort.Error()) || time.Now().After(giveUp) {
-			return stored, err
-		}
-		time.Sleep(rand.N(5 * time.Second))
-	}
 }
 
 func skipUnlessLong(t *testing.T) {

@@ -1,6 +1,7 @@
 package remoteread
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -60,6 +61,7 @@ func (s *Server) Answer(ctx context.Context, w http.ResponseWriter, request Requ
 	if err == nil || out.sent == 0 {
 		return err
 	}
+	err = cmp.Or(context.Cause(ctx), err) // The node may have ended the request, as for lack of memory.
 	s.Log.Debug("A read ended early", "err", err)
 	if !request.streamed || !request.ended {
 		panic(http.ErrAbortHandler) // Ending normally would make part of an answer look whole.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -8,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 func TestAReadThatMeetsDamageHalfwayNamesTheBlockToRepair(t *testing.T) {
@@ -46,5 +50,32 @@ func TestAReadThatMeetsDamageHalfwayNamesTheBlockToRepair(t *testing.T) {
 		assert.EqualValues(t, 1, count)
 		require.NoError(t, readBoth())
 		assert.Len(t, w.gaps(), 1)
+	})
+}
+
+// endingWriter ends its request, as the memory account does, once the answer has begun.
+type endingWriter struct {
+	http.ResponseWriter
+	end context.CancelCauseFunc
+}
+
+func (w endingWriter) Write(data []byte) (int, error) {
+	w.end(memory.ErrShort)
+	return w.ResponseWriter.Write(data)
+}
+
+func TestAReadThatIsEndedHalfwayForMemorySaysSo(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		w.agent("agent").write(manySeries("h", 5000)...)
+		p := *w.net.ports["a"]
+		serve := p.handler
+		p.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			ctx, end := context.WithCancelCause(r.Context())
+			defer end(nil)
+			serve.ServeHTTP(endingWriter{w, end}, r.WithContext(ctx))
+		})
+		w.net.listen("a", &p)
+		_, err := read(t.Context(), w.admin(), everything)
+		require.ErrorContains(t, err, memory.ErrShort.Error())
 	})
 }
