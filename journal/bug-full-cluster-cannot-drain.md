@@ -16,3 +16,5 @@ An earlier attempt turned this down because it halves availability quietly. But 
 **Test.** `TestAnEngineOfAFullClusterCanBeDrained` in `internal/role/controller`.
 
 **Cost.** Until an engine joins, the queries of a summary with one copy go to raw while its engine is down.
+
+**Since then.** Copies move without a new plan, and the engines that are left keep two of each. One copy now lasts only for a rollout: see [the review of changed fault tests](changed-fault-tests.md).

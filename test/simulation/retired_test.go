@@ -123,25 +123,34 @@ func (s *story) useEmbeddedStore() {
 }
 
 func TestADormantWriterWakes(t *testing.T) {
-	tell(t, func(s *story) {
-		// On any other store an owner copies and marks what others have written, every three minutes, and so does not stay dormant.
-		s.useEmbeddedStore()
-		s.burst(0, 0)
-		s.isolate(s.all("agent")[0])
-		for range 5 {
-			time.Sleep(time.Minute)
-			s.burst(1, 0)
-		}
-		require.Zero(s.t, s.count(standInRead, func() { s.rebuild(30 * time.Hour) }), "the second agent deputises")
-
-		// The controller does not hear of its write either.
-		s.meddle(func(m message) fate {
-			return fate{loseRequest: strings.HasPrefix(m.from, "controller") && strings.HasPrefix(m.method, "markers")}
+	t.Run("on a foreign store", func(t *testing.T) { tell(t, (*story).wakeADormantWriter) })
+	t.Run("on the embedded store", func(t *testing.T) {
+		tell(t, func(s *story) {
+			s.useEmbeddedStore()
+			s.wakeADormantWriter()
 		})
-		s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
-		s.reviewBursts(s.sent, s.bursts)
-		s.meddle(nil)
-		time.Sleep(time.Minute)
-		s.rebuild(30 * time.Hour)
 	})
+}
+
+func (s *story) wakeADormantWriter() {
+	s.burst(0, 0)
+	s.isolate(s.all("agent")[0])
+	for range 5 {
+		time.Sleep(time.Minute)
+		s.burst(1, 0)
+	}
+	standInReads := s.count(standInRead, func() { s.rebuild(30 * time.Hour) })
+	if !s.sharded { // On any other store an owner copies and marks what others have written, every three minutes, and so does not stay dormant.
+		require.Zero(s.t, standInReads, "the second agent deputises")
+	}
+
+	// The controller does not hear of its write either.
+	s.meddle(func(m message) fate {
+		return fate{loseRequest: strings.HasPrefix(m.from, "controller") && strings.HasPrefix(m.method, "markers")}
+	})
+	s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
+	s.reviewBursts(s.sent, s.bursts)
+	s.meddle(nil)
+	time.Sleep(time.Minute)
+	s.rebuild(30 * time.Hour)
 }

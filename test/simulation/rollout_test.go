@@ -21,11 +21,14 @@ func TestNoPlannedAnswerNeedsRawDuringARollout(t *testing.T) {
 	for name, c := range map[string]struct {
 		// lateBy is the age of the samples that one host sends. The delays are those of the new generation's two passes, and of its live panes.
 		lateBy, historyDelay, liveDelay time.Duration
+		// repairDelay is that of the repairs which are asked for while the new generation is staged.
+		repairDelay time.Duration
 	}{
 		"quick":           {},
 		"slow history":    {historyDelay: 10 * time.Second},
 		"slow live panes": {liveDelay: 4 * time.Second},
 		"late writes":     {historyDelay: 10 * time.Second, lateBy: 20 * time.Minute},
+		"slow repairs":    {historyDelay: 10 * time.Second, lateBy: 20 * time.Minute, repairDelay: 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -54,6 +57,8 @@ func TestNoPlannedAnswerNeedsRawDuringARollout(t *testing.T) {
 						return fate{delay: c.liveDelay}
 					case wants[0].Coarse || wants[0].Span.To-wants[0].Span.From > 10*60_000:
 						return fate{delay: c.historyDelay}
+					case engine.Active().Generation == old:
+						return fate{delay: c.repairDelay}
 					}
 					return fate{}
 				})

@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"errors"
 	"flag"
 	"os"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/peers"
 )
 
@@ -23,6 +25,9 @@ var (
 	seed = flag.Uint64("seed", 1, "Seed of the data, the queries and the order in which nodes start.")
 	keep = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
+
+// mixLasts is longer than the time between two rounds.
+const mixLasts = 20 * time.Second
 
 // stopOrder is the one that the manual gives.
 var stopOrder = []string{"agent", "aggregator", "engine", "controller", "raw"}
@@ -60,6 +65,27 @@ func TestAPlanIsInstalledRightAfterTheUpgrade(t *testing.T) {
 	})
 }
 
+// An operator can miss some machines, or put the old binary back on them. That may cost answers, but no right one, and no sample.
+func TestNodesThatMissTheUpgradeOrGoBackDoNoHarm(t *testing.T) {
+	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+		for _, role := range []string{"agent", "aggregator", "engine"} {
+			u.missed = append(u.missed, u.Nodes.Of(role)[0])
+		}
+		// The checker knows only the present contract, which an old engine's own answers do not keep.
+		u.Balance(u.Nodes.Of("engine").Without(u.missed...))
+		old := u.Binary
+		u.whileMixed = func() {
+			for _, binary := range []string{u.next, old, u.next} {
+				u.Join(u.Nodes.Of("agent")[1])
+				time.Sleep(mixLasts)
+				u.restartMissed(binary)
+			}
+			u.Balance(u.Nodes.Of("engine"))
+		}
+		u.run()
+	})
+}
+
 func TestOnCortex(t *testing.T) {
 	fromEachRelease(t, (*trial.World).BootCortex, (*upgrade).run)
 }
@@ -68,8 +94,10 @@ func TestOnCortex(t *testing.T) {
 type upgrade struct {
 	*trial.World
 	// next is the binary of the present source.
-	next                   string
-	beforeStop, afterStart func()
+	next string
+	// missed are the nodes that start on the release again. whileMixed must upgrade them.
+	missed                             rig.Nodes
+	beforeStop, whileMixed, afterStart func()
 }
 
 func fromEachRelease(t *testing.T, bootStore func(*trial.World), test func(*upgrade)) {
@@ -84,7 +112,7 @@ func fromEachRelease(t *testing.T, bootStore func(*trial.World), test func(*upgr
 			next := cluster.Binary(t, "terrace")
 			tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
 			tr.Rivals = true
-			u := &upgrade{World: trial.NewWorld(tr, old), next: next, beforeStop: func() {}, afterStart: func() {}}
+			u := &upgrade{World: trial.NewWorld(tr, old), next: next, beforeStop: func() {}, whileMixed: func() {}, afterStart: func() {}}
 			bootStore(u.World)
 			u.BootCluster()
 			test(u)
@@ -118,10 +146,25 @@ func (u *upgrade) run() {
 func (u *upgrade) startUpgraded() {
 	u.Binary = u.next
 	for _, i := range u.Random.Perm(len(u.Nodes)) {
-		u.Nodes[i].Binary = u.next
+		if !slices.Contains(u.missed, u.Nodes[i]) {
+			u.Nodes[i].Binary = u.next
+		}
 		u.Must(u.Start(u.Nodes[i]))
 	}
+	u.whileMixed()
 	u.AwaitReady(u.Nodes...)
+}
+
+// restartMissed runs the missed nodes on a binary. A release may have refused their upgraded disks, and ended.
+func (u *upgrade) restartMissed(binary string) {
+	for _, n := range u.missed {
+		err := u.Stop(syscall.SIGTERM, n)
+		if n.Binary == u.next || !errors.Is(err, rig.ErrEnded) {
+			u.Must(err)
+		}
+		n.Binary = binary
+		u.Must(u.Start(n))
+	}
 }
 
 // changeHosts moves one host to another agent. It also adds an agent, whose new host brings a backlog that has panes built again.

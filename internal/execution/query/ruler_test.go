@@ -53,7 +53,7 @@ func TestOnlyTheFirstRulesWaitForRoundsThatHaveStalled(t *testing.T) {
 		w.t, w.answerer = t, New(w, w, Limits{}, nil)
 		rule := Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}
 		require.Equal(t, []any{FromRaw, 3600, 12}, w.ask(3634, rule))
-		require.Equal(t, []any{FromRaw, 3600, 0}, w.ask(3646, rule))
+		require.Equal(t, []any{FromRaw, 3600, 0}, w.ask(3645, rule))
 	})
 }
 

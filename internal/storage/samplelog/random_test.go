@@ -23,7 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
-var seeds = flag.Int("seeds", 3, "how many random histories to try")
+var seeds = flag.Int("seeds", 6, "how many random histories to try")
 
 // naive is the store that a log should be equal to: the first value of each series and time.
 type naive map[string]*series.Series

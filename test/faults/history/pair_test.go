@@ -37,6 +37,8 @@ type pair struct {
 	agents atomic.Pointer[rig.Nodes]
 	// ends stop the replicas that are running.
 	ends [2]func()
+	// seams is how many scrapes of a series may be shown from both replicas: one for each death of the first.
+	seams int
 
 	mu sync.Mutex
 	// sent and acknowledged have the samples of each series, from both replicas.
@@ -138,6 +140,7 @@ func (p *pair) judge() {
 		i := slices.IndexFunc(stored, func(s check.Series) bool { return assert.ObjectsAreEqual(want, s.Metric) })
 		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
 		points := stored[i].Values
+		require.LessOrEqual(t, shownTwice(points), p.seams, "%v shows both replicas: %v", want, points)
 		for j, point := range points {
 			// At a change of leader, a sample that was sent with a lower value than the one before shows that one's.
 			held := j > 0 && point.V == points[j-1].V
@@ -165,6 +168,16 @@ func (p *pair) judge() {
 	}
 }
 
+// shownTwice counts the scrapes of which a series has both replicas' samples.
+func shownTwice(points []check.Point) (scrapes int) {
+	for i := 1; i < len(points); i++ {
+		if points[i].T-points[i-1].T == secondPhase {
+			scrapes++
+		}
+	}
+	return scrapes
+}
+
 // judgeEachReplica checks that the store has every sample of a series that was acknowledged, and none that was never sent.
 func (p *pair) judgeEachReplica(series int) {
 	copies, err := p.w.fromRaw(fmt.Sprintf(`paired_total{host=%q,series="%d",__replica__!=""}`, p.host, series))
@@ -183,6 +196,7 @@ func (p *pair) judgeEachReplica(series int) {
 // replicasDie kills each replica in turn, so one of them is the leader. It comes back without the scrapes that it missed.
 func replicasDie(w *world, agents int) harm {
 	p := newPair(w, w.all("agent")[:agents]...)
+	p.seams = 1
 	return harm{begin: func() {}, mend: p.judge, during: func() {
 		for replica := range p.ends {
 			p.ends[replica]()
