@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 var (
@@ -23,22 +25,18 @@ var (
 const referenceSeed = 20_000
 
 // reference returns the wrong points that the design's prototype had in a story, on the same seeds. They are ceilings.
-// The file also lists where two later rules cost a few more. See journal/ha-pairs-merged-when-read.md.
-func reference(t *testing.T, name string) map[Kind]int {
+// The excess is where later rules cost a few more, which is an open bug. See journal/ha-pairs-merged-when-read.md.
+func reference(t *testing.T, name string) (prototype, excess map[Kind]int) {
 	t.Helper()
 	text, err := os.ReadFile("testdata/reference.json")
 	require.NoError(t, err)
 	var byStory map[string]struct{ Quick, Long, QuickExcess, LongExcess map[Kind]int }
 	require.NoError(t, json.Unmarshal(text, &byStory))
 	require.Contains(t, byStory, name)
-	prototype, excess := byStory[name].Quick, byStory[name].QuickExcess
 	if *long {
-		prototype, excess = byStory[name].Long, byStory[name].LongExcess
+		return byStory[name].Long, byStory[name].LongExcess
 	}
-	for kind, n := range excess {
-		prototype[kind] += n
-	}
-	return prototype
+	return byStory[name].Quick, byStory[name].QuickExcess
 }
 
 // runs returns one number by default, and another with -long.
@@ -49,7 +47,8 @@ func runs(quick, thorough uint64) uint64 {
 	return quick
 }
 
-func judgeRuns(t *testing.T, s story, n uint64) {
+// judgeRuns allows the known excess, and returns how many wrong points the runs have beyond the prototype's.
+func judgeRuns(t *testing.T, s story, n uint64) (beyond int) {
 	t.Helper()
 	sum := newTally()
 	var mu sync.Mutex
@@ -75,13 +74,15 @@ func judgeRuns(t *testing.T, s story, n uint64) {
 	require.NoError(t, group.Wait())
 	t.Logf("%s: %v", s.name, sum)
 
-	ceilings := reference(t, s.name)
+	prototype, excess := reference(t, s.name)
 	for _, kind := range Kinds {
 		assert.Positive(t, sum.Points[kind], kind)
 		if *first == referenceSeed && !*live {
-			assert.LessOrEqual(t, sum.Wrong[kind], ceilings[kind], kind)
+			assert.LessOrEqual(t, sum.Wrong[kind], prototype[kind]+excess[kind], kind)
+			beyond += max(0, sum.Wrong[kind]-prototype[kind])
 		}
 	}
+	return beyond
 }
 
 func TestWrongPointsInRandomMixesOfFaults(t *testing.T) { judgeRuns(t, mix, runs(12, 400)) }
@@ -89,6 +90,19 @@ func TestWrongPointsInRandomMixesOfFaults(t *testing.T) { judgeRuns(t, mix, runs
 func TestWrongPointsInEachStory(t *testing.T) {
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) { judgeRuns(t, s, runs(1, 10)) })
+	}
+}
+
+func TestNoStoryHasMoreWrongPointsThanThePrototype(t *testing.T) {
+	xfail.Always(t, "around a change of leader, a few more points are missing or torn than in the design's prototype")
+	for _, s := range stories {
+		_, excess := reference(t, s.name)
+		if len(excess) > 0 {
+			assert.Zero(t, judgeRuns(t, s, runs(1, 10)), s.name)
+		}
+	}
+	if *long {
+		assert.Zero(t, judgeRuns(t, mix, 400), mix.name)
 	}
 }
 

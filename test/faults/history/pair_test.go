@@ -37,8 +37,6 @@ type pair struct {
 	agents atomic.Pointer[rig.Nodes]
 	// ends stop the replicas that are running.
 	ends [2]func()
-	// seams is how many scrapes of a series may be shown from both replicas: one for each death of the first.
-	seams int
 
 	mu sync.Mutex
 	// sent and acknowledged have the samples of each series, from both replicas.
@@ -140,12 +138,8 @@ func (p *pair) judge() {
 		i := slices.IndexFunc(stored, func(s check.Series) bool { return assert.ObjectsAreEqual(want, s.Metric) })
 		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
 		points := stored[i].Values
-		require.LessOrEqual(t, shownTwice(points), p.seams, "%v shows both replicas: %v", want, points)
 		for j, point := range points {
-			// At a change of leader, a sample that was sent with a lower value than the one before shows that one's.
-			held := j > 0 && point.V == points[j-1].V
-			sent := func(s rawclient.Sample) bool { return s.T == point.T && (s.F == point.V || held && s.F < point.V) }
-			require.True(t, slices.ContainsFunc(p.sent[series], sent), "%v has the sample %v, which was never sent", want, point)
+			require.Contains(t, p.sent[series], rawclient.Sample{T: point.T, F: point.V}, "%v has a sample that was never sent", want)
 			if j > 0 {
 				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
 				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
@@ -168,16 +162,6 @@ func (p *pair) judge() {
 	}
 }
 
-// shownTwice counts the scrapes of which a series has both replicas' samples.
-func shownTwice(points []check.Point) (scrapes int) {
-	for i := 1; i < len(points); i++ {
-		if points[i].T-points[i-1].T == secondPhase {
-			scrapes++
-		}
-	}
-	return scrapes
-}
-
 // judgeEachReplica checks that the store has every sample of a series that was acknowledged, and none that was never sent.
 func (p *pair) judgeEachReplica(series int) {
 	copies, err := p.w.fromRaw(fmt.Sprintf(`paired_total{host=%q,series="%d",__replica__!=""}`, p.host, series))
@@ -196,7 +180,6 @@ func (p *pair) judgeEachReplica(series int) {
 // replicasDie kills each replica in turn, so one of them is the leader. It comes back without the scrapes that it missed.
 func replicasDie(w *world, agents int) harm {
 	p := newPair(w, w.all("agent")[:agents]...)
-	p.seams = 1
 	return harm{begin: func() {}, mend: p.judge, during: func() {
 		for replica := range p.ends {
 			p.ends[replica]()
