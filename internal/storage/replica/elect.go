@@ -18,6 +18,8 @@ type term struct {
 // timeline is all that a merge needs to know of a target.
 type timeline struct {
 	terms []term
+	// elected is when the last term's leader won its first vote.
+	elected int64
 	// starts has, for each replica, the first beat after each of its breaks.
 	starts map[string][]int64
 }
@@ -140,6 +142,7 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 		from, margin = best.backdated(doubtful)
 		l.endBefore(from, margin)
 	}
+	l.elected = now
 	l.terms = append(l.terms, term{replica: best.replica, from: from, to: now + lookback, shownTo: now + lookback, since: best.since})
 }
 

@@ -10,6 +10,9 @@ import (
 // keptBeats is enough to know the interval of a target whose rules and paths have times of their own.
 const keptBeats = 16
 
+// firstWithTwoGaps is the index of the first of those beats of which that is true.
+const firstWithTwoGaps = 2
+
 // reign is a short proof that a target's leader wins every vote from one time until just before another, whatever other
 // replicas send for those times. It holds while the leader has no failing scrape and no break. No beat is past its end.
 type reign struct {
@@ -21,12 +24,14 @@ type reign struct {
 	newest int64
 	// young is set if a replica may be new or just back.
 	young bool
+	// rivals has the last beats of the other replicas, while none is young.
+	rivals map[string]samples
 }
 
 // reignFrom returns the reign that begins at a time, or nil if there is none. The witnesses must have all their later beats.
 func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 	terms := line.overlapping(from-1, math.MaxInt64)
-	if len(terms) != 1 || terms[0].from >= from || line.awaitsSeries(from) {
+	if len(terms) != 1 || line.elected >= from || line.awaitsSeries(from) {
 		return nil
 	}
 	leader := witnesses[slices.IndexFunc(witnesses, func(w *witness) bool { return w.replica == terms[0].replica })]
@@ -35,13 +40,14 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 		return nil
 	}
 
-	r := &reign{leader: leader.replica, from: from, to: from + lookback}
+	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}}
 	for _, w := range witnesses {
 		open := slices.IndexFunc(w.beats, func(b beat) bool { return b.until >= from })
 		if open < 0 {
 			continue // Like a replica that is yet to come, it cannot come of age before r.to.
 		}
 		r.newest = max(r.newest, w.beats[len(w.beats)-1].t)
+		r.rivals[w.replica] = lastBeats(w)
 		switch rival := w.beats[open].since; {
 		case w == leader:
 		case max(rival, ofAgeAt(from)) < since || rival == since && w.replica < r.leader:
@@ -50,13 +56,30 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 			r.to = min(r.to, rival+lookback)
 		}
 	}
-	for _, b := range leader.beats[max(0, len(leader.beats)-keptBeats):] {
-		r.beats = append(r.beats, series.Sample{T: b.t})
-	}
+	r.beats = lastBeats(leader)
 	if !r.holdsFrom(len(r.beats)) {
 		return nil
 	}
 	return r
+}
+
+func lastBeats(w *witness) samples {
+	var last samples
+	for _, b := range w.beats[max(0, len(w.beats)-keptBeats):] {
+		last = append(last, series.Sample{T: b.t})
+	}
+	return last
+}
+
+// continues takes in another replica's beat, and reports whether that surely follows no break.
+func (r *reign) continues(rival string, t int64) bool {
+	beats := r.rivals[rival]
+	at, known := series.Find(beats, t)
+	if known || at < max(len(beats), firstWithTwoGaps+1) {
+		return known
+	}
+	r.rivals[rival] = append(beats[max(0, at+1-keptBeats):], series.Sample{T: t})
+	return t <= beatsAt(beats)[at-1].until
 }
 
 // extend takes in a write's beats and `up` of the target, and reports whether the reign goes on. If not, r is of no more use.
@@ -72,6 +95,7 @@ func (r *reign) extend(votes []series.Series) bool {
 		}
 		for _, b := range s.Samples {
 			r.newest = max(r.newest, b.T)
+			r.young = r.young || !leads && !r.continues(replicaOf(s.Labels), b.T)
 			if at, known := series.Find(r.beats, b.T); leads && !known {
 				r.beats = slices.Insert(r.beats, at, b)
 				firstNew = min(firstNew, at)
@@ -85,7 +109,6 @@ func (r *reign) extend(votes []series.Series) bool {
 
 // holdsFrom reports whether the leader is never silent from just before its beat with an index up to the newest of all.
 func (r *reign) holdsFrom(index int) bool {
-	const firstWithTwoGaps = 2
 	if index <= firstWithTwoGaps || r.newest >= r.to {
 		return false
 	}

@@ -19,6 +19,9 @@ import (
 // farFuture is later than any sample. Unlike the largest time, a store can add to it.
 const farFuture = 1 << 49
 
+// mostVoters bounds the series that a write waits to elect from, since an election takes time by the square of the replicas.
+const mostVoters = 128
+
 // Watch tells a store which writes change what reads showed before them. It must see every write of a replica.
 // The zero value is ready, and it is safe for concurrent use.
 type Watch struct {
@@ -131,6 +134,10 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 	}
 	for key, b := range ballots {
 		before := stored.of(b.votes[0].Labels)
+		if len(before.stored) > mostVoters {
+			revises = true
+			continue
+		}
 		was, errBefore := before.result()
 		witnesses, errAfter := before.with(b.votes).witnesses(stored.needed)
 		if errBefore != nil || errAfter != nil {
