@@ -16,6 +16,7 @@ Engines keep panes for the whole fleet, so one pair would do that to everybody.
 
 That memory is a `reign`: the leader's last 16 beats, and the time before which no rival can come of age. A failed scrape, a break or a late write ends it, and the store elects again.
 `test/pairs` checks it against electing afresh, and that against the merged series themselves.
+The first reign held from the start of its term, and not from the election, and misled in 5 of about 105 mixes. The check first missed that, since its store overflowed on an endless span and showed nothing.
 
 It works only because no rule looks ahead in a series, except just after a replica starts. Two better rules were given up for that.
 
@@ -31,3 +32,14 @@ One live pane of 10,000 series on an agent, with `BenchmarkReplicas` on one core
 | Buffers reused, and no rules under a steady leader | 97 ms | 135 ms |
 
 What is left is reading 10 minutes more of each copy, sample by sample.
+
+## Together
+
+The first run again, side by side, for 3 minutes. Every answer came from summaries. These are seconds of CPU.
+
+| | Agent | Store | Aggregator | Engine |
+|---|---|---|---|---|
+| A pair on 8b12857 | 10.2 | 1.8 | 0.4 | 0.5 |
+| A pair now | 27.6 | 3.6 | 0.4 | 0.6 |
+| No replica label, on 8b12857 | 6.0 | 1.7 | 0.4 | 0.5 |
+| No replica label, now | 6.2 | 1.7 | 0.4 | 0.6 |
