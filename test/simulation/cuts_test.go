@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // A node that has lost only some of its links still answers pings and reports, so nothing takes it for dead.
@@ -289,4 +290,19 @@ func (c *cutStory) oneOf(role string) *machine {
 		return c.machine(c.holders()[0])
 	}
 	return c.all(role)[0]
+}
+
+func TestAnAggregatorThatLosesLargePacketsIsPassedOver(t *testing.T) {
+	xfail.Always(t, "an engine judges an aggregator by its rounds alone, whose replies are small")
+	withCuts(t, 1, func(c *cutStory) {
+		mended := make(chan struct{})
+		defer close(mended)
+		c.meddle(func(m message) fate {
+			if m.to == c.merger.id && m.method == pull.ShardPanes.Name {
+				return fate{holdReply: mended}
+			}
+			return fate{}
+		})
+		c.requireFresh(c.all("engine"), 2*time.Minute)
+	})
 }
