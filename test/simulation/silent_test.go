@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 const hostsPerAgent = 6
@@ -243,4 +244,36 @@ func TestASourceIsSilentForADayAfterItsLastSample(t *testing.T) {
 		s.run(s.east, 30*time.Second)
 		s.requireAbsent(westIsSilent)
 	})
+}
+
+// In both cases the hosts' agents go on answering, and another metric keeps each source live.
+func TestAMetricStaysSilentThroughARestartOfItsAggregator(t *testing.T) {
+	for name, keepLive := range map[string]func(twoRegions, *machine){
+		"other scrapes go on": func(s twoRegions, m *machine) { s.send(m, m, "cpu", time.Now(), 1) },
+		"a ruler goes on":     func(s twoRegions, m *machine) { s.send(m, s.east[0], "host:up:avg1h", time.Now(), 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			xfail.Always(t, "a new aggregator does not look for the stopped metrics of a live source whose agents all answer")
+			inTwoRegions(t, func(s twoRegions) {
+				run := func(agents []*machine, length time.Duration) {
+					for range length / (30 * time.Second) {
+						for _, m := range s.west {
+							keepLive(s, m)
+						}
+						s.run(agents, 30*time.Second)
+					}
+				}
+				s.run(s.all("agent"), time.Minute)
+				run(s.all("agent"), time.Minute)
+				run(s.east, 20*time.Minute)
+				s.requireAbsent(westIsSilent)
+
+				for _, m := range s.all("aggregator") {
+					s.wipe(m)
+				}
+				run(s.east, 3*time.Minute)
+				s.requireAbsent(westIsSilent)
+			})
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestImportedHistoryHasARecordBeforeAnAgentsFirstWrite(t *testing.T) {
@@ -108,5 +109,23 @@ func TestAnImportAndWritesKeepTheFirstValue(t *testing.T) {
 		want := floats(`cpu{host="h"}`, 1, at, at+1)
 		want.Samples[0].F = 2
 		w.requireStored(want)
+	})
+}
+
+func TestARestoreWarnsOfAnImportThatItLoses(t *testing.T) {
+	xfail.Always(t, "a restore's gap does not reach old history that was imported after the backup")
+	inWorld(t, manual, func(w *world) {
+		live := floats(`cpu{host="h"}`, 1, now())
+		w.put("a", live)
+		backup := buckettest.NewMemory()
+		must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backup, nil))
+		old := now() - 900*hour
+		require.Equal(w.t, ImportResult{Added: 1}, must(w.Import(w.ctx, stream(floats(`cpu{host="h"}`, 1, old)))))
+		w.Close()
+
+		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true}))
+		w.takeOver()
+		w.requireStored(live)
+		require.Equal(w.t, 1, w.warnings(old, old))
 	})
 }

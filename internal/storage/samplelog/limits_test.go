@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // pods returns series of one metric and host, with the pods numbered from one number up to another.
@@ -143,6 +144,34 @@ func TestAFloodNeverStopsAKnownHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewHostIsTakenOnceAFloodOfSourcesHasEnded(t *testing.T) {
+	xfail.Always(t, "sources count towards the node's limit until retention removes them")
+	inWorld(t, manual, func(w *world) {
+		w.withMemory(128 << 10)
+		pass := func(length time.Duration) {
+			time.Sleep(length)
+			w.put("a", floats(`up{host="known"}`, 1, now()))
+			w.must(w.Cut)
+		}
+		pass(0)
+		refused := 0
+		for round := range 40 {
+			var flood []series.Series
+			for i := range 10 {
+				flood = append(flood, floats(fmt.Sprintf(`up{host="%d-%d"}`, round, i), 1, now()))
+			}
+			refused += len(w.write(flood...))
+			pass(30 * time.Minute)
+		}
+		require.Positive(w.t, refused)
+
+		for range 7 {
+			pass(24 * time.Hour)
+		}
+		w.put("a", floats(`up{host="new"}`, 1, now()))
+	})
 }
 
 func TestSourcesAndMetadataThatWereAdmittedNeverFillTheNode(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAFormerOwnerRefusesNothing(t *testing.T) {
@@ -101,6 +102,30 @@ func TestAnyOneObjectOfARollUpCanBeLost(t *testing.T) {
 		w.Close()
 		w.memory.Lose(objects...)
 		require.ErrorIs(w.t, w.tryTakeOver(), ErrDamaged)
+	})
+}
+
+func TestLosingBothCopiesOfARollUpIsAGap(t *testing.T) {
+	xfail.Always(t, "a log that has lost both copies of a piece of a roll-up does not open")
+	inWorld(t, manual, func(w *world) {
+		at := now()
+		inBlock := floats(`disk{host="h"}`, 1, at-hour)
+		w.put("a", inBlock)
+		w.must(w.Cut)
+		w.put("a", floats(`cpu{host="h"}`, 1, at))
+		w.must(w.RollUp)
+		w.Close()
+		for _, folder := range w.saved.rollUps[len(w.saved.rollUps)-1].Folders {
+			copies := w.memory.Keys(folder + pieceName(0))
+			require.Len(w.t, copies, 1)
+			w.memory.Lose(copies...)
+		}
+
+		w.takeOver()
+		later := floats(`cpu{host="h"}`, 1, at+1)
+		w.put("a", later)
+		w.requireStored(inBlock, later)
+		require.Positive(w.t, w.warnings(at, at))
 	})
 }
 
