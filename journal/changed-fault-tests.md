@@ -18,7 +18,7 @@ It came up by chance, when a restored assertion read the same empty list. So eac
 | Half a write across parts | Two planted bugs were deleted with the code that they edited | Both are caught in the new code |
 | A dormant writer | It left the foreign store. One assertion there does hold only by timing, but the others are about answers. | Runs on both |
 | A rollout with late writes | Its slow repairs | Passes with them until activation. Later, a repair of 10 s sends a join across 2 hours to raw. |
-| Smaller | Three of the sample log's six seeds, a repeated removal, and a second of a ruler's wait | Pass |
+| Smaller | Three of the sample log's six seeds, a repeated removal, the cascade's aggregator of 16 MiB, and a second of a ruler's wait | Pass |
 
 ## The full cluster
 
