@@ -27,7 +27,7 @@ A real node cuts every half hour, so most runs use a build with shorter timers: 
 | Folder, two runs | 4.7 | 60 | | | 317,957 | 8.7 million | 50 | 15 |
 | MinIO, first schedule | 4 | 32 | not counted | 1,226 | 79,856 | 1.7 million | 15 | 10 |
 | MinIO | 5 | 42 | 21 | 2,608 | 125,673 | 3.7 million | 29 | 14 |
-| MinIO, real timers | 5.5 | 17 | 9 | 1,653 | 141,458 | 3.8 million | 16 | 18 |
+| MinIO, real timers, two runs | 11 | 34 | 20 | 3,985 | 308,138 | 9.8 million | 45 | 38 |
 | Ceph | 4 | 36 | 14 | 2,212 | 49,049 | 0.8 million | 12 | 8 |
 
 No sample was lost, and no answer was wrong. One run reported two values: histograms with equal numbers, of which only one was marked as a gauge.
@@ -43,7 +43,7 @@ All of it was in memory, repair and liveness. Most was suspected from the code f
 | Find | Seen | Now |
 |---|---|---|
 | A cut decoded each series whole | 6.7 million floats, or 81,000 wide histograms, ended writes for good, at up to 460 of 256 MiB | Fixed |
-| A cut held the labels of every window at once | 259,000 series over two days ended writes for good | Fixed |
+| A cut held the labels of every window at once | 259,000 series over two days ended writes for good | The cut ends, but writes wait for it: about a minute on an overloaded machine, and in one of two runs over the test's 75 s |
 | A roll-up expanded shared labels | Roll-ups failed, with 100,000 series of one 2 KB label | Fixed |
 | A node at its series limit would not take its own logs back after a restart | At least one of 16 logs stayed down | Fixed |
 | Loading a log was not bounded | 380 MiB after a restart with 256, and no cut worked | Refused, naming the flag |
