@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
@@ -42,4 +43,13 @@ func TestCopiesStayTogetherAndKeepTheirBeatsWhenThinned(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, [][]string{{"x", "x/a", "x/b"}, {"x1"}, {"up/a"}, {replica.BeatName + "/a", replica.BeatName + "/b"}}, groups)
+}
+
+func TestAReplicasSampleChangesTheEditionOfEveryMetricAroundIt(t *testing.T) {
+	s := open(t, t.TempDir())
+	before := s.Edition()
+	require.NoError(t, s.Add([]rawclient.Series{{Labels: labels.FromStrings("__name__", "x", replica.Label, "/a"), Samples: []rawclient.Sample{{T: start}}}}))
+	for at, same := range map[int64]bool{start - 60_000: false, start + 600_000: false, start - hour: true} {
+		require.Equal(t, same, before.Agrees(s.Edition(), pane.Span{From: at, To: at}, pane.MetricsOf("y")), at-start)
+	}
 }
