@@ -31,6 +31,7 @@ var (
 	pairAgents   = flag.Int("pairs.agents", 0, "run TestAQuarterOfAMillionPairs with the pairs spread over so many agents")
 	pairEngines  = flag.Int("pairs.engines", 1, "its engines")
 	pairHistory  = flag.Duration("pairs.history", 24*time.Hour, "how much history it writes first")
+	pairPlanned  = flag.Duration("pairs.planned", 24*time.Hour, "the history that it plans, builds and draws")
 	pairDir      = flag.String("pairs.dir", "", "a folder that keeps its cluster for the next run")
 	pairLoadOnly = flag.Bool("pairs.load-only", false, "stop once the history is written")
 	pairLive     = flag.Duration("pairs.live", 5*time.Minute, "how long it sends requests beside live writes")
@@ -84,7 +85,7 @@ type pairRun struct {
 func servePairs(t *testing.T, config rig.Config, pairs int, history, live time.Duration) {
 	now := time.Now()
 	model := freight{pairs: pairs, hosts: config.Agents, start: now.Add(-history - 5*time.Minute).UnixMilli(), live: now.Add(-5 * time.Minute).UnixMilli()}
-	r := &pairRun{watched: start(t, config), freight: model, history: history, written: model.start - 1, took: map[string][]time.Duration{}}
+	r := &pairRun{watched: start(t, config), freight: model, history: min(history, *pairPlanned), written: model.start - 1, took: map[string][]time.Duration{}}
 	r.agentSeries = 2 * pairs / config.Agents
 	r.resume()
 	r.phase("writing the history", r.catchUp)
@@ -103,7 +104,7 @@ func servePairs(t *testing.T, config rig.Config, pairs int, history, live time.D
 		r.requireRight(q)
 	}
 	status := r.status()
-	require.Len(t, status.Generations, 1, "the first plan was enough")
+	require.Equal(t, "install", status.Generations[len(status.Generations)-1].Reason, "no automatic plan was needed")
 	require.Empty(t, status.Problems)
 }
 
@@ -176,7 +177,7 @@ func (r *pairRun) installPairs() {
 	var text strings.Builder
 	text.WriteString("queries:\n")
 	for _, q := range pairQueries {
-		fmt.Fprintf(&text, "  - {name: %s, expr: '%s', steps: [1m]}\n", q.name, q.expr())
+		fmt.Fprintf(&text, "  - {name: %s, expr: '%s', steps: [1m], history: %v}\n", q.name, q.expr(), *pairPlanned)
 	}
 	file := cluster.File(r.t, "pairs.yaml", text.String())
 	r.install(file)
