@@ -27,7 +27,10 @@ An import is staged in a checkpoint, and adopted by a record. Reading the code f
 - A checkpoint for a merge or for retention could name the blocks as adopted while only the record had their headers. With the record lost, reads showed sources that were in no roster.
   Such checkpoints now keep the blocks staged, and merges leave them alone until the roll-up.
 
-A restore to a backup from before an import still loses it, and only the last 106 hours warn. The restored store cannot know of it.
+A restore to a backup from before an import loses it, and the restored store cannot know of it. With a gap of 106 hours, a sample 900 hours old was gone with no warning.
+So a restore's gap has no start. The price is that all history warns, and Remote Read of it needs `despite_loss`, until the admin clears the gap.
+Asking the replaced store for its imports was not built: it is often gone or damaged, which is why it is being restored.
+The gap for a lost epoch still reaches back 106 hours, so a store that goes back to a disk snapshot loses an import's older days with no warning.
 
 ## Blocks
 

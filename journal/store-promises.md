@@ -64,4 +64,4 @@ The open ones are refusals on the smallest node. Reading symbols by pages, as Pr
 
 Power cuts, wrong clocks, certificates, the catalog's log, faults of Ceph's own daemons, merged reads of a pair, and anything at a fleet's size.
 Two things were only read in the code. A restore's DELETE of `store` that arrives late would stop all nodes until that object is copied back.
-And a restore's gap does not reach older samples that were imported after the backup, which the manual now says.
+And a restore's gap did not reach older samples that were imported after the backup, so it now has no start.

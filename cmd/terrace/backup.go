@@ -70,7 +70,7 @@ func (c restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the restore failed: %w", err)
 	}
 	fmt.Printf("Restored as store %s: %s.\n", info.Store, describeBackup(info.Backup))
-	fmt.Println("Each log now has a gap for what came later.")
+	fmt.Println("Each log now has a gap for what came later. Before you clear them, repeat any import that was made since the backup.")
 	for _, prefix := range info.Unused {
 		fmt.Printf("%s holds a former store, or an unfinished restore. Delete it once you no longer need it.\n", prefix)
 	}

@@ -130,8 +130,8 @@ func printLogs(logs []storeapi.LogStatus) error {
 }
 
 func describeGap(gap objectlog.Gap) string {
-	at := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
-	return fmt.Sprintf("Gap %s in %s, found at %s, covers %s to %s: %s", gap.ID, storeapi.LogName(gap.Log), at(gap.Written), at(gap.From), at(gap.To), gap.Detail)
+	found := time.UnixMilli(gap.Written).UTC().Format(time.RFC3339)
+	return fmt.Sprintf("Gap %s in %s, found at %s, covers samples %s: %s", gap.ID, storeapi.LogName(gap.Log), found, gap.Times(), gap.Detail)
 }
 
 type storeClearGapCommand struct {

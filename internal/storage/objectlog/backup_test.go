@@ -3,6 +3,7 @@ package objectlog_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -80,7 +81,7 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 		gaps := o.gaps(t)
 		require.Len(t, gaps, 1)
 		assert.Equal(t, objectlog.Restored, gaps[0].Cause)
-		assert.Equal(t, kept.Time-106*3600_000, gaps[0].From)
+		assert.Equal(t, int64(math.MinInt64), gaps[0].From)
 		assert.Equal(t, restoredAt.UnixMilli()+600_000, gaps[0].To)
 		assert.NoError(t, o.Contains(t.Context(), kept))
 		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)

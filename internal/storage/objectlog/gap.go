@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -40,8 +41,17 @@ type Gap struct {
 	Cause  Cause
 	Detail string
 	// From and To bound the times of the samples that may be lost, and Written is when the loss was found. All are
-	// Unix milliseconds.
+	// Unix milliseconds. From is math.MinInt64 if those samples may be of any age.
 	From, To, Written int64
+}
+
+// Times words the gap's span for a message, to follow "samples".
+func (g Gap) Times() string {
+	format := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	if g.From == math.MinInt64 {
+		return "up to " + format(g.To)
+	}
+	return "from " + format(g.From) + " to " + format(g.To)
 }
 
 // storedGap is a gap as records and manifests hold it.

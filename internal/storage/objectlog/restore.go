@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -199,6 +200,8 @@ func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark) error {
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.lastSegmentTime())
+		// An import since the backup may have had samples of any age, and the backup cannot tell.
+		gap.From = math.MinInt64
 		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
 		if err != nil {
 			return err

@@ -13,7 +13,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestImportedHistoryHasARecordBeforeAnAgentsFirstWrite(t *testing.T) {
@@ -113,7 +112,6 @@ func TestAnImportAndWritesKeepTheFirstValue(t *testing.T) {
 }
 
 func TestARestoreWarnsOfAnImportThatItLoses(t *testing.T) {
-	xfail.Always(t, "a restore's gap does not reach old history that was imported after the backup")
 	inWorld(t, manual, func(w *world) {
 		live := floats(`cpu{host="h"}`, 1, now())
 		w.put("a", live)

@@ -4,7 +4,6 @@ package header
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -95,11 +94,10 @@ type Head struct {
 
 // GapWarnings returns a warning for each gap that a read from one time to another reaches.
 func GapWarnings(gaps []objectlog.Gap, from, to int64) (warnings annotations.Annotations) {
-	format := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 	for _, gap := range gaps {
 		if max(from, gap.From) <= min(to, gap.To) {
-			warnings.Add(fmt.Errorf("%w: the raw store may lack samples from %s to %s (gap %s of log %d: %s)",
-				annotations.PromQLWarning, format(gap.From), format(gap.To), gap.ID, gap.Log, gap.Cause))
+			warnings.Add(fmt.Errorf("%w: the raw store may lack samples %s (gap %s of log %d: %s)",
+				annotations.PromQLWarning, gap.Times(), gap.ID, gap.Log, gap.Cause))
 		}
 	}
 	return warnings
