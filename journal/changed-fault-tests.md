@@ -12,6 +12,7 @@ It came up by chance, when a restored assertion read the same empty list. So eac
 | The end of every simulated seed | It asked each query of the engine's plan, which no longer lists them. So it asked nothing. | 670 seeds pass |
 | Draining a full cluster | The running queries had to fit again | **A bug.** They were refused, and an automatic plan sent a query to raw that 8b12857 kept. Fixed, below. |
 | The oracle of HA pairs | Its ceilings were raised by what later rules cost, in five stories and the mixes | **Open.** A marked test has the old ceilings. |
+| A healthy first replica is the answer | Scrapes of 60 s, at which one seed of 200 failed | **Open.** They are back, and that seed is marked. |
 | The history checker's pairs | By allowing held values, it would pass a series that shows both replicas | Passes |
 | Its outdated graphs | Their generation and `sources_behind` went unchecked | Checked again |
 | Upgrades | No test met a node of an earlier release, or one that went back | A new one passes from all three releases |

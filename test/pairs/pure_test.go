@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // bits is a sample that can be compared. A native histogram stands as its count.
@@ -222,12 +223,13 @@ func TestAHealthyFirstReplicaIsTheAnswer(t *testing.T) {
 	healthyA := story{set: func(w *world, a, b *server, at int64) {
 		mix.set(w, a, b, at)
 		*a = server{name: "a", stalls: a.stalls}
-		// After a restart that shows no break, another replica's rules fill in labels that are gone.
-		w.scrape = min(w.scrape, 30*second)
 		w.upgrade, w.reboots = 0, nil
 	}}
 	for i := range runs(8, 200) {
 		t.Run(fmt.Sprint(*first+i), func(t *testing.T) {
+			if *first+i == 20154 {
+				xfail.OnRequest(t, "after a restart that shows no break, another replica's rules fill in labels that are gone")
+			}
 			t.Parallel()
 			requireAnswersOfA(t, play(healthyA, *first+i), 15*minute)
 		})
