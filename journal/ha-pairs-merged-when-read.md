@@ -85,6 +85,8 @@ Each takes from pairs that are set up rightly. Nothing in the samples tells a se
 | Change | 400 mixes | |
 |---|---|---|
 | Leave out the old leader's scrape within half an interval of the new one's | Doubled 14,291 to 13,582, torn 674 to 635, gaps 18,916 to 19,579 | Chosen. Two real servers had shown 53 samples where at most 52 fit. |
+| The same when the new leader's term begins at its very first scrape, by the interval after it | On the tests' seeds: doubled 11,921 to 11,776, gaps 20,754 to 20,787 | Chosen. The real servers failed again, with 46 for 45. With `-long`, the story "rolling, empty disks" now has 15 gaps in 173,160 points, all in one histogram's quantile, and fails its ceiling of 5. That ceiling was left as it is. |
+| Keep that scrape if it is the old leader's first after a break | Doubled 11,776 to 11,830, and no fewer gaps | Dropped |
 | Also carry the heir's last value in, for a series that was not shown | Gaps down 4%, doubles and failed joins up 2% | Not kept. |
 | A replica with one beat is silent after 5 minutes, not 135 s | | Chosen. A pair that scraped every 10 minutes counted twice. |
 

@@ -9,7 +9,7 @@ The linked entries have the methods.
 | Target | Result | |
 |---|---|---|
 | [HA pairs](ha-pairs-merged-when-read.md) drop no sample, and all tiers agree | [An independent trial](breaking-ha-pairs.md) with 68 faults lost none of 514,957 samples, and none of 12,320 answers differed between paths | met |
-| No kind of wrong point is more common than in the prototype | Four kinds are rarer. Torn points are 656 for about 640, and 869 for 822 on the tests' seeds. | missed |
+| No kind of wrong point is more common than in the prototype | Four kinds are rarer. Torn points are 656 for about 640, and 869 for 822 on the tests' seeds. One story of `test/pairs -long` fails its ceiling for gaps, with 15 for 5. | missed |
 | A leader that reaches fewer targets; one that dies with a late queue; two pairs in a group | The first is mostly mended. Seven rules were measured for the others, and each cost more than it gained. | missed for two |
 | About 1,000 lines for HA pairs | 2,250 | missed |
 | [Rounding](rounding-only-for-drawing.md), timestamps of tables, [limits on series](series-limits-answer-400.md), [old graphs](old-graphs.md) | Each reproducer passes on real processes | met |
@@ -57,4 +57,4 @@ It missed cores (16.4 to 16.9 for 12), memory, half of VictoriaMetrics (0.71), t
 
 With all of this, running every package at once put the load at 140. Tests that keep real time then failed: enrolments timed out, and 12 upgraded clusters refused queries.
 The run took 1,691 s, with other work on the machine. The suites with no real clock now run at the lowest priority beside the others, and upgrades run six at a time.
-That avoids the refusals after an upgrade and does not mend them, so they are a known issue.
+That avoids the refusals after an upgrade and does not mend them, so they are a known issue. The next run took 1,083 s, with the peers already built.

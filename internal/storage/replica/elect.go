@@ -152,15 +152,19 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 // A scrape of the old leader within the margin before that would be one too many.
 func (c candidate) backdated(doubtful int64) (from, margin int64) {
 	i := c.newest
-	earliest := max(c.since, c.beats[i].t-backdate)
+	limit := c.beats[i].t - backdate
+	earliest := max(c.since, limit)
 	for i > 0 && c.beats[i].t > doubtful && c.beats[i-1].t >= earliest && c.failing(c.beats[i-1].t) <= c.failures {
 		i--
 	}
 	from = c.beats[i].t
+	var interval int64
 	if i > 0 && c.beats[i-1].t >= c.since {
-		margin = min((from-c.beats[i-1].t)/2, from-earliest)
+		interval = from - c.beats[i-1].t
+	} else if i < c.newest {
+		interval = c.beats[i+1].t - from
 	}
-	return from, margin
+	return from, min(interval/2, from-limit)
 }
 
 // endBefore takes all times from t on out of the terms, and has the last show nothing in a margin before.
