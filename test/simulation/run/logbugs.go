@@ -46,13 +46,14 @@ var logBugs = []bug{
 		"	epoch := m.epochIndex(p.Seq)\n", "	epoch := m.epochIndex(p.Seq)\n	return Contained, nil\n")},
 	{"a lacking position makes no gap", inLog("history.go", "if verdict != Lacking {", "if verdict != 0 {")},
 	{"an owner goes on after a restore", inLog("fence.go", "return l.store.CheckUnchanged(ctx)", "return nil")},
-	{"a restore makes no gap", inLog("restore.go", "gap := newGap(log, Restored, detail, m.lastSegmentTime())", "var gap *storedGap; _ = detail")},
+	{"a restore makes no gap", inLog("restore.go", "m.nextEpoch(m.Name.Epoch+1, gap)", "m.nextEpoch(m.Name.Epoch+1, nil)")},
 	{"a backup's pin holds nothing back", inLog("sweep.go", "due = nil", "")},
 }
 
 // rareLogBugs are named for the scripted test that must catch them.
 var rareLogBugs = []bug{
-	{"TestARestoresGapCoversWhatAFailedTakeoverLeftOut", inLog("restore.go", "m.lastSegmentTime()", "m.Head.Time")},
+	{"TestARestoresGapCoversWhatAFailedTakeoverLeftOut", inLog("restore.go",
+		"gap.From = math.MinInt64", "gap.From = max(math.MinInt64, m.Head.Time-GapBefore.Milliseconds())")},
 	{"TestOfTwoClaimsByOneNameOneWins", inLog("claim.go",
 		"create(bucket.WithReserve(ctx), objects, claimKey(won.epoch)", "bucket.PutBytes(ctx, objects, claimKey(won.epoch)")},
 	{"TestALongListingIsNotSilent", inLog("claim.go", "func() bool { return true }", "func() bool { return false }")},
