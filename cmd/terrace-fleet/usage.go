@@ -18,7 +18,7 @@ import (
 
 type usageCommand struct {
 	Endpoints string        `help:"Endpoints file of this machine's nodes." type:"existingfile"`
-	Program   []string      `help:"Measure every process of the programs with these names, such as terrace,terrace-fleet,cortex."`
+	Program   []string      `help:"Measure every process of the programs with these names, such as terrace,terrace-fleet,minio."`
 	Duration  time.Duration `default:"1m" help:"How long to measure."`
 	Every     time.Duration `default:"5s" help:"Time between readings."`
 	Save      string        `help:"File that gets each reading as it is taken, in place of the table."`

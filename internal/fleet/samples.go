@@ -5,20 +5,20 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // Samples returns what the hosts numbered from to to-1 scrape between two times, without sending it.
-func (m Model) Samples(from, to int, start, end int64) (all []rawclient.Series) {
+func (m Model) Samples(from, to int, start, end int64) (all []series.Series) {
 	for number := from; number < to; number++ {
 		host := m.Host(number)
 		first, last := host.Scrape(start), host.Scrape(end)
-		series, row := host.Series(first, last), make([]float64, host.Width)
-		out := make([]rawclient.Series, len(series))
+		scraped, row := host.Series(first, last), make([]float64, host.Width)
+		out := make([]series.Series, len(scraped))
 		for scrape := first; scrape <= last; scrape++ {
 			host.Fill(scrape, row)
-			for i, s := range series {
-				sample := rawclient.Sample{T: host.Time(scrape), F: row[s.Column]}
+			for i, s := range scraped {
+				sample := series.Sample{T: host.Time(scrape), F: row[s.Column]}
 				switch out[i].Labels = s.Labels; {
 				case scrape < s.First || scrape > s.Last+1:
 					continue

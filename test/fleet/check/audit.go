@@ -20,7 +20,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
@@ -86,19 +85,17 @@ func Audit(ctx context.Context, record *fleet.Record, rawQuery string, share flo
 			hosts = append(hosts, host)
 		}
 	}
-	// The embedded store shows a node what it has, even while a loss is open.
-	return audit(ctx, record, rawQuery, rawclient.UserAgent, slices.Collect(slices.Chunk(hosts, 1)), nil)
+	return audit(ctx, record, rawQuery, slices.Collect(slices.Chunk(hosts, 1)), nil)
 }
 
-// Survey is an Audit of a few series of every host, so it sees the loss of any whole write. It asks as a user does.
+// Survey is an Audit of a few series of every host, so it sees the loss of any whole write.
 func Survey(ctx context.Context, record *fleet.Record, rawQuery string) (*AuditReport, error) {
-	return audit(ctx, record, rawQuery, "", slices.Collect(slices.Chunk(record.Hosts, surveyHosts)), surveyed)
+	return audit(ctx, record, rawQuery, slices.Collect(slices.Chunk(record.Hosts, surveyHosts)), surveyed)
 }
 
 // audit reads each group of hosts together: the series of those names. Without names, it reads all series of a group of one.
-func audit(ctx context.Context, record *fleet.Record, rawQuery, userAgent string, groups [][]fleet.HostRecord, names []string) (*AuditReport, error) {
+func audit(ctx context.Context, record *fleet.Record, rawQuery string, groups [][]fleet.HostRecord, names []string) (*AuditReport, error) {
 	client := load.NewClient()
-	client.UserAgent = userAgent
 	defer client.Close()
 	acknowledged := func(hosts []fleet.HostRecord) (scrapes int64) {
 		for i := range hosts {
@@ -139,28 +136,10 @@ type auditor struct {
 	body   bytes.Buffer
 }
 
-// query returns the series of an instant query, by their labels, from all of the store's rings.
+// query returns the series of an instant query, by their labels.
 func (a *auditor) query(ctx context.Context, expr string, t int64) (map[string]Series, error) {
-	series := map[string]Series{}
-	for url := range strings.SplitSeq(a.url, ";") {
-		found, err := a.ask(ctx, url, expr, t)
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range found {
-			key := labels.FromMap(s.Metric).String()
-			if _, twice := series[key]; twice {
-				return nil, fmt.Errorf("%s is in two rings", key)
-			}
-			series[key] = s
-		}
-	}
-	return series, nil
-}
-
-func (a *auditor) ask(ctx context.Context, url, expr string, t int64) ([]Series, error) {
 	for attempt := 1; ; attempt++ {
-		answer := a.client.Ask(ctx, []string{url}, load.Instant(expr, time.UnixMilli(t)), &a.body)
+		answer := a.client.Ask(ctx, []string{a.url}, load.Instant(expr, time.UnixMilli(t)), &a.body)
 		if answer.Status == http.StatusOK {
 			break
 		}
@@ -170,8 +149,18 @@ func (a *auditor) ask(ctx context.Context, url, expr string, t int64) ([]Series,
 		}
 	}
 	var response Response
-	err := json.Unmarshal(a.body.Bytes(), &response)
-	return response.Data.Result, err
+	if err := json.Unmarshal(a.body.Bytes(), &response); err != nil {
+		return nil, err
+	}
+	series := map[string]Series{}
+	for _, s := range response.Data.Result {
+		key := labels.FromMap(s.Metric).String()
+		if _, twice := series[key]; twice {
+			return nil, fmt.Errorf("the store returned %s twice", key)
+		}
+		series[key] = s
+	}
+	return series, nil
 }
 
 func (a *auditor) span(ctx context.Context, from, to int64) error {

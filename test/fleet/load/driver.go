@@ -26,9 +26,6 @@ const (
 // Client sends queries as form-encoded POSTs. Like Grafana, it lets net/http ask for gzip and inflate it,
 // so an answer has not ended until it is inflated.
 type Client struct {
-	// UserAgent, if set, replaces Go's.
-	UserAgent string
-
 	http     http.Client
 	balancer *balancer
 	received atomic.Int64
@@ -116,9 +113,6 @@ func (c *Client) post(ctx context.Context, url, form string, body sink) (int, er
 		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	if c.UserAgent != "" {
-		request.Header.Set("User-Agent", c.UserAgent)
-	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return 0, err

@@ -18,7 +18,7 @@ func TestUsageTableMergesMachinesBetweenTwoTimes(t *testing.T) {
 	table := UsageTable([][]Reading{
 		{reading(0, "agent", 100), reading(10, "agent", 1), reading(20, "agent", 4)},
 		{reading(15, "agent", 3)},
-		{reading(10, "cortex", 5), reading(30, "cortex", 100)},
+		{reading(10, "bucket", 5), reading(30, "cortex", 100)},
 	}, time.Unix(10, 0), time.Unix(25, 0))
 	var rows []string
 	for line := range strings.Lines(table) {
@@ -27,10 +27,10 @@ func TestUsageTableMergesMachinesBetweenTwoTimes(t *testing.T) {
 	require.Equal(t, []string{
 		"role count cores busiest memory largest",
 		"agent 4 5.00 2.000 4.0 GiB 1.0 GiB",
-		"cortex 2 5.00 2.500 2.0 GiB 1.0 GiB",
+		"bucket 2 5.00 2.500 2.0 GiB 1.0 GiB",
 		"start 3 0.00 0.000 0 B 0 B",
 		"machines of count cores busiest memory largest MB/s in MB/s out",
 		"agent 2 7.0 of 16 5.00 8.0 GiB 4.0 GiB 5.00 2.00",
-		"cortex 1 6.0 of 8 6.00 4.0 GiB 4.0 GiB 5.00 1.00",
+		"bucket 1 6.0 of 8 6.00 4.0 GiB 4.0 GiB 5.00 1.00",
 	}, rows)
 }
