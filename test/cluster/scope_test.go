@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -40,10 +41,10 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 	remote, err := rawclient.Dial(rawclient.Config{URL: store, Secure: key.SecureTo(wire.Raw)})
 	require.NoError(t, err)
 	read := func(hint, name, value string) (found string, _ error) {
-		q, err := remote.Querier(0, rawclient.EndOfTime)
+		q, err := remote.Querier(0, series.EndOfTime)
 		require.NoError(t, err)
 		defer q.Close()
-		set := q.Select(t.Context(), true, &storage.SelectHints{End: rawclient.EndOfTime, Func: hint}, labels.MustNewMatcher(labels.MatchEqual, name, value))
+		set := q.Select(t.Context(), true, &storage.SelectHints{End: series.EndOfTime, Func: hint}, labels.MustNewMatcher(labels.MatchEqual, name, value))
 		for set.Next() {
 			found += set.At().Labels().String()
 		}
@@ -114,7 +115,7 @@ func TestAnAgentReadsWhileTheControllersAreDown(t *testing.T) {
 		time.Sleep(time.Duration(try) * time.Second)
 		return c.Node("controller-0").Paused(func() error {
 			return c.Node("controller-1").Paused(func() error {
-				q, err := remote.Querier(0, rawclient.EndOfTime)
+				q, err := remote.Querier(0, series.EndOfTime)
 				require.NoError(t, err)
 				defer q.Close()
 				if set := q.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchEqual, "host", host)); !set.Next() {

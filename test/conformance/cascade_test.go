@@ -17,7 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 )
 
 // BenchmarkCascade times a day's graph of 250,000 shipper and lane pairs, from an engine's disk to the rendered answer,
@@ -106,7 +106,7 @@ func BenchmarkCascade(b *testing.B) {
 			for b.Loop() {
 				store.ClearCache()
 				request := query.Request{Query: expr, Start: splitMinute, End: day, Step: splitMinute, MaxLag: time.Minute, Origin: query.FromSummary}
-				answer, err := query.New(engine, rawclient.NewMemory(), query.Limits{}, nil).Query(b.Context(), request)
+				answer, err := query.New(engine, memstore.New(), query.Limits{}, nil).Query(b.Context(), request)
 				require.NoError(b, err)
 				answer.Close()
 			}

@@ -19,7 +19,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/test/cluster"
 )
 
@@ -61,11 +62,11 @@ func promised(h *histogram.FloatHistogram) *histogram.FloatHistogram {
 
 // stored returns series as a Prometheus server takes them in: no finer than schema 8, and without the senders' hints about resets.
 func stored(ctx context.Context, sent []prompb.TimeSeries, take func(*histogram.FloatHistogram) *histogram.FloatHistogram) (storage.Queryable, error) {
-	var all []rawclient.Series
+	var all []series.Series
 	for _, s := range sent {
-		series := rawclient.Series{Labels: s.ToLabels(new(labels.ScratchBuilder), nil)}
+		batch := series.Series{Labels: s.ToLabels(new(labels.ScratchBuilder), nil)}
 		for _, p := range s.Samples {
-			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, F: p.Value})
+			batch.Samples = append(batch.Samples, series.Sample{T: p.Timestamp, F: p.Value})
 		}
 		for _, p := range s.Histograms {
 			h := p.ToFloatHistogram().Copy()
@@ -77,13 +78,13 @@ func stored(ctx context.Context, sent []prompb.TimeSeries, take func(*histogram.
 			if h.CounterResetHint != histogram.GaugeType {
 				h.CounterResetHint = histogram.UnknownCounterReset
 			}
-			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, H: take(h)})
+			batch.Samples = append(batch.Samples, series.Sample{T: p.Timestamp, H: take(h)})
 		}
-		slices.SortFunc(series.Samples, func(a, b rawclient.Sample) int { return int(a.T - b.T) })
-		all = append(all, series)
+		slices.SortFunc(batch.Samples, func(a, b series.Sample) int { return int(a.T - b.T) })
+		all = append(all, batch)
 	}
-	store := rawclient.NewMemory()
-	_, err := store.Write(ctx, all, nil)
+	store := memstore.New()
+	_, err := store.Write(ctx, all)
 	return store, err
 }
 

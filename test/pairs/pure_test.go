@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
@@ -167,7 +167,7 @@ func eachWrite(t *testing.T, trace Trace, visit func(before, after *store, span 
 		n := sort.Search(len(rest), func(i int) bool { return rest[i].At > now })
 		write := seriesOf(rest[:n])
 		rest = rest[n:]
-		span := rawclient.Hull(write)
+		span := series.Hull(write)
 		revises, err := watch.Revises(t.Context(), st.asOf(now-1), write, span)
 		require.NoError(t, err)
 		afresh, err := new(replica.Watch).Revises(t.Context(), st.asOf(now-1), write, span)

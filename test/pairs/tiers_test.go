@@ -15,7 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -78,7 +78,7 @@ func TestAgentsStandInsAndEnginesGiveTheSameBits(t *testing.T) {
 		require.NoError(t, err)
 		standIn, err := evaluate.Prepare(p)
 		require.NoError(t, err)
-		raw, marked := rawclient.NewMemory(), new(samples.Editions)
+		raw, marked := memstore.New(), new(samples.Editions)
 
 		for now := minute; now <= length; now += minute {
 			batch := batchOf(stored, now-minute, now)
@@ -86,9 +86,9 @@ func TestAgentsStandInsAndEnginesGiveTheSameBits(t *testing.T) {
 			if r.IntN(8) == 0 {
 				require.NoError(t, own.Sync(nil))
 			}
-			_, err = raw.Write(t.Context(), batch, nil)
+			_, err = raw.Write(t.Context(), batch)
 			require.NoError(t, err)
-			marked.Touch(pane.OfAll(replica.Touched(rawclient.Hull(batch))))
+			marked.Touch(pane.OfAll(replica.Touched(series.Hull(batch))))
 
 			at := now - 15*second*r.Int64N(4)
 			var wants []pull.Want

@@ -29,7 +29,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -59,7 +59,7 @@ func measureHosts(tb testing.TB, hosts int) (candidates []*plan.Summary, sizes [
 	measuring.SetLimit(8)
 	for host := range hosts {
 		measuring.Go(func() error {
-			raw := rawclient.NewMemory()
+			raw := memstore.New()
 			_, err := raw.Write(tb.Context(), fleet.DefaultModel().Samples(host, host+1, now-150_000, now), nil)
 			if err == nil {
 				sizes[host], err = evaluate.Measure(tb.Context(), raw, plan.DefaultSourceLabels(), nil, candidates, now)

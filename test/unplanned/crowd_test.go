@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -71,21 +73,21 @@ func readHost(b *testing.B, store *rawclient.Remote, host int, at time.Time) {
 // BenchmarkRefusals prints how soon an engine refuses queries that are past its default limits.
 func BenchmarkRefusals(b *testing.B) {
 	c, now := startTerrace(b), time.Now()
-	write := func(name string, requests, series, samples int) {
+	write := func(name string, requests, batch, samples int) {
 		all := make(Batch, runtime.GOMAXPROCS(0))
 		var encoders sync.WaitGroup
 		for sender := range all {
 			encoders.Go(func() {
-				one := make([]rawclient.Series, series)
-				values := make([]rawclient.Sample, samples)
+				one := make([]series.Series, batch)
+				values := make([]series.Sample, samples)
 				for j := range values {
-					values[j] = rawclient.Sample{T: now.UnixMilli() - int64(samples-j)*1000, F: float64(j % 97)}
+					values[j] = series.Sample{T: now.UnixMilli() - int64(samples-j)*1000, F: float64(j % 97)}
 				}
 				for r := sender; r < requests; r += len(all) {
 					for i := range one {
-						one[i] = rawclient.Series{Labels: labels.FromStrings("__name__", name, "host", strconv.Itoa(r), "i", strconv.Itoa(i)), Samples: values}
+						one[i] = series.Series{Labels: labels.FromStrings("__name__", name, "host", strconv.Itoa(r), "i", strconv.Itoa(i)), Samples: values}
 					}
-					all[sender] = append(all[sender], rawclient.Encode(one))
+					all[sender] = append(all[sender], remotewrite.Encode(one))
 				}
 			})
 		}

@@ -17,9 +17,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -30,17 +31,17 @@ const (
 )
 
 // fill writes some hosts' series of a metric, a sample each 15 s, through agent 0.
-func fill(b *testing.B, c *cluster.Cluster, name string, hosts, series int, back time.Duration) {
+func fill(b *testing.B, c *cluster.Cluster, name string, hosts, all int, back time.Duration) {
 	now := time.Now().UnixMilli()
-	for i := range hosts * series / 10 {
-		some := make([]rawclient.Series, 10)
+	for i := range hosts * all / 10 {
+		some := make([]series.Series, 10)
 		for j := range some {
 			some[j].Labels = labels.FromStrings("__name__", name, "host", fmt.Sprint("h", i%hosts), "i", strconv.Itoa(10*i+j))
 			for t := now - back.Milliseconds(); t < now; t += 15_000 {
-				some[j].Samples = append(some[j].Samples, rawclient.Sample{T: t, F: float64(rand.IntN(1000))})
+				some[j].Samples = append(some[j].Samples, series.Sample{T: t, F: float64(rand.IntN(1000))})
 			}
 		}
-		Batch{{rawclient.Encode(some)}}.send(b, c.WriteURLs()[0])
+		Batch{{remotewrite.Encode(some)}}.send(b, c.WriteURLs()[0])
 	}
 }
 

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 func TestACallKeepsToASmallBudget(t *testing.T) {
-	var series []rawclient.Series
+	var series []written.Series
 	for i := range 800 {
 		series = append(series, steady(0, hour, "x", "host", "a", "pod", fmt.Sprint(i)))
 	}

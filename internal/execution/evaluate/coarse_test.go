@@ -9,17 +9,18 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // A new generation is asked for the last few whole minutes, and for its live panes, at about the same time.
 func TestAMemoOfCoarsePanesDoesNotServeThoseBetween(t *testing.T) {
 	const minute, now = 60_000, 1000 * 60_000
-	store := rawclient.NewMemory()
-	ended := rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a"), Samples: []rawclient.Sample{{T: now - 30*minute, F: 1}}}
-	_, err := store.Write(t.Context(), []rawclient.Series{ended}, nil)
+	store := memstore.New()
+	ended := written.Series{Labels: labels.FromStrings("__name__", "x", "host", "a"), Samples: []written.Sample{{T: now - 30*minute, F: 1}}}
+	_, err := store.Write(t.Context(), []written.Series{ended})
 	require.NoError(t, err)
 	s := &plan.Summary{Kind: plan.Sum, Input: "count_over_time(x[1h])", Metrics: []string{"x"}, Grid: pane.DefaultGrid(), Reach: 60 * minute, Tier: plan.Agent}
 	p := &plan.Plan{SourceLabels: plan.DefaultSourceLabels(), Summaries: []*plan.Summary{s}}

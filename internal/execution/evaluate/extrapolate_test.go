@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // scraped returns counters that have their samples at the same times, but for one sample in some of them.
-func scraped(r *rand.Rand) (all []rawclient.Series) {
+func scraped(r *rand.Rand) (all []written.Series) {
 	first := randomSeries(r, labels.EmptyLabels(), 0).Samples
 	for i := range 24 {
 		run, level := slices.Clone(first), float64(r.IntN(2)*r.IntN(1000))
@@ -31,10 +31,10 @@ func scraped(r *rand.Rand) (all []rawclient.Series) {
 		case 2:
 			run[odd].T += 1000
 		case 3: // a pod that starts or ends in the windows
-			cut, _ := rawclient.Find(run, start+5*hour+r.Int64N(20*minute)-10*minute)
-			run = [][]rawclient.Sample{run[:cut], run[cut:]}[r.IntN(2)]
+			cut, _ := written.Find(run, start+5*hour+r.Int64N(20*minute)-10*minute)
+			run = [][]written.Sample{run[:cut], run[cut:]}[r.IntN(2)]
 		}
-		all = append(all, rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "n", fmt.Sprintf("%02d", i)), Samples: run})
+		all = append(all, written.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "n", fmt.Sprintf("%02d", i)), Samples: run})
 	}
 	return all
 }

@@ -14,15 +14,15 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // histograms is steady as native histograms with one bucket.
-func histograms(to int64, more ...string) rawclient.Series {
+func histograms(to int64, more ...string) written.Series {
 	s := steady(0, to, "h", more...)
 	for i, sample := range s.Samples {
-		s.Samples[i] = rawclient.Sample{T: sample.T, H: &histogram.FloatHistogram{
+		s.Samples[i] = written.Sample{T: sample.T, H: &histogram.FloatHistogram{
 			Count: sample.F, Sum: sample.F, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{sample.F},
 		}}
 	}
@@ -38,7 +38,7 @@ func TestAStoredHistogramThatCannotBeEvaluatedCostsOnlyItsOwnPanes(t *testing.T)
 		bad := histograms(5*hour, "host", "a", "k", "bad")
 		spoil(bad.Samples[40].H) // at 10 minutes
 		spoil(bad.Samples[41].H)
-		all := []rawclient.Series{bad, histograms(5*hour, "host", "a"), steady(0, 5*hour, "g", "host", "a")}
+		all := []written.Series{bad, histograms(5*hour, "host", "a"), steady(0, 5*hour, "g", "host", "a")}
 		for _, store := range []storage.Queryable{openStore(t, all...), memoryOf(t, all...)} {
 			short, joined, long := &plan.Summary{Kind: plan.Sum, Input: "rate(h[2m])"}, &plan.Summary{Kind: plan.Sum, Input: "h + h"}, &plan.Summary{Kind: plan.Sum, Input: "rate(h[4h])"}
 			other := &plan.Summary{Kind: plan.Sum, Input: "g"}

@@ -10,7 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -35,7 +35,7 @@ func (e MetricEnding) Open() bool { return e.Unended > max(0, e.Newest-samples.S
 func Endings(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span) (map[plan.Source]Ending, error) {
 	endings := map[plan.Source]Ending{}
 	err := eachSeries(ctx, replica.View(q), newSourceSet(sourceLabels, sources), span, nil, func(ls labels.Labels, run *samples.Run) {
-		var last rawclient.Sample
+		var last written.Sample
 		for sample := range run.All() {
 			last = sample
 		}

@@ -15,32 +15,32 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // part returns the samples of each series that lie in a span.
-func part(all []rawclient.Series, from, to int64) []rawclient.Series {
+func part(all []written.Series, from, to int64) []written.Series {
 	all = slices.Clone(all)
 	for i := range all {
-		lo, _ := rawclient.Find(all[i].Samples, from)
-		hi, _ := rawclient.Find(all[i].Samples, to+1)
+		lo, _ := written.Find(all[i].Samples, from)
+		hi, _ := written.Find(all[i].Samples, to+1)
 		all[i].Samples = all[i].Samples[lo:hi]
 	}
-	return slices.DeleteFunc(all, func(s rawclient.Series) bool { return len(s.Samples) == 0 })
+	return slices.DeleteFunc(all, func(s written.Series) bool { return len(s.Samples) == 0 })
 }
 
 // churn returns series that start, end, and pause for longer than a memo looks back.
-func churn(r *rand.Rand) (all []rawclient.Series) {
+func churn(r *rand.Rand) (all []written.Series) {
 	for pod := range 21 {
 		kind := pod % 7
 		s := randomSeries(r, labels.FromStrings("__name__", "x", "host", "a", "kind", fmt.Sprint(kind), "pod", fmt.Sprint(pod)), kind)
 		gap := pane.Span{From: start + r.Int64N(5*hour)}
 		gap.To = gap.From + []int64{0, 10 * minute, hour, 6 * hour}[r.IntN(4)]
-		s.Samples = slices.DeleteFunc(s.Samples, func(s rawclient.Sample) bool { return gap.Has(s.T) })
+		s.Samples = slices.DeleteFunc(s.Samples, func(s written.Sample) bool { return gap.Has(s.T) })
 		all = append(all, s)
 	}
 	return all
@@ -103,16 +103,16 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 			// A stand-in reads the same samples through a plain querier, and is told of changes.
 			standIn, editions := prepare(t, summaries...), new(samples.Editions)
 			plain := spy{store, func(*storage.SelectHints) error { return nil }}
-			add := func(batch ...rawclient.Series) {
+			add := func(batch ...written.Series) {
 				require.NoError(t, store.Add(batch))
-				editions.Touch(pane.OfAll(rawclient.Hull(batch)))
+				editions.Touch(pane.OfAll(written.Hull(batch)))
 			}
 			var remembered int
 			for range 50 {
 				next := now + r.Int64N(100_000)
 				add(part(all, now+1, next)...)
 				now = next
-				odd := rawclient.Series{Labels: all[r.IntN(len(all))].Labels, Samples: []rawclient.Sample{{T: now - r.Int64N(4*minute), F: 3}}}
+				odd := written.Series{Labels: all[r.IntN(len(all))].Labels, Samples: []written.Sample{{T: now - r.Int64N(4*minute), F: 3}}}
 				switch r.IntN(40) {
 				case 0:
 					odd.Samples[0].T -= r.Int64N(3 * hour)
@@ -160,7 +160,7 @@ func TestAMemoGivesWayToEveryChange(t *testing.T) {
 	const now = 4 * hour
 	one := func(pod string, at int64, v float64) func(*samples.Store) error {
 		return func(store *samples.Store) error {
-			return store.Add([]rawclient.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a", "pod", pod), Samples: []rawclient.Sample{{T: start + at, F: v}}}})
+			return store.Add([]written.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a", "pod", pod), Samples: []written.Sample{{T: start + at, F: v}}}})
 		}
 	}
 	for name, change := range map[string]func(*samples.Store) error{
@@ -240,7 +240,7 @@ func TestARoundServesOtherCallsUntilASampleChanges(t *testing.T) {
 		require.Equal(t, []int64{start + at}, tab.Times)
 		return tab.Values[0][0]
 	}
-	add := func(at int64) { require.NoError(t, store.Add([]rawclient.Series{steady(at, at, "x", "host", "a")})) }
+	add := func(at int64) { require.NoError(t, store.Add([]written.Series{steady(at, at, "x", "host", "a")})) }
 	for range 2 {
 		ask(level, minute)
 		ask(peak, minute)

@@ -19,22 +19,22 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 var stale = math.Float64frombits(value.StaleNaN)
 
 // randomSeries returns six hours of one of several kinds of series, on and off window edges.
-func randomSeries(r *rand.Rand, ls labels.Labels, kind int) rawclient.Series {
-	s := rawclient.Series{Labels: ls}
+func randomSeries(r *rand.Rand, ls labels.Labels, kind int) written.Series {
+	s := written.Series{Labels: ls}
 	interval, jitter := []int64{15_000, 20_000, 60_000, 47_000}[r.IntN(4)], []int64{1, 1, 3, 900}[r.IntN(4)]
 	trouble := []float64{0, 0.002, 0.03}[r.IntN(3)]
 	level := float64(r.IntN(1000))
 	for t := int64(start) + r.Int64N(2)*r.Int64N(4*hour)/interval*interval; t < start+6*hour; t += interval {
-		sample := rawclient.Sample{T: t + r.Int64N(jitter)}
+		sample := written.Sample{T: t + r.Int64N(jitter)}
 		if r.Float64() < trouble {
 			level = float64(r.IntN(3))
 		}
@@ -76,16 +76,16 @@ func randomSeries(r *rand.Rand, ls labels.Labels, kind int) rawclient.Series {
 }
 
 // scatter adds series to a store in pieces, some late and some wrong at first, with flushes between.
-func scatter(t *testing.T, r *rand.Rand, store *samples.Store, all []rawclient.Series) {
-	rounds := make([][]rawclient.Series, 4)
+func scatter(t *testing.T, r *rand.Rand, store *samples.Store, all []written.Series) {
+	rounds := make([][]written.Series, 4)
 	for _, s := range all {
 		for piece := range slices.Chunk(s.Samples, 1+r.IntN(200)) {
 			round := min(int((piece[0].T-start)/(100*minute)), 3)
 			if r.IntN(8) == 0 {
 				round = 1 + r.IntN(3)
-				rounds[0] = append(rounds[0], rawclient.Series{Labels: s.Labels, Samples: []rawclient.Sample{{T: piece[0].T, F: -7}}})
+				rounds[0] = append(rounds[0], written.Series{Labels: s.Labels, Samples: []written.Sample{{T: piece[0].T, F: -7}}})
 			}
-			rounds[round] = append(rounds[round], rawclient.Series{Labels: s.Labels, Samples: piece})
+			rounds[round] = append(rounds[round], written.Series{Labels: s.Labels, Samples: piece})
 		}
 	}
 	for _, batch := range rounds {
@@ -131,7 +131,7 @@ func TestInputsEqualThePrometheusEngine(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 1))
-			var own, all []rawclient.Series
+			var own, all []written.Series
 			for _, name := range []string{"x", "y"} {
 				for kind := range 7 {
 					own = append(own, randomSeries(r, labels.FromStrings("__name__", name, "host", "a", "kind", fmt.Sprint(kind)), kind))

@@ -10,8 +10,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -23,11 +23,11 @@ var pairSources = []plan.Source{"host=h"}
 func addPairs(t testing.TB, store *samples.Store, nth int, span pane.Span) {
 	times := pane.Grid{15_000}.Times(span)
 	for lane := range laneCount {
-		var batch []rawclient.Series
+		var batch []written.Series
 		for shipper := lane % nth; shipper < shipperCount; shipper += nth {
-			s := rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "h", "lane", fmt.Sprint(lane), "shipper", fmt.Sprint(shipper))}
+			s := written.Series{Labels: labels.FromStrings("__name__", "x", "host", "h", "lane", fmt.Sprint(lane), "shipper", fmt.Sprint(shipper))}
 			for _, at := range times {
-				s.Samples = append(s.Samples, rawclient.Sample{T: at, F: float64(at/1000*int64(1+lane+shipper) + at%7)})
+				s.Samples = append(s.Samples, written.Sample{T: at, F: float64(at/1000*int64(1+lane+shipper) + at%7)})
 			}
 			batch = append(batch, s)
 		}

@@ -12,8 +12,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // prepareQuery readies an input as the plan of one query, which has generation 0.
@@ -39,7 +39,7 @@ func TestInnerSumsHaveTheBitsOfPrometheus(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 2))
-			var all []rawclient.Series
+			var all []written.Series
 			for i := range 70 {
 				// Keys put the shorter value first, and Prometheus does not.
 				ls := []string{"host", "a", "kind", fmt.Sprint(i % 7), "pod", fmt.Sprint(7 + r.IntN(5)), "id", fmt.Sprint(i * 37 % 1000)}
@@ -65,12 +65,12 @@ func TestInnerSumsHaveTheBitsOfPrometheus(t *testing.T) {
 }
 
 func TestAnInnerSumThatMayDifferIsLeftToPrometheus(t *testing.T) {
-	x := func(id string, v float64, later ...rawclient.Sample) rawclient.Series {
-		return rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "id", id), Samples: append([]rawclient.Sample{{T: start, F: v}}, later...)}
+	x := func(id string, v float64, later ...written.Sample) written.Series {
+		return written.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "id", id), Samples: append([]written.Sample{{T: start, F: v}}, later...)}
 	}
-	for name, all := range map[string][]rawclient.Series{
+	for name, all := range map[string][]written.Series{
 		"0 in Prometheus's order, and 1 in that of the keys": {x("1", 1e60), x("2", 1e30), x("3", -1e30), x("4", -1e60), x("10", 1)},
-		"a total of two would be rounded before the third":   {x("1", 0.1), x("2", 0.2), x("3", 0.3, rawclient.Sample{T: start + 1, H: &histogram.FloatHistogram{}})},
+		"a total of two would be rounded before the third":   {x("1", 0.1), x("2", 0.2), x("3", 0.3, written.Sample{T: start + 1, H: &histogram.FloatHistogram{}})},
 	} {
 		e, s := prepareQuery(t, `sum by (host) (x * 1)`)
 		span := pane.Span{From: start, To: start + 15_000}
@@ -80,7 +80,7 @@ func TestAnInnerSumThatMayDifferIsLeftToPrometheus(t *testing.T) {
 }
 
 func TestAnInnerSumHoldsItsGroupsAndNotItsSeries(t *testing.T) {
-	var all []rawclient.Series
+	var all []written.Series
 	for id := range 3000 {
 		all = append(all, steady(0, hour, "x", "host", "a", "id", fmt.Sprint(id)))
 	}

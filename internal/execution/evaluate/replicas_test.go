@@ -9,8 +9,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -21,7 +21,7 @@ func TestADeadReplicaIsNeitherBehindNorSilentOnceItsPartnerEndsTheSeries(t *test
 	}{"after the death": {10*minute + 7000, 0}, "long before it": {8*minute + 7000, 1}} {
 		partner := steady(7000, c.ends, "x", "host", "a", replica.Label, "/b")
 		partner.Samples[len(partner.Samples)-1].F = stale
-		all := []rawclient.Series{steady(0, 10*minute, "x", "host", "a", replica.Label, "/a"), partner}
+		all := []written.Series{steady(0, 10*minute, "x", "host", "a", replica.Label, "/a"), partner}
 		all = append(all, replica.Beats(all)...)
 		own := openStore(t, all...)
 		require.NoError(t, own.Sync(nil))
@@ -38,7 +38,7 @@ func TestADeadReplicaIsNeitherBehindNorSilentOnceItsPartnerEndsTheSeries(t *test
 func BenchmarkReplicas(b *testing.B) {
 	for _, names := range [][]string{{""}, {"/a"}, {"/a", "/b"}} {
 		b.Run(fmt.Sprintf("%q", names), func(b *testing.B) {
-			var all []rawclient.Series
+			var all []written.Series
 			for i := range 10_000 {
 				for n, name := range names {
 					s := steady(int64(n)*7000, 40*minute, "x", "host", "a", "instance", fmt.Sprint(i/500), "n", fmt.Sprint(i), replica.Label, name)

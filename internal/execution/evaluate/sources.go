@@ -15,7 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -125,7 +125,7 @@ func (s *sourceSet) selectors() [][]*labels.Matcher {
 // selectAll asks for the series of some sources that satisfy the matchers.
 func selectAll(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher) (sets []storage.SeriesSet) {
 	for _, selector := range sources.selectors() {
-		sets = append(sets, rawclient.SelectInParts(ctx, querier, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...))
+		sets = append(sets, querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...))
 	}
 	return sets
 }
@@ -213,11 +213,11 @@ func recentTails(ctx context.Context, q storage.Queryable, sources *sourceSet, n
 		selectors = []pane.Selector{nil}
 	}
 	tails := samples.NewTails(sources.labels)
-	var all []rawclient.Sample
+	var all []written.Sample
 	for _, selector := range selectors {
 		err := eachSeries(ctx, q, sources, recent, selector, func(ls labels.Labels, run *samples.Run) {
 			all = slices.AppendSeq(all[:0], run.All())
-			tails.Observe(rawclient.Series{Labels: ls, Samples: all})
+			tails.Observe(written.Series{Labels: ls, Samples: all})
 		})
 		if err != nil {
 			return nil, err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -72,11 +72,11 @@ func (t *task) points(s *series, m *machine) *samples.Run {
 	for i := m.from; i < m.to; i++ {
 		switch state := m.states[i]; {
 		case state == isFloat:
-			t.values.Append(rawclient.Sample{T: in.times[i], F: m.floats[i]})
+			t.values.Append(written.Sample{T: in.times[i], F: m.floats[i]})
 		case state == isHistogram && m.merges[i] == 0:
-			t.values.Append(rawclient.Sample{T: in.times[i], H: m.histograms[i].Copy()})
+			t.values.Append(written.Sample{T: in.times[i], H: m.histograms[i].Copy()})
 		case state != isAbsent: // PromQL has something to say of this value, in each answer whose window holds it
-			t.values.Append(rawclient.Sample{T: in.times[i], H: &histogram.FloatHistogram{Count: unusableCount}})
+			t.values.Append(written.Sample{T: in.times[i], H: &histogram.FloatHistogram{Count: unusableCount}})
 		}
 	}
 	setHints(&t.values)

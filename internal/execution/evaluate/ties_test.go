@@ -9,19 +9,19 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // steadyDisks grow by 0.1 a second, and are probed 0.2 times a second.
-func steadyDisks() (all []rawclient.Series) {
+func steadyDisks() (all []written.Series) {
 	for disk := range int64(6) {
-		used := rawclient.Series{Labels: labels.FromStrings("__name__", "used", "host", "a", "disk", fmt.Sprint(disk))}
-		probes := rawclient.Series{Labels: labels.FromStrings("__name__", "probes", "host", "a", "disk", fmt.Sprint(disk))}
+		used := written.Series{Labels: labels.FromStrings("__name__", "used", "host", "a", "disk", fmt.Sprint(disk))}
+		probes := written.Series{Labels: labels.FromStrings("__name__", "probes", "host", "a", "disk", fmt.Sprint(disk))}
 		for i := range int64(720) {
 			at := start + 15_000*i + 1700*disk + i*i%7
-			used.Samples = append(used.Samples, rawclient.Sample{T: at, F: 1e5 + 0.1*float64(at-start)/1000})
-			probes.Samples = append(probes.Samples, rawclient.Sample{T: start + 15_000*i + 1700*disk, F: float64(1000 + 3*i)})
+			used.Samples = append(used.Samples, written.Sample{T: at, F: 1e5 + 0.1*float64(at-start)/1000})
+			probes.Samples = append(probes.Samples, written.Sample{T: start + 15_000*i + 1700*disk, F: float64(1000 + 3*i)})
 		}
 		all = append(all, used, probes)
 	}

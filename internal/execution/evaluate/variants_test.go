@@ -8,26 +8,26 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Prometheus fails wherever both series have two samples in the window, however far apart.
 func TestAnIncreaseOfSeriesThatDifferOnlyInAUnitIsLeftToRaw(t *testing.T) {
-	x := func(from, to int64, more ...string) rawclient.Series {
+	x := func(from, to int64, more ...string) written.Series {
 		return steady(from, to, "x", append(more, "host", "a")...)
 	}
 	for name, c := range map[string]struct {
-		series []rawclient.Series
+		series []written.Series
 		// Windows of 2 hours that end from the first of these times to the second have both.
 		both pane.Span
 	}{
-		"side by side":       {[]rawclient.Series{x(0, 6*hour), x(0, 3*hour, "__unit__", "s")}, pane.Span{From: 0, To: 4*hour + 50*minute}},
-		"an hour apart":      {[]rawclient.Series{x(0, 2*hour), x(3*hour, 6*hour, "__unit__", "s")}, pane.Span{From: 3*hour + 10*minute, To: 3*hour + 50*minute}},
-		"the plain one last": {[]rawclient.Series{x(0, 2*hour, "__type__", "counter"), x(3*hour, 6*hour)}, pane.Span{From: 3*hour + 10*minute, To: 3*hour + 50*minute}},
-		"two units":          {[]rawclient.Series{x(0, 2*hour, "__unit__", "ms"), x(3*hour, 6*hour, "__unit__", "s")}, pane.Span{From: 3*hour + 10*minute, To: 3*hour + 50*minute}},
-		"one unit":           {[]rawclient.Series{x(0, 2*hour, "__unit__", "s", "pod", "1"), x(2*hour, 6*hour, "__unit__", "s", "pod", "2")}, pane.Span{From: 1}},
+		"side by side":       {[]written.Series{x(0, 6*hour), x(0, 3*hour, "__unit__", "s")}, pane.Span{From: 0, To: 4*hour + 50*minute}},
+		"an hour apart":      {[]written.Series{x(0, 2*hour), x(3*hour, 6*hour, "__unit__", "s")}, pane.Span{From: 3*hour + 10*minute, To: 3*hour + 50*minute}},
+		"the plain one last": {[]written.Series{x(0, 2*hour, "__type__", "counter"), x(3*hour, 6*hour)}, pane.Span{From: 3*hour + 10*minute, To: 3*hour + 50*minute}},
+		"two units":          {[]written.Series{x(0, 2*hour, "__unit__", "ms"), x(3*hour, 6*hour, "__unit__", "s")}, pane.Span{From: 3*hour + 10*minute, To: 3*hour + 50*minute}},
+		"one unit":           {[]written.Series{x(0, 2*hour, "__unit__", "s", "pod", "1"), x(2*hour, 6*hour, "__unit__", "s", "pod", "2")}, pane.Span{From: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &plan.Summary{Kind: plan.Increase, Input: "x", Reach: summary.IncreaseReach(pane.DefaultGrid())}

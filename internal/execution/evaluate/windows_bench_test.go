@@ -15,8 +15,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // processorTime is that of the whole process, so it includes the collector and not the neighbours on a busy machine.
@@ -28,7 +28,7 @@ func processorTime(tb testing.TB) time.Duration {
 
 // windowSeries returns series of each metric with two days of samples, 15 s apart with jitter and gaps: counters
 // that restart, gauges, gauges that are NaN once in a while, and native histograms.
-func windowSeries(r *rand.Rand, n int) (all []rawclient.Series) {
+func windowSeries(r *rand.Rand, n int) (all []written.Series) {
 	var times []int64
 	for t := int64(start); t < start+49*hour; t += 15_000 {
 		if r.IntN(500) > 0 {
@@ -37,12 +37,12 @@ func windowSeries(r *rand.Rand, n int) (all []rawclient.Series) {
 	}
 	for _, name := range []string{"counter", "gauge", "nan", "native"} {
 		for pod := range n {
-			s, level := rawclient.Series{Labels: labels.FromStrings("__name__", name, "host", "a", "pod", fmt.Sprint(pod))}, 0.0
+			s, level := written.Series{Labels: labels.FromStrings("__name__", name, "host", "a", "pod", fmt.Sprint(pod))}, 0.0
 			for _, t := range times {
 				if level += float64(r.IntN(50)); r.IntN(4000) == 0 {
 					level = 0
 				}
-				sample := rawclient.Sample{T: t, F: math.Round(1000*r.ExpFloat64()+level/100) / 100}
+				sample := written.Sample{T: t, F: math.Round(1000*r.ExpFloat64()+level/100) / 100}
 				switch {
 				case name == "counter":
 					sample.F = level

@@ -15,14 +15,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	written "github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // awkward returns series on which a sliding sum or a sliding rank is easily wrong.
-func awkward(r *rand.Rand) (all []rawclient.Series) {
+func awkward(r *rand.Rand) (all []written.Series) {
 	once := func(odd float64) func(int64) float64 {
 		at := start + r.Int64N(5*hour)
 		return func(t int64) float64 {
@@ -50,10 +50,10 @@ func awkward(r *rand.Rand) (all []rawclient.Series) {
 		all = append(all, s)
 	}
 	// The last is sampled thirty times as fast from some time on.
-	s := rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "kind", "awkward", "pod", "quickening")}
+	s := written.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "kind", "awkward", "pod", "quickening")}
 	for t, from := int64(start), start+4*hour+r.Int64N(10*minute); t < from+15*minute; t += 30_000 {
 		for n := int64(0); n < 30 && (n == 0 || t > from); n++ {
-			s.Samples = append(s.Samples, rawclient.Sample{T: t + 1000*n, F: r.Float64() + float64(n)})
+			s.Samples = append(s.Samples, written.Sample{T: t + 1000*n, F: r.Float64() + float64(n)})
 		}
 	}
 	return append(all, s)
@@ -92,7 +92,7 @@ func (q slidingQuery) summary(window string) *plan.Summary {
 }
 
 // check compares panes with the Prometheus engine's answers.
-func (q slidingQuery) check(t *testing.T, all []rawclient.Series, input string, want answers, got *table.Table, reach int64) {
+func (q slidingQuery) check(t *testing.T, all []written.Series, input string, want answers, got *table.Table, reach int64) {
 	t.Helper()
 	for i, answer := range answersOf(got) {
 		for _, s := range part(all, got.Times[i]-reach, got.Times[i]) {
@@ -154,8 +154,8 @@ func TestSlidingWindowsEqualThePrometheusEngine(t *testing.T) {
 func TestAMemoOfHistogramsIsSmallAndRight(t *testing.T) {
 	for seed := range *oracleSeeds {
 		r := rand.New(rand.NewPCG(seed, 5))
-		all := []rawclient.Series{randomSeries(r, labels.FromStrings("__name__", "x", "host", "a"), 5)}
-		all[0].Samples = slices.DeleteFunc(all[0].Samples, func(s rawclient.Sample) bool { return s.H == nil && !samples.IsStale(s) })
+		all := []written.Series{randomSeries(r, labels.FromStrings("__name__", "x", "host", "a"), 5)}
+		all[0].Samples = slices.DeleteFunc(all[0].Samples, func(s written.Sample) bool { return s.H == nil && !samples.IsStale(s) })
 		for i, s := range all[0].Samples {
 			if s.H != nil && r.IntN(300) == 0 {
 				all[0].Samples[i].H.Schema = -1
@@ -183,12 +183,12 @@ func TestAQuantileOutgrowsItsMemo(t *testing.T) {
 			compare(t, s.Input, askPrometheus(t, store, s.Input, got.Times), got, false)
 			series.Samples = nil
 			for i := int64(1); i <= 60; i++ {
-				series.Samples = append(series.Samples, rawclient.Sample{T: start + at + 1000*i, F: burst})
+				series.Samples = append(series.Samples, written.Sample{T: start + at + 1000*i, F: burst})
 			}
 			if at < now+2*minute { // the memo is made at the usual pace
 				series.Samples = series.Samples[:1]
 			}
-			require.NoError(t, store.Add([]rawclient.Series{series}))
+			require.NoError(t, store.Add([]written.Series{series}))
 		}
 	}
 }
@@ -196,7 +196,7 @@ func TestAQuantileOutgrowsItsMemo(t *testing.T) {
 func TestATrendOfAShortBurstLongAgoEqualsThePrometheusEngine(t *testing.T) {
 	series, r := steady(0, -1, "x", "host", "a"), rand.New(rand.NewPCG(1, 6))
 	for i := range int64(50) {
-		series.Samples = append(series.Samples, rawclient.Sample{T: start + 37*i, F: r.Float64()})
+		series.Samples = append(series.Samples, written.Sample{T: start + 37*i, F: r.Float64()})
 	}
 	s, store := eachSummed("predict_linear(x[24h], 60)"), openStore(t, series)
 	got := read(t, s, prepare(t, s).Panes(t.Context(), store, hostA, []pull.Want{want(s, 20*hour, 20*hour+minute)})[0])

@@ -13,25 +13,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T) {
-	series := func(kind string, threshold float64, spans ...histogram.Span) rawclient.Series {
-		s := rawclient.Series{Labels: labels.FromStrings("__name__", "h", "kind", kind)}
+	all := func(kind string, threshold float64, spans ...histogram.Span) series.Series {
+		s := series.Series{Labels: labels.FromStrings("__name__", "h", "kind", kind)}
 		for i := range int64(2) {
 			n := float64(i + 1)
 			h := &histogram.FloatHistogram{ZeroThreshold: threshold, Count: n, PositiveSpans: spans, PositiveBuckets: []float64{n}}
-			s.Samples = append(s.Samples, rawclient.Sample{T: 15_000 * (i + 1), H: h})
+			s.Samples = append(s.Samples, series.Sample{T: 15_000 * (i + 1), H: h})
 		}
 		return s
 	}
-	store := rawclient.NewMemory()
-	_, err := store.Write(t.Context(), []rawclient.Series{
-		series("empty span", 0, histogram.Span{Offset: 1}, histogram.Span{Offset: 9, Length: 1}), series("good", 0, histogram.Span{Offset: 1, Length: 1}),
-		series("nan", math.NaN(), histogram.Span{Length: 1}), series("far", 0, histogram.Span{Offset: math.MaxInt32, Length: 1}),
-	}, nil)
+	store := memstore.New()
+	_, err := store.Write(t.Context(), []series.Series{
+		all("empty span", 0, histogram.Span{Offset: 1}, histogram.Span{Offset: 9, Length: 1}), all("good", 0, histogram.Span{Offset: 1, Length: 1}),
+		all("nan", math.NaN(), histogram.Span{Length: 1}), all("far", 0, histogram.Span{Offset: math.MaxInt32, Length: 1}),
+	})
 	require.NoError(t, err)
 	answerer := New(nil, store, Limits{}, nil)
 	ask := func(text string) (*Answer, error) {
@@ -62,14 +63,14 @@ func largest(which int) *histogram.FloatHistogram {
 
 func TestOneStepOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
 	xfail.OnRequest(t, "the engine adds native histograms in quadratic time, and does not look at its context within a step")
-	var series []rawclient.Series
+	var all []series.Series
 	for i := range 200 {
-		series = append(series, rawclient.Series{
-			Labels: labels.FromStrings("__name__", "h", "group", fmt.Sprint(i/2), "which", fmt.Sprint(i%2)), Samples: []rawclient.Sample{{H: largest(i % 2)}},
+		all = append(all, series.Series{
+			Labels: labels.FromStrings("__name__", "h", "group", fmt.Sprint(i/2), "which", fmt.Sprint(i%2)), Samples: []series.Sample{{H: largest(i % 2)}},
 		})
 	}
-	store := rawclient.NewMemory()
-	_, err := store.Write(t.Context(), series, nil)
+	store := memstore.New()
+	_, err := store.Write(t.Context(), all)
 	require.NoError(t, err)
 	began := time.Now()
 	_, _ = New(nil, store, Limits{Timeout: 2 * time.Second}, nil).Query(t.Context(), Request{Query: `histogram_quantile(0.5, sum by (group) (h))`})
@@ -77,9 +78,9 @@ func TestOneStepOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
 }
 
 func TestAQueryOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
-	series := rawclient.Series{Labels: labels.FromStrings("__name__", "h"), Samples: []rawclient.Sample{{T: 0, H: largest(0)}, {T: 1, H: largest(1)}}}
-	store := rawclient.NewMemory()
-	_, err := store.Write(t.Context(), []rawclient.Series{series}, nil)
+	all := series.Series{Labels: labels.FromStrings("__name__", "h"), Samples: []series.Sample{{T: 0, H: largest(0)}, {T: 1, H: largest(1)}}}
+	store := memstore.New()
+	_, err := store.Write(t.Context(), []series.Series{all})
 	require.NoError(t, err)
 	began := time.Now()
 	_, err = New(nil, store, Limits{Timeout: time.Second}, nil).Query(t.Context(), Request{Query: `histogram_quantile(0.5, delta(h[1m]))`, Start: 1, End: 10_000, Step: 1})

@@ -17,7 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 )
 
 // blips is the presence summaries of a metric whose series have one sample each: value i at times[i].
@@ -81,7 +81,7 @@ func TestPresenceMissesNoValueAndAddsOnlyNearOnes(t *testing.T) {
 	for i := range times {
 		times[i] = moment()
 	}
-	e, served := New(newBlips(times), rawclient.NewMemory(), Limits{}, nil), 0
+	e, served := New(newBlips(times), memstore.New(), Limits{}, nil), 0
 	for range 500 {
 		a, b := moment(), []int64{moment(), now, now + minute}[rng.IntN(3)]
 		l := Lookup{Selectors: [][]*labels.Matcher{blipSelector}, Start: min(a, b), End: max(a, b), MaxLag: DefaultMaxLag}
@@ -120,7 +120,7 @@ func TestLookUpsThatSummariesCannotProveAreRaw(t *testing.T) {
 	} {
 		b, l := newBlips(nil), Lookup{Selectors: [][]*labels.Matcher{blipSelector}, Start: now - 30*minute, End: now, MaxLag: DefaultMaxLag}
 		change(&l, b)
-		_, answer, err := New(b, rawclient.NewMemory(), Limits{}, nil).LabelValues(t.Context(), "value", l)
+		_, answer, err := New(b, memstore.New(), Limits{}, nil).LabelValues(t.Context(), "value", l)
 		require.NoError(t, err)
 		require.Equal(t, FromRaw, answer.Origin, reason)
 		require.Contains(t, answer.Reason, reason)

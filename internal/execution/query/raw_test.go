@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 )
 
 // refusingStore knows every read to be too costly.
@@ -19,7 +19,7 @@ func (refusingStore) Refused(int64, int64, *storage.SelectHints, []*labels.Match
 }
 
 func TestAReadThatIsKnownToBeTooCostlyIsNotMade(t *testing.T) {
-	_, err := New(nil, refusingStore{rawclient.NewMemory()}, Limits{}, nil).Query(t.Context(), Request{Query: "up"})
+	_, err := New(nil, refusingStore{memstore.New()}, Limits{}, nil).Query(t.Context(), Request{Query: "up"})
 	require.Equal(t, Unavailable, FailureOf(err))
 	require.ErrorContains(t, err, "too costly")
 }

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
 
 // Raw samples can be had in two ways, from the agents and from the store. Neither has a time limit, since a healthy query may
 // be slow. Each is given up when it leaves a trivial question unanswered. journal/slow-is-not-silent.md has the reasons.
 
-var errSilent error = failure{Unavailable, rawclient.ErrSilent}
+var errSilent error = failure{Unavailable, storewatch.ErrSilent}
 
 // ways is what a request has found out about both. It outlasts an eviction, since each finding takes seconds.
 type ways struct {

@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/model/table"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // tables shows the Prometheus engine some tables. A table's selector is known by the address of its matcher.
@@ -72,8 +72,8 @@ type tablesQuerier struct {
 
 func (q tablesQuerier) Select(_ context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	if len(matchers) == 1 {
-		if series, ok := q.tables.byMatcher[matchers[0]]; ok {
-			return rawclient.NewSeriesSet(series)
+		if all, ok := q.tables.byMatcher[matchers[0]]; ok {
+			return series.NewSet(all)
 		}
 	}
 	return storage.ErrSeriesSet(errors.New("a query from summaries has a selector of raw samples"))

@@ -13,14 +13,14 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
 
 // cutOffStore is behind a link that drops packets. Reads hang on an open connection, and the probe cannot make one.
 type cutOffStore struct{ stuckStore }
 
 func (s cutOffStore) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if matchers[0] != rawclient.Probe {
+	if matchers[0] != storewatch.Probe {
 		return s.stuckStore.Select(ctx, sorted, hints, matchers...)
 	}
 	time.Sleep(5 * time.Second)
@@ -33,6 +33,6 @@ func TestCutOffRawStoreIsNoticed(t *testing.T) {
 		began := time.Now()
 		_, err := e.Query(t.Context(), Request{Query: "up"})
 		require.ErrorIs(t, err, errSilent)
-		require.Equal(t, rawclient.ProbeEvery+5*time.Second, time.Since(began))
+		require.Equal(t, storewatch.ProbeEvery+5*time.Second, time.Since(began))
 	})
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	requests "github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
@@ -105,6 +105,6 @@ func TestAQueryThatAgentsCannotServeIsNotSaidToBe(t *testing.T) {
 func TestEveryCandidateCanBeMeasured(t *testing.T) {
 	read, err := importer.Parse("service.json", fleet.ServiceDashboard())
 	require.NoError(t, err)
-	_, err = evaluate.Measure(t.Context(), rawclient.NewMemory(), plan.DefaultSourceLabels(), nil, Candidates(read.Queries, nil), day)
+	_, err = evaluate.Measure(t.Context(), memstore.New(), plan.DefaultSourceLabels(), nil, Candidates(read.Queries, nil), day)
 	require.NoError(t, err)
 }

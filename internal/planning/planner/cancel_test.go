@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // signedFleet has gauges of both signs: tenths that often cancel, whole numbers, and values that never cancel beside a group that
 // is idle. The total of its gauge level stays the same while its parts move between hosts.
-func signedFleet() (all []rawclient.Series) {
+func signedFleet() (all []series.Series) {
 	rng := rand.New(rand.NewPCG(7, 9))
 	moved := func(at int64, to int) float64 {
 		return float64(rand.New(rand.NewPCG(uint64(at), uint64(to%12))).IntN(25))
@@ -35,9 +35,9 @@ func signedFleet() (all []rawclient.Series) {
 				"level":  func(at int64) float64 { return (26.1 + moved(at, 3*host+term) - moved(at, 3*host+term+1)) / 10 },
 			}
 			for _, name := range slices.Sorted(maps.Keys(values)) {
-				s := rawclient.Series{Labels: labels.FromStrings("__name__", name, "host", fmt.Sprint("h", host), "term", fmt.Sprint(term))}
+				s := series.Series{Labels: labels.FromStrings("__name__", name, "host", fmt.Sprint("h", host), "term", fmt.Sprint(term))}
 				for at := int64(0); at <= hour; at += 15 * second {
-					s.Samples = append(s.Samples, rawclient.Sample{T: at, F: values[name](at)})
+					s.Samples = append(s.Samples, series.Sample{T: at, F: values[name](at)})
 				}
 				all = append(all, s)
 			}

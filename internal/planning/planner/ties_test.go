@@ -16,23 +16,24 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 )
 
 // quietFleet has a few busy services and many that see a request now and then, so its sums often tie.
 // Requests are fast or slow, with an empty bucket between. Some services get them in batches, of which exactly 70% are fast.
 // The gauge has one decimal.
-func quietFleet(seed uint64) (all []rawclient.Series) {
+func quietFleet(seed uint64) (all []series.Series) {
 	rng := rand.New(rand.NewPCG(seed, 5))
 	for host := range 8 {
 		phase := rng.Int64N(15 * second)
 		for service := range 12 {
-			series := func(name string, more ...string) rawclient.Series {
-				return rawclient.Series{Labels: labels.FromStrings(append(more, "__name__", name, "host", fmt.Sprint("h", host), "service", fmt.Sprint("s", service))...)}
+			batch := func(name string, more ...string) series.Series {
+				return series.Series{Labels: labels.FromStrings(append(more, "__name__", name, "host", fmt.Sprint("h", host), "service", fmt.Sprint("s", service))...)}
 			}
-			own := []rawclient.Series{
-				series("wait_bucket", "le", "0.1"), series("wait_bucket", "le", "2.5"), series("wait_bucket", "le", "+Inf"), series("wait_bucket", "le", "5"),
-				series("calls", "speed", "fast"), series("calls", "speed", "slow"), series("load"), series("wait"),
+			own := []series.Series{
+				batch("wait_bucket", "le", "0.1"), batch("wait_bucket", "le", "2.5"), batch("wait_bucket", "le", "+Inf"), batch("wait_bucket", "le", "5"),
+				batch("calls", "speed", "fast"), batch("calls", "speed", "slow"), batch("load"), batch("wait"),
 			}
 			fast, slow := 1000.0, 1000.0
 			for at := phase; at <= hour; at += 15 * second {
@@ -47,9 +48,9 @@ func quietFleet(seed uint64) (all []rawclient.Series) {
 					}
 				}
 				for i, v := range []float64{fast, fast, fast + slow, fast + slow, fast, slow, float64(rng.IntN(10)) / 10} {
-					own[i].Samples = append(own[i].Samples, rawclient.Sample{T: at, F: v})
+					own[i].Samples = append(own[i].Samples, series.Sample{T: at, F: v})
 				}
-				own[7].Samples = append(own[7].Samples, rawclient.Sample{T: at, H: &histogram.FloatHistogram{
+				own[7].Samples = append(own[7].Samples, series.Sample{T: at, H: &histogram.FloatHistogram{
 					Count: fast + slow, Sum: fast/10 + 4*slow, PositiveBuckets: []float64{fast, slow}, PositiveSpans: []histogram.Span{{Offset: -3, Length: 1}, {Offset: 4, Length: 1}},
 				}})
 			}
@@ -137,15 +138,15 @@ func TestTiesFallTheSameWayOnEveryPath(t *testing.T) {
 
 // Each counter is scraped once a minute and gains 4n once, which Prometheus extrapolates to exactly 5n.
 func TestAWholeIncreaseFromARateIsWhole(t *testing.T) {
-	var series []rawclient.Series
+	var all []series.Series
 	for n := range 100 {
-		s := rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "n", fmt.Sprint(5*n))}
+		s := series.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "n", fmt.Sprint(5*n))}
 		for at := 50 * minute; at <= hour; at += minute {
-			s.Samples = append(s.Samples, rawclient.Sample{T: at, F: float64(1000 + 4*n*int(at/(59*minute)))})
+			s.Samples = append(s.Samples, series.Sample{T: at, F: float64(1000 + 4*n*int(at/(59*minute)))})
 		}
-		series = append(series, s)
+		all = append(all, s)
 	}
-	c, planned := newRig(t, series, hour), exprs(`sum by (n) (rate(x[5m]))`)
+	c, planned := newRig(t, all, hour), exprs(`sum by (n) (rate(x[5m]))`)
 	planned[0].History = minute
 	p := Plan(planned, laptop(), Measured{}, nil).Plan
 	p.SetGeneration(1)
@@ -155,7 +156,7 @@ func TestAWholeIncreaseFromARateIsWhole(t *testing.T) {
 	require.NoError(t, err)
 	defer answer.Close()
 	vector := query.Plain(answer.Value).(promql.Vector)
-	require.Len(t, vector, len(series))
+	require.Len(t, vector, len(all))
 	for _, s := range vector {
 		require.Equal(t, s.Metric.Get("n"), fmt.Sprint(s.F))
 	}
@@ -163,8 +164,8 @@ func TestAWholeIncreaseFromARateIsWhole(t *testing.T) {
 
 // What the rule for ties adds to a query from raw. Reading the samples, which here is free, is usually most of such a query.
 func BenchmarkTiesFromRaw(b *testing.B) {
-	store := rawclient.NewMemory()
-	_, err := store.Write(b.Context(), quietFleet(1), nil)
+	store := memstore.New()
+	_, err := store.Write(b.Context(), quietFleet(1))
 	require.NoError(b, err)
 	for name, text := range map[string]string{
 		"p99":         `histogram_quantile(0.99, sum by (service, le) (rate(wait_bucket[5m])))`,

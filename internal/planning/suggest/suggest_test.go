@@ -14,7 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 )
 
 func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
@@ -64,7 +64,7 @@ func (unplanned) Open(context.Context, *plan.Summary) (query.View, error) {
 func TestASuggestionCoversEveryRequestThatItCounts(t *testing.T) {
 	const hour = 3600_000
 	const now = 7000 * hour
-	engine := query.New(unplanned{&plan.Plan{Generation: 1}, now + 2000}, rawclient.NewMemory(), query.Limits{}, nil)
+	engine := query.New(unplanned{&plan.Plan{Generation: 1}, now + 2000}, memstore.New(), query.Limits{}, nil)
 	for _, r := range []query.Request{
 		{Query: `sum(two_panels)`, Start: now - 36*hour, End: now, Step: 600_000}, {Query: `sum(two_panels)`, Start: now - 7000*100, End: now, Step: 7000},
 		{Query: `sum(two_panels)`, Start: now - hour, End: now, Step: 15_000},

@@ -11,12 +11,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // batch is what one request holds.
 type batch struct {
-	series []rawclient.Series
+	series []series.Series
 	// origin gives each series' first place in the request, or -1 for the metadata of version 1.0.
 	origin   []int
 	problems []problem
@@ -61,10 +61,10 @@ func (b *batch) refuse(p problem) {
 }
 
 func (b *batch) refuseTimes(i int, times []int64, cause string) {
-	b.refuseSamples(rawclient.Refusal{Series: i, Times: times, Cause: cause})
+	b.refuseSamples(series.Refusal{Series: i, Times: times, Cause: cause})
 }
 
-func (b *batch) refuseSamples(r rawclient.Refusal) {
+func (b *batch) refuseSamples(r series.Refusal) {
 	var pairs []labels.Label
 	if len(b.problems) < maxNamed {
 		b.series[r.Series].Labels.Range(func(l labels.Label) { pairs = append(pairs, l) })
@@ -107,7 +107,7 @@ func (b *batch) merge() {
 
 // SurelyDistinct reports true only if no two series have the same labels. It seldom reports false if none have,
 // and takes a small part of the time and memory of a map.
-func SurelyDistinct(series []rawclient.Series) bool {
+func SurelyDistinct(series []series.Series) bool {
 	// A hash's low bits pick a place, and its high bits mark it.
 	marks := make([]uint32, 1<<bits.Len(uint(len(series)*3/2)))
 	last := uint64(len(marks) - 1)
@@ -151,7 +151,7 @@ next:
 
 func (b *batch) sortSamples(i int) {
 	samples := b.series[i].Samples
-	slices.SortStableFunc(samples, func(a, b rawclient.Sample) int { return cmp.Compare(a.T, b.T) })
+	slices.SortStableFunc(samples, func(a, b series.Sample) int { return cmp.Compare(a.T, b.T) })
 	var conflicts []int64
 	kept := samples[:1]
 	for _, s := range samples[1:] {
@@ -175,20 +175,20 @@ func (b *batch) sortSamples(i int) {
 
 // keepRecent refuses the samples that are too old or too new. It needs merged series.
 func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
-	sent := rawclient.Hull(b.series)
+	sent := series.Hull(b.series)
 	accepted, err := limits.accepted(ctx, sent)
 	if err != nil || accepted.Intersect(sent) == sent {
 		return err
 	}
 	kept := 0
 	for i, s := range b.series {
-		from, _ := rawclient.Find(s.Samples, accepted.From)
-		to, _ := rawclient.Find(s.Samples, accepted.To+1)
+		from, _ := series.Find(s.Samples, accepted.From)
+		to, _ := series.Find(s.Samples, accepted.To+1)
 		if from > 0 {
-			b.refuseTimes(i, rawclient.Times(s.Samples[:from]), fmt.Sprintf("too old: the limit is %v in the past, and timestamps are in milliseconds", limits.Past))
+			b.refuseTimes(i, series.Times(s.Samples[:from]), fmt.Sprintf("too old: the limit is %v in the past, and timestamps are in milliseconds", limits.Past))
 		}
 		if to < len(s.Samples) {
-			b.refuseTimes(i, rawclient.Times(s.Samples[to:]), fmt.Sprintf("too far in the future: the limit is %v ahead; check the sender's clock", limits.Future))
+			b.refuseTimes(i, series.Times(s.Samples[to:]), fmt.Sprintf("too far in the future: the limit is %v ahead; check the sender's clock", limits.Future))
 		}
 		if from < to || len(s.Samples) == 0 {
 			s.Samples = s.Samples[from:to]
@@ -203,7 +203,7 @@ func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
 // tally counts samples as the sender does: one that it sent twice is two.
 type tally struct{ floats, histograms int }
 
-func (b *batch) count(into *tally, i int, s rawclient.Sample, sign int) {
+func (b *batch) count(into *tally, i int, s series.Sample, sign int) {
 	n := sign
 	if b.repeats != nil {
 		n *= 1 + b.repeats[place{b.origin[i], s.T}]
@@ -216,7 +216,7 @@ func (b *batch) count(into *tally, i int, s rawclient.Sample, sign int) {
 }
 
 // settle records what the store refused, and returns what it kept.
-func (b *batch) settle(refusals []rawclient.Refusal) (written tally) {
+func (b *batch) settle(refusals []series.Refusal) (written tally) {
 	for i, s := range b.series {
 		for _, sample := range s.Samples {
 			b.count(&written, i, sample, 1)
@@ -225,7 +225,7 @@ func (b *batch) settle(refusals []rawclient.Refusal) (written tally) {
 	for _, r := range refusals {
 		samples := b.series[r.Series].Samples
 		for _, t := range r.Times {
-			if at, found := rawclient.Find(samples, t); found {
+			if at, found := series.Find(samples, t); found {
 				b.count(&written, r.Series, samples[at], -1)
 			}
 		}

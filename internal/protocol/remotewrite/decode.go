@@ -18,8 +18,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -51,12 +51,9 @@ var metricTypes = []model.MetricType{
 	model.MetricTypeGaugeHistogram, model.MetricTypeSummary, model.MetricTypeInfo, model.MetricTypeStateset,
 }
 
-// Encode returns series as the body of a Remote Write 1.0 request.
-func Encode(series []rawclient.Series) []byte { return rawclient.Encode(series) }
-
 // Decode reverses Encode, keeping order and repeats, with no limits on size or age.
 // Metadata comes back after the samples, as series that have only a name.
-func Decode(body []byte) ([]rawclient.Series, error) {
+func Decode(body []byte) ([]series.Series, error) {
 	message, err := snappy.Decode(nil, body)
 	if err != nil {
 		return nil, err
@@ -83,7 +80,7 @@ type decoder struct {
 	// described has the bytes of each family's longest metadata. Version 2.0 may share one text among them, and the store gets it for each.
 	described map[string]int
 	// slab backs the samples of all series.
-	slab []rawclient.Sample
+	slab []series.Sample
 	// grown counts the bytes of labels, histograms and metadata, which can be far larger in memory than in the message.
 	grown int
 	// fixed is the memory of the series and samples themselves.
@@ -108,12 +105,12 @@ func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool
 
 // measure checks the request's limits, and only then allocates.
 func (d *decoder) measure(message []byte) error {
-	var series, samples, symbols int
+	var all, samples, symbols int
 	request := protofield.Read(message)
 	for request.Next() {
 		switch n := request.Number; {
 		case n == d.version.series && request.Is(protowire.BytesType):
-			series++
+			all++
 			fields := protofield.Read(request.Bytes)
 			for fields.Next() {
 				if fields.Number == samplesField || fields.Number == d.version.histogram {
@@ -122,7 +119,7 @@ func (d *decoder) measure(message []byte) error {
 			}
 			request.Check(fields.Err())
 		case d.version == v1 && n == v1MetadataField:
-			series++
+			all++
 		case d.version == v2 && n == v2SymbolsField:
 			symbols++
 		case n == v1.series || n == v1MetadataField || n == v2.series:
@@ -133,19 +130,19 @@ func (d *decoder) measure(message []byte) error {
 	switch {
 	case request.Err() != nil:
 		return request.Err()
-	case series > d.limits.Series:
+	case all > d.limits.Series:
 		return tooLarge("series", d.limits.Series)
 	case samples > d.limits.Samples:
 		return tooLarge("samples", d.limits.Samples)
 	case symbols > d.limits.Samples:
 		return tooLarge("symbols", d.limits.Samples)
 	}
-	d.fixed = series*seriesOverhead + (samples+symbols)*sampleOverhead
+	d.fixed = all*seriesOverhead + (samples+symbols)*sampleOverhead
 	if err := d.checkGrowth(); err != nil {
 		return err
 	}
-	d.series, d.origin = make([]rawclient.Series, 0, series), make([]int, 0, series)
-	d.slab, d.symbols = make([]rawclient.Sample, 0, samples), make([]string, 0, symbols)
+	d.series, d.origin = make([]series.Series, 0, all), make([]int, 0, all)
+	d.slab, d.symbols = make([]series.Sample, 0, samples), make([]string, 0, symbols)
 	return nil
 }
 
@@ -188,7 +185,7 @@ func (d *decoder) decodeAll(message []byte) error {
 }
 
 func (d *decoder) decodeSeries(message []byte, index int) error {
-	var s rawclient.Series
+	var s series.Series
 	var cause string
 	var refs int
 	var invalid []problem
@@ -210,7 +207,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 		case n == samplesField && fields.Is(protowire.BytesType):
 			t, v, err := protofield.Sample(fields.Bytes)
 			fields.Check(err)
-			d.slab = append(d.slab, rawclient.Sample{T: t, F: v})
+			d.slab = append(d.slab, series.Sample{T: t, F: v})
 		case n == d.version.histogram && fields.Is(protowire.BytesType):
 			// A bucket takes a byte or two in the message, and eight here.
 			d.grown += histogramOverhead
@@ -247,7 +244,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	}
 	switch {
 	case cause != "":
-		d.refuse(problem{origin: index, series: describe(d.pairs), times: rawclient.Times(s.Samples), cause: cause})
+		d.refuse(problem{origin: index, series: describe(d.pairs), times: series.Times(s.Samples), cause: cause})
 	case len(s.Samples) > 0 || !s.Metadata.IsEmpty():
 		d.countMetadata(s)
 		d.series, d.origin = append(d.series, s), append(d.origin, index)
@@ -255,7 +252,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	return nil
 }
 
-func (d *decoder) countMetadata(s rawclient.Series) {
+func (d *decoder) countMetadata(s series.Series) {
 	size := len(s.Metadata.Help) + len(s.Metadata.Unit)
 	if size == 0 {
 		return
@@ -328,7 +325,7 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 		case !sorted && i > 0 && l.Name == d.pairs[i-1].Name:
 			cause = fmt.Sprintf("it has the duplicate label name %.100q", l.Name)
 		case d.isReserved(l):
-			cause = "names that start with " + rawclient.ReservedPrefix + " are reserved"
+			cause = "names that start with " + series.ReservedPrefix + " are reserved"
 		case l.Value != "":
 			named = named || isName
 			d.builder.Add(l.Name, l.Value)
@@ -347,22 +344,22 @@ func (d *decoder) isReserved(l labels.Label) bool {
 		name, forNodes = l.Value, replica.BeatName
 	}
 	fromNode := d.limits.forwarded || d.limits.verbatim
-	return strings.HasPrefix(name, rawclient.ReservedPrefix) && (!fromNode || name != forNodes)
+	return strings.HasPrefix(name, series.ReservedPrefix) && (!fromNode || name != forNodes)
 }
 
 // precedes is a < b. The first letters of two label names mostly settle it.
 func precedes(a, b string) bool { return a != "" && b != "" && a[0] < b[0] || a < b }
 
 // decodeHistogram reads either version, whose fields are the same. The time is set even with an error.
-func (d *decoder) decodeHistogram(message []byte) (rawclient.Sample, error) {
+func (d *decoder) decodeHistogram(message []byte) (series.Sample, error) {
 	var wire writev2.Histogram
 	if len(message) > maxHistogramBytes {
-		return rawclient.Sample{}, fmt.Errorf("it is larger than %d bytes", maxHistogramBytes)
+		return series.Sample{}, fmt.Errorf("it is larger than %d bytes", maxHistogramBytes)
 	}
 	if err := wire.Unmarshal(message); err != nil {
-		return rawclient.Sample{T: wire.Timestamp}, err
+		return series.Sample{T: wire.Timestamp}, err
 	}
-	s := rawclient.Sample{T: wire.Timestamp, H: wire.ToFloatHistogram()}
+	s := series.Sample{T: wire.Timestamp, H: wire.ToFloatHistogram()}
 	d.grown += histogramCopies * s.H.Size()
 	if wire.ResetHint < 0 || wire.ResetHint > writev2.Histogram_RESET_HINT_GAUGE {
 		return s, fmt.Errorf("unknown reset hint %d", wire.ResetHint)
@@ -445,7 +442,7 @@ func metricType(value uint64) model.MetricType {
 
 // decodeFamily reads the metadata of version 1.0, which travels apart from series.
 func (d *decoder) decodeFamily(message []byte) error {
-	s := rawclient.Series{Metadata: metadata.Metadata{Type: model.MetricTypeUnknown}}
+	s := series.Series{Metadata: metadata.Metadata{Type: model.MetricTypeUnknown}}
 	d.pairs = d.pairs[:0]
 	fields := protofield.Read(message)
 	for fields.Next() {

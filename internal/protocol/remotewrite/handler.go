@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -41,7 +41,7 @@ func recycle(buf *bytes.Buffer) {
 
 // Receiver is the http.Handler of a Remote Write endpoint, and the prometheus.Collector of its metrics.
 type Receiver struct {
-	write    func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
+	write    func(context.Context, []series.Series) ([]series.Refusal, error)
 	limits   Limits
 	inFlight *semaphore.Weighted
 	requests *prometheus.CounterVec
@@ -53,7 +53,7 @@ type Receiver struct {
 // The series are distinct, and their samples rise in time. One without samples carries only metadata.
 // write may keep them and replace their labels, but must not change their samples or their order.
 // Its errors become 503, except the raw store's 413. See statusOf for its refusals.
-func Handler(write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error), limits Limits) *Receiver {
+func Handler(write func(context.Context, []series.Series) ([]series.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
 	r := &Receiver{
 		write: write, limits: limits, inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)),
@@ -90,7 +90,7 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		if err := b.keepRecent(req.Context(), r.limits); err != nil {
 			return err
 		}
-		var refusals []rawclient.Refusal
+		var refusals []series.Refusal
 		if len(b.series) > 0 {
 			if refusals, err = r.write(req.Context(), b.series); err != nil {
 				return err
@@ -111,7 +111,7 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 // statusOf is the answer to a request of which some samples were refused. Whatever a retry could mend gets 503, which
 // every sender retries. Series past a limit count as bad data: a sender that waited for them would hold up all its
 // other series, perhaps for days. Nothing gets a 429, which Prometheus drops and vmagent repeats for ever.
-func statusOf(refusals []rawclient.Refusal) int {
+func statusOf(refusals []series.Refusal) int {
 	for _, refusal := range refusals {
 		if refusal.ForNow && !refusal.AtSeriesLimit() {
 			return http.StatusServiceUnavailable
@@ -120,7 +120,7 @@ func statusOf(refusals []rawclient.Refusal) int {
 	return http.StatusBadRequest
 }
 
-func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
+func (r *Receiver) settle(b *batch, refusals []series.Refusal) tally {
 	written := b.settle(refusals)
 	refused := 0
 	for _, p := range b.problems {
@@ -132,10 +132,13 @@ func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
 	return written
 }
 
+// ErrNothingStored is what a write's error wraps if none of it can have been stored.
+var ErrNothingStored = errors.New("the raw store took none of the write")
+
 func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 	if f, ok := errors.AsType[*failure](err); ok {
 		status = f.status
-	} else if errors.Is(err, rawclient.ErrNothingStored) && wire.Is(err, wire.TooLarge) {
+	} else if errors.Is(err, ErrNothingStored) && wire.Is(err, wire.TooLarge) {
 		status = http.StatusRequestEntityTooLarge
 	} else if err != nil {
 		status = http.StatusServiceUnavailable

@@ -25,7 +25,9 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
@@ -37,11 +39,11 @@ var now = time.Now().UnixMilli()
 // sent is a series as a sender has it: unchecked, with names and values in turn.
 type sent struct {
 	pairs      []string
-	samples    []rawclient.Sample
+	samples    []series.Sample
 	histograms []*histogram.Histogram
 }
 
-func on(name string, samples ...rawclient.Sample) sent {
+func on(name string, samples ...series.Sample) sent {
 	return sent{pairs: []string{model.MetricNameLabel, name, "host", "h"}, samples: samples}
 }
 
@@ -87,21 +89,21 @@ func body(t testing.TB, contentType string, series ...sent) []byte {
 
 type fixture struct {
 	*Receiver
-	store    *rawclient.Memory
+	store    *memstore.Store
 	metadata map[string]metadata.Metadata
 	err      error
 }
 
 func newFixture(limits Limits) *fixture {
-	f := &fixture{store: rawclient.NewMemory(), metadata: map[string]metadata.Metadata{}}
-	f.Receiver = Handler(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+	f := &fixture{store: memstore.New(), metadata: map[string]metadata.Metadata{}}
+	f.Receiver = Handler(func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
 		if f.err != nil {
 			return nil, f.err
 		}
-		for _, s := range series {
+		for _, s := range all {
 			f.metadata[s.Family()] = s.Metadata
 		}
-		return f.store.Write(ctx, series, nil)
+		return f.store.Write(ctx, all)
 	}, limits)
 	return f
 }
@@ -135,16 +137,16 @@ func TestAnyOrderAndRepeats(t *testing.T) {
 		f, old := newFixture(Limits{}), now-(49*time.Hour).Milliseconds()
 		fine := &histogram.Histogram{Schema: 9, Count: 3, Sum: 3, PositiveSpans: []histogram.Span{{Offset: 1, Length: 2}}, PositiveBuckets: []int64{1, 1}}
 		request := body(t, contentType,
-			on("a", rawclient.Sample{T: now, F: 2}, rawclient.Sample{T: old, F: 1}),
-			sent{pairs: []string{"host", "h", "empty", "", model.MetricNameLabel, "a"}, samples: []rawclient.Sample{{T: now + 1, F: storetest.Stale}, {T: now, F: 2}}},
-			on("b.é", rawclient.Sample{T: now + 1}, rawclient.Sample{T: now, H: storetest.Histogram(1)}),
+			on("a", series.Sample{T: now, F: 2}, series.Sample{T: old, F: 1}),
+			sent{pairs: []string{"host", "h", "empty", "", model.MetricNameLabel, "a"}, samples: []series.Sample{{T: now + 1, F: storetest.Stale}, {T: now, F: 2}}},
+			on("b.é", series.Sample{T: now + 1}, series.Sample{T: now, H: storetest.Histogram(1)}),
 			sent{pairs: on("c").pairs, histograms: []*histogram.Histogram{fine}})
 		for range 2 {
 			w := post(f, contentType, request)
 			require.Equal(t, http.StatusNoContent, w.Code, w.Body)
 			require.Equal(t, []string{"5", "2", "0"}, written(w))
 		}
-		storetest.RequireSame(t, map[string][]rawclient.Sample{
+		storetest.RequireSame(t, map[string][]series.Sample{
 			"a":   {{T: old, F: 1}, {T: now, F: 2}, {T: now + 1, F: storetest.Stale}},
 			"b.é": {{T: now, H: storetest.Histogram(1)}, {T: now + 1}},
 			"c":   {{T: now, H: &histogram.FloatHistogram{Schema: 8, Count: 3, Sum: 3, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{3}}}},
@@ -154,28 +156,28 @@ func TestAnyOrderAndRepeats(t *testing.T) {
 }
 
 func TestARepeatAmongManySeriesIsFound(t *testing.T) {
-	var all []rawclient.Series
+	var all []series.Series
 	for i := range 500 {
-		all = append(all, rawclient.Series{Labels: labels.FromStrings("n", strconv.Itoa(i))})
+		all = append(all, series.Series{Labels: labels.FromStrings("n", strconv.Itoa(i))})
 		require.True(t, SurelyDistinct(all))
 		require.False(t, SurelyDistinct(append(all, all[i*7%len(all)])))
 	}
 }
 
 func TestBadSeriesAreNamedAndTheRestKept(t *testing.T) {
-	sample := []rawclient.Sample{{T: now}}
+	sample := []series.Sample{{T: now}}
 	with := func(pairs ...string) sent { return sent{pairs: append(on("bad").pairs, pairs...), samples: sample} }
 	for cause, bad := range map[string]sent{
 		"duplicate label name":     with("host", "again"),
 		"empty name":               with("", "x"),
 		"UTF-8":                    with("x", "\xff"),
-		"reserved":                 with(rawclient.ReservedPrefix+"_writer", "w"),
+		"reserved":                 with(series.ReservedPrefix+"_writer", "w"),
 		"are reserved":             {pairs: []string{model.MetricNameLabel, rawclient.MarkerName, "x", "bad"}, samples: sample},
 		"more than 4 labels":       with("a", "1", "b", "2", "c", "3", "d", "4"),
 		"longer than 100 bytes":    with("x", strings.Repeat("x", 100)),
 		"no metric name":           {pairs: []string{"x", "bad"}, samples: sample},
-		"too old":                  on("bad", rawclient.Sample{T: now / 1000}),
-		"too far in the future":    on("bad", rawclient.Sample{T: now + (time.Hour).Milliseconds()}),
+		"too old":                  on("bad", series.Sample{T: now / 1000}),
+		"too far in the future":    on("bad", series.Sample{T: now + (time.Hour).Milliseconds()}),
 		"invalid native histogram": {pairs: on("bad").pairs, histograms: []*histogram.Histogram{{Count: 5, Sum: 1}}},
 	} {
 		t.Run(cause, func(t *testing.T) {
@@ -186,7 +188,7 @@ func TestBadSeriesAreNamedAndTheRestKept(t *testing.T) {
 				require.Contains(t, w.Body.String(), cause)
 				require.Contains(t, w.Body.String(), `"bad"`)
 				require.Equal(t, []string{"2", "0", "0"}, written(w))
-				storetest.RequireSame(t, map[string][]rawclient.Sample{"a": sample, "b": sample}, storetest.Read(t, f.store, "h"))
+				storetest.RequireSame(t, map[string][]series.Sample{"a": sample, "b": sample}, storetest.Read(t, f.store, "h"))
 			})
 		})
 	}
@@ -194,14 +196,14 @@ func TestBadSeriesAreNamedAndTheRestKept(t *testing.T) {
 
 func TestConflicts(t *testing.T) {
 	f := newFixture(Limits{})
-	w := post(f, typeV2, body(t, typeV2, on("a", rawclient.Sample{T: now, F: 1}, rawclient.Sample{T: now, F: 2})))
+	w := post(f, typeV2, body(t, typeV2, on("a", series.Sample{T: now, F: 1}, series.Sample{T: now, F: 2})))
 	require.Contains(t, w.Body.String(), "two different values")
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
-	w = post(f, typeV2, body(t, typeV2, on("a", rawclient.Sample{T: now, F: 3}, rawclient.Sample{T: now, F: 3}, rawclient.Sample{T: now + 1})))
+	w = post(f, typeV2, body(t, typeV2, on("a", series.Sample{T: now, F: 3}, series.Sample{T: now, F: 3}, series.Sample{T: now + 1})))
 	require.Equal(t, http.StatusBadRequest, w.Code)
-	require.Contains(t, w.Body.String(), rawclient.Conflict)
+	require.Contains(t, w.Body.String(), series.Conflict)
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
-	require.Equal(t, []rawclient.Sample{{T: now, F: 1}, {T: now + 1}}, storetest.Read(t, f.store, "h")["a"])
+	require.Equal(t, []series.Sample{{T: now, F: 1}, {T: now + 1}}, storetest.Read(t, f.store, "h")["a"])
 }
 
 func TestBadSymbols(t *testing.T) {
@@ -219,7 +221,7 @@ func TestBadSymbols(t *testing.T) {
 }
 
 func TestWholeRequestsRefused(t *testing.T) {
-	two := []sent{on("a", rawclient.Sample{T: now}), on("b", rawclient.Sample{T: now})}
+	two := []sent{on("a", series.Sample{T: now}), on("b", series.Sample{T: now})}
 	one, other := body(t, typeV1, two...), body(t, typeV2, two...)
 	wide := sent{pairs: []string{model.MetricNameLabel, strings.Repeat("x", 900)}, samples: two[0].samples}
 	for name, c := range map[string]struct {
@@ -261,11 +263,11 @@ func TestWholeRequestsRefused(t *testing.T) {
 func TestTooMuchInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})
-		handler := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) {
+		handler := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) {
 			<-release
 			return nil, nil
 		}, Limits{InFlightBytes: 1})
-		request := body(t, typeV1, on("a", rawclient.Sample{T: time.Now().UnixMilli()}))
+		request := body(t, typeV1, on("a", series.Sample{T: time.Now().UnixMilli()}))
 		go post(handler, typeV1, request)
 		synctest.Wait()
 		require.Equal(t, http.StatusServiceUnavailable, post(handler, typeV1, request).Code)
@@ -277,11 +279,11 @@ func TestTooMuchInFlight(t *testing.T) {
 func TestRequestsInFlightCountByTheirMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Version 2.0 sends the long value once, so this request of 10 KB takes 1 MB.
-		series := on("a", rawclient.Sample{T: time.Now().UnixMilli()})
-		series.pairs = append(series.pairs, "long", strings.Repeat("v", 10_000))
-		request := body(t, typeV2, slices.Repeat([]sent{series}, 100)...)
+		all := on("a", series.Sample{T: time.Now().UnixMilli()})
+		all.pairs = append(all.pairs, "long", strings.Repeat("v", 10_000))
+		request := body(t, typeV2, slices.Repeat([]sent{all}, 100)...)
 		release := make(chan struct{})
-		handler := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) {
+		handler := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) {
 			<-release
 			return nil, nil
 		}, Limits{InFlightBytes: 1_500_000})
@@ -297,7 +299,7 @@ func TestPackedBucketsCountByTheirMemory(t *testing.T) {
 	h := prompb.Histogram{Count: &prompb.Histogram_CountInt{}, Timestamp: now, PositiveSpans: []prompb.BucketSpan{{Length: 1000}}, PositiveDeltas: make([]int64, 1000)}
 	request := &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "__name__", Value: "h"}}, Histograms: []prompb.Histogram{h}}}}
 	for limit, want := range map[int]int{24_000: http.StatusRequestEntityTooLarge, 26_000: http.StatusNoContent} {
-		handler := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) { return nil, nil }, Limits{DecodedBytes: limit})
+		handler := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) { return nil, nil }, Limits{DecodedBytes: limit})
 		require.Equal(t, want, post(handler, typeV1, marshal(t, request)).Code, limit)
 	}
 }
@@ -313,8 +315,8 @@ func TestASharedHelpTextCountsForEachMetric(t *testing.T) {
 			})
 		}
 		request.Symbols = symbols.Symbols()
-		handler := Handler(func(_ context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
-			require.Greater(t, rawclient.Bytes(series[0]), 10_000, "batches are cut by that")
+		handler := Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
+			require.Greater(t, series.Bytes(all[0]), 10_000, "batches are cut by that")
 			return nil, nil
 		}, Limits{DecodedBytes: 500_000})
 		require.Equal(t, want, post(handler, typeV2, marshal(t, request)).Code, metrics)
@@ -344,17 +346,17 @@ func TestEncodeRoundTrip(t *testing.T) {
 func FuzzHandler(f *testing.F) {
 	for _, contentType := range []string{typeV1, typeV2} {
 		message, err := snappy.Decode(nil, body(f, contentType,
-			on("a", rawclient.Sample{T: now, F: 1}, rawclient.Sample{T: now - 1, H: storetest.Histogram(2)}), on("a", rawclient.Sample{T: now})))
+			on("a", series.Sample{T: now, F: 1}, series.Sample{T: now - 1, H: storetest.Histogram(2)}), on("a", series.Sample{T: now})))
 		require.NoError(f, err)
 		f.Add(message, contentType == typeV2)
 	}
 	f.Fuzz(func(t *testing.T, message []byte, second bool) {
-		handler := Handler(func(_ context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
-			for _, s := range series {
+		handler := Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
+			for _, s := range all {
 				require.True(t, s.Labels.IsValid(model.UTF8Validation) && s.Labels.Has(model.MetricNameLabel))
-				require.IsIncreasing(t, rawclient.Times(s.Samples))
+				require.IsIncreasing(t, series.Times(s.Samples))
 			}
-			_, err := Decode(Encode(series))
+			_, err := Decode(Encode(all))
 			require.NoError(t, err)
 			return nil, nil
 		}, Limits{})
@@ -365,13 +367,13 @@ func FuzzHandler(f *testing.F) {
 
 // BenchmarkReceive takes one scrape of a host, beside what only decoding it with the generated types costs.
 func BenchmarkReceive(b *testing.B) {
-	series := make([]sent, 1500)
-	for i := range series {
-		series[i] = on(fmt.Sprint("http_request_duration_seconds_bucket_", i%50), rawclient.Sample{T: now, F: float64(i)})
-		series[i].pairs = append(series[i].pairs, "le", fmt.Sprint(i/50%10), "route", fmt.Sprint("/api/", i/500), "service", "checkout")
+	all := make([]sent, 1500)
+	for i := range all {
+		all[i] = on(fmt.Sprint("http_request_duration_seconds_bucket_", i%50), series.Sample{T: now, F: float64(i)})
+		all[i].pairs = append(all[i].pairs, "le", fmt.Sprint(i/50%10), "route", fmt.Sprint("/api/", i/500), "service", "checkout")
 	}
-	handler := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) { return nil, nil }, Limits{})
-	one, two := body(b, typeV1, series...), body(b, typeV2, series...)
+	handler := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) { return nil, nil }, Limits{})
+	one, two := body(b, typeV1, all...), body(b, typeV2, all...)
 	run := func(name string, f func()) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestOneWrongClockRefusesNothing(t *testing.T) {
@@ -30,36 +30,36 @@ func TestOneWrongClockRefusesNothing(t *testing.T) {
 			reads++
 			return time.Now().Add(c.second), c.err
 		}})
-		w := post(f, typeV1, body(t, typeV1, on("a", rawclient.Sample{T: time.Now().Add(c.sample).UnixMilli()})))
+		w := post(f, typeV1, body(t, typeV1, on("a", series.Sample{T: time.Now().Add(c.sample).UnixMilli()})))
 		require.Equal(t, c.status, w.Code, name)
 		require.Equal(t, c.reads, reads, name)
 	}
 }
 
 func TestSeriesPastALimitAreBadData(t *testing.T) {
-	receiver := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) {
-		return []rawclient.Refusal{{Series: 1, Times: []int64{now}, Cause: "series limit", ForNow: true}}, nil
+	receiver := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) {
+		return []series.Refusal{{Series: 1, Times: []int64{now}, Cause: "series limit", ForNow: true}}, nil
 	}, Limits{})
-	w := post(receiver, typeV2, body(t, typeV2, on("old", rawclient.Sample{T: now}), on("new", rawclient.Sample{T: now})))
+	w := post(receiver, typeV2, body(t, typeV2, on("old", series.Sample{T: now}), on("new", series.Sample{T: now})))
 	require.Equal(t, http.StatusBadRequest, w.Code)
 	require.Regexp(t, `"new".*series limit`, w.Body.String())
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
 }
 
 func TestAnyOtherRefusalForNowIsRetried(t *testing.T) {
-	limit := rawclient.Refusal{Series: 0, Times: []int64{now}, Cause: "per-user series limit of 10 exceeded", ForNow: true}
-	early := rawclient.Refusal{Series: 1, Times: []int64{now}, Cause: "timestamp too new", ForNow: true}
-	conflict := rawclient.Refusal{Series: 1, Times: []int64{now}, Cause: rawclient.Conflict}
+	limit := series.Refusal{Series: 0, Times: []int64{now}, Cause: "per-user series limit of 10 exceeded", ForNow: true}
+	early := series.Refusal{Series: 1, Times: []int64{now}, Cause: "timestamp too new", ForNow: true}
+	conflict := series.Refusal{Series: 1, Times: []int64{now}, Cause: series.Conflict}
 	for name, c := range map[string]struct {
-		refusals []rawclient.Refusal
+		refusals []series.Refusal
 		status   int
 	}{
-		"too new for the store":  {[]rawclient.Refusal{early}, http.StatusServiceUnavailable},
-		"a limit and too new":    {[]rawclient.Refusal{limit, early}, http.StatusServiceUnavailable},
-		"a limit and a conflict": {[]rawclient.Refusal{limit, conflict}, http.StatusBadRequest},
+		"too new for the store":  {[]series.Refusal{early}, http.StatusServiceUnavailable},
+		"a limit and too new":    {[]series.Refusal{limit, early}, http.StatusServiceUnavailable},
+		"a limit and a conflict": {[]series.Refusal{limit, conflict}, http.StatusBadRequest},
 	} {
-		receiver := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) { return c.refusals, nil }, Limits{})
-		w := post(receiver, typeV1, body(t, typeV1, on("a", rawclient.Sample{T: now}), on("b", rawclient.Sample{T: now})))
+		receiver := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) { return c.refusals, nil }, Limits{})
+		w := post(receiver, typeV1, body(t, typeV1, on("a", series.Sample{T: now}), on("b", series.Sample{T: now})))
 		require.Equal(t, c.status, w.Code, name)
 	}
 }

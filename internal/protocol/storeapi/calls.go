@@ -135,6 +135,9 @@ type ConfirmReply struct {
 	Verdicts []objectlog.Verdict
 	// Usable is true for a copy that has every record of its source up to the cut, and none that the log lacks.
 	Usable []bool
+	// Head contains the cut, each contained position and each usable copy, and so stands for them all.
+	// It is no proof of freshness: the log may have later records.
+	Head objectlog.Position
 }
 
 // HeadersRequest asks for the headers of the records after one position, up to another. Both must be in the log.

@@ -90,11 +90,20 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 		return reply, err
 	}
 	reply.Verdicts, err = log.objects.Check(ctx, request.Positions...)
-	if err != nil || len(request.Copies) == 0 {
+	if err != nil {
 		return reply, err
 	}
+	reply.Usable, err = confirmCopies(ctx, log, request)
+	reply.Head = log.objects.Applied().Position
+	return reply, err
+}
+
+func confirmCopies(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) ([]bool, error) {
+	if len(request.Copies) == 0 {
+		return nil, nil
+	}
 	if log.samples == nil {
-		return reply, wire.Errorf(wire.Invalid, "the catalog's log has no sources")
+		return nil, wire.Errorf(wire.Invalid, "the catalog's log has no sources")
 	}
 	var named []plan.Source
 	for _, c := range request.Copies {
@@ -102,16 +111,16 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 	}
 	snapshot, err := visibleSnapshot(ctx, log.samples, request.Cut, named)
 	if err != nil {
-		return reply, err
+		return nil, err
 	}
-	reply.Usable = make([]bool, len(request.Copies))
+	usable := make([]bool, len(request.Copies))
 	for i, c := range request.Copies {
-		reply.Usable[i], err = isUsable(ctx, log.objects, snapshot, request.Cut, c)
+		usable[i], err = isUsable(ctx, log.objects, snapshot, request.Cut, c)
 		if err != nil {
-			return reply, err
+			return nil, err
 		}
 	}
-	return reply, nil
+	return usable, nil
 }
 
 // isUsable reports whether an agent's copy has every record of its source up to a cut, and none that the log lacks.

@@ -120,7 +120,7 @@ func TestAReadAsksOnlyTheLogsThatItsMatchersAllow(t *testing.T) {
 			{matchers: []*labels.Matcher{is("instance", "x"), is("host", "")}, series: 1, logs: 1},
 			{matchers: []*labels.Matcher{everything, is("instance", ""), is("host", "")}, series: 1, logs: 1},
 		} {
-			before := w.net.count(storeapi.ReadMethod)
+			before := w.net.Count(storeapi.ReadMethod)
 			found, err := read(t.Context(), w.admin(), c.matchers...)
 			require.NoError(t, err)
 			count := 0
@@ -128,7 +128,7 @@ func TestAReadAsksOnlyTheLogsThatItsMatchersAllow(t *testing.T) {
 				count += len(samples)
 			}
 			assert.Equal(t, c.series, count, c.matchers)
-			assert.Equal(t, c.logs, w.net.count(storeapi.ReadMethod)-before, c.matchers)
+			assert.Equal(t, c.logs, w.net.Count(storeapi.ReadMethod)-before, c.matchers)
 		}
 	})
 }

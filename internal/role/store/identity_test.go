@@ -25,7 +25,7 @@ func (a *agent) restartAt(w *world, dir string, replacement objectlog.StoreID) {
 	binding, err := storeapi.LoadBinding(dir, replacement)
 	require.NoError(a.t, err)
 	a.Client, err = storeapi.NewClient(storeapi.Config{
-		Addresses: w.addresses, HTTP: w.net.client(wire.Identity{Role: wire.Agent, ID: a.writer.ID}), Binding: binding,
+		Addresses: w.addresses, HTTP: w.net.Client(wire.Identity{Role: wire.Agent, ID: a.writer.ID}), Binding: binding,
 	})
 	require.NoError(a.t, err)
 }

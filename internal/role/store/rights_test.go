@@ -36,7 +36,7 @@ func TestAWriterCannotFileASeriesInAnotherLog(t *testing.T) {
 	inWorld(t, 2, oneNode, func(t *testing.T, w *world) {
 		layout, err := w.admin().Layout(t.Context())
 		require.NoError(t, err)
-		transport := wire.HTTPTransport{Client: w.net.client(wire.Identity{Role: wire.Agent, ID: "agent"})}
+		transport := wire.HTTPTransport{Client: w.net.Client(wire.Identity{Role: wire.Agent, ID: "agent"})}
 		request := storeapi.AppendRequest{Writer: header.Writer{ID: "agent"}, Series: remotewrite.Encode([]series.Series{point(w.hostIn(0), now(), 1)})}
 		_, err = storeapi.Append.Call(t.Context(), transport, wire.Peer{URL: "http://a"}, storeapi.Envelope[storeapi.AppendRequest]{Store: layout.Store, Log: 1, Request: request})
 		requireCode(t, wire.Invalid, err)
@@ -113,7 +113,7 @@ func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
 			storeapi.SetRetention.Name:    {wire.Admin},
 		} {
 			for _, role := range append(readers, wire.Agent, wire.Stranger.Role) {
-				transport := wire.HTTPTransport{Client: w.net.client(wire.Identity{Role: role, ID: "caller"})}
+				transport := wire.HTTPTransport{Client: w.net.Client(wire.Identity{Role: role, ID: "caller"})}
 				_, err := transport.RoundTrip(t.Context(), wire.Peer{URL: "http://a"}, method, nil)
 				assert.Equal(t, !slices.Contains(allowed, role), wire.Is(err, wire.Denied), "%s by %s: %v", method, role, err)
 			}

@@ -50,7 +50,7 @@ func TestAnyNodeLeadsToEachOwner(t *testing.T) {
 func TestACallerThatAloneCannotReachAnIdleOwnerDeposesNobody(t *testing.T) {
 	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
 		settled := w.epochs()
-		w.net.setCut("engine", w.status(0).Owner.ID, true)
+		w.net.SetCut("engine", w.status(0).Owner.ID, true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := w.client(wire.Engine, "engine").Head(ctx, 0)
@@ -71,8 +71,8 @@ func TestWritesResumeWithin15SecondsOfAnOwnersFailure(t *testing.T) {
 			return w.nodes["a"].path.Resume
 		},
 		"cut off from all nodes": func(w *world) func() {
-			w.net.setCut("", "a", true)
-			return func() { w.net.setCut("", "a", false) }
+			w.net.SetCut("", "a", true)
+			return func() { w.net.SetCut("", "a", false) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -111,8 +111,8 @@ func TestNodesThatCannotReachEachOtherDoNotDeposeEachOther(t *testing.T) {
 	inWorld(t, 4, twoNodes, func(t *testing.T, w *world) {
 		finish := w.startWriters()
 		settled := w.epochs()
-		w.net.setCut("a", "b", true)
-		w.net.setCut("engine", "a", true)
+		w.net.SetCut("a", "b", true)
+		w.net.SetCut("engine", "a", true)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		_, err := w.client(wire.Engine, "engine").Heads(ctx) // It keeps asking b for the logs of a.
@@ -300,11 +300,11 @@ func TestASlowStoreIsNotSwampedWithConnectionsAndQuestions(t *testing.T) {
 			a.write(point("h", now(), 1))
 			require.Greater(t, time.Since(began), 2*time.Second)
 		}
-		assert.LessOrEqual(t, w.net.count(storeapi.Locate.Name), 1+2*writes)
+		assert.LessOrEqual(t, w.net.Count(storeapi.Locate.Name), 1+2*writes)
 		w.net.mu.Lock()
 		defer w.net.mu.Unlock()
-		maps.DeleteFunc(w.net.dialled, func(pair [2]string, _ bool) bool { return pair[0] != "agent" })
-		assert.LessOrEqual(t, len(w.net.dialled), 2)
+		maps.DeleteFunc(w.net.Dialled(), func(pair [2]string, _ bool) bool { return pair[0] != "agent" })
+		assert.LessOrEqual(t, len(w.net.Dialled()), 2)
 	})
 }
 

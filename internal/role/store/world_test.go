@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memnet"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -36,7 +37,7 @@ const putTakes = 40 * time.Millisecond
 // world is one store in a bucket, and its raw nodes.
 type world struct {
 	t      *testing.T
-	net    *network
+	net    *memnet.Network
 	bucket *buckettest.Memory
 	// config and ceiling are for the nodes that start from now on.
 	config    Config
@@ -54,10 +55,10 @@ type rawNode struct {
 
 // inWorld runs a test on a fake clock, with a store of so many logs whose nodes have shared them out.
 func inWorld(t *testing.T, logs int, nodes []string, test func(*testing.T, *world)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t, newNetwork(), buckettest.NewMemory(), logs, nodes...)) })
+	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t, memnet.New(), buckettest.NewMemory(), logs, nodes...)) })
 }
 
-func newWorld(t *testing.T, net *network, bucket *buckettest.Memory, logs int, nodes ...string) *world {
+func newWorld(t *testing.T, net *memnet.Network, bucket *buckettest.Memory, logs int, nodes ...string) *world {
 	w := &world{t: t, net: net, bucket: bucket, config: Config{Logs: logs}, nodes: map[string]*rawNode{}}
 	for _, name := range nodes {
 		w.start(name)
@@ -82,14 +83,14 @@ func (w *world) start(name string) *rawNode {
 	var err error
 	n.Node, err = Start(Env{
 		Self: objectlog.Owner{ID: name, Address: "http://" + name}, Dir: n.dir, Bucket: n.path, Account: account,
-		HTTP:   w.net.client(wire.Identity{Role: wire.Raw, ID: name}),
+		HTTP:   w.net.Client(wire.Identity{Role: wire.Raw, ID: name}),
 		Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)).With("node", name),
 	}, w.config)
 	require.NoError(w.t, err)
 	mux := http.NewServeMux()
 	n.Register(mux, prometheus.NewRegistry())
 	listening, hangUp := context.WithCancel(context.Background())
-	w.net.listen(name, &port{listening, mux, account})
+	w.net.Listen(listening, name, mux, account)
 	n.kill = func() {
 		hangUp()
 		n.Close()
@@ -105,10 +106,10 @@ func (w *world) start(name string) *rawNode {
 // pause cuts a node off from the bucket and from everyone, as a stopped process is.
 func (w *world) pause(name string) (resume func()) {
 	w.nodes[name].path.Pause()
-	w.net.setCut("", name, true)
+	w.net.SetCut("", name, true)
 	return func() {
 		w.nodes[name].path.Resume()
-		w.net.setCut("", name, false)
+		w.net.SetCut("", name, false)
 	}
 }
 
@@ -142,7 +143,7 @@ func (w *world) client(role wire.Role, id string, addresses ...string) *storeapi
 	if len(addresses) == 0 {
 		addresses = w.addresses
 	}
-	client, err := storeapi.NewClient(storeapi.Config{Addresses: addresses, HTTP: w.net.client(wire.Identity{Role: role, ID: id})})
+	client, err := storeapi.NewClient(storeapi.Config{Addresses: addresses, HTTP: w.net.Client(wire.Identity{Role: role, ID: id})})
 	require.NoError(w.t, err)
 	return client
 }
@@ -175,7 +176,7 @@ func (w *world) request(role wire.Role, url string, body []byte) (int, string) {
 	}
 	request, err := http.NewRequestWithContext(w.t.Context(), method, url, bytes.NewReader(body))
 	require.NoError(w.t, err)
-	response, err := w.net.client(wire.Identity{Role: role, ID: "user"}).Do(request)
+	response, err := w.net.Client(wire.Identity{Role: role, ID: "user"}).Do(request)
 	require.NoError(w.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

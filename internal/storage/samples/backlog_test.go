@@ -10,7 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestASenderWithABacklogIsBehindWhileItWrites(t *testing.T) {
@@ -20,7 +20,7 @@ func TestASenderWithABacklogIsBehindWhileItWrites(t *testing.T) {
 		behind := func() bool { return overdueAt(progress()).Has(time.Now().UnixMilli()) }
 		write := func(value float64) {
 			time.Sleep(time.Second)
-			require.NoError(t, s.Add([]rawclient.Series{one(0, time.Now().Add(-time.Hour).UnixMilli(), value)}))
+			require.NoError(t, s.Add([]series.Series{one(0, time.Now().Add(-time.Hour).UnixMilli(), value)}))
 		}
 		write(1)
 		write(1)
@@ -58,7 +58,7 @@ func TestOneQueueWithABacklogIsBehindUntilItCatchesUp(t *testing.T) {
 				now := time.Now().UnixMilli()
 				onTime, slow := one(0, now, 1), one(0, now-late.Milliseconds(), 1)
 				slow.Labels = labels.NewBuilder(slow.Labels).Set("queue", "slow").Labels()
-				require.NoError(t, s.Add([]rawclient.Series{onTime, slow}))
+				require.NoError(t, s.Add([]series.Series{onTime, slow}))
 			}
 		}
 		write(3, time.Hour)

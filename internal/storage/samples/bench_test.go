@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func liveHeap() float64 {
@@ -30,13 +30,13 @@ func BenchmarkMillionPods(b *testing.B) {
 
 // BenchmarkQuarterMillionSeries writes forty minutes of 250,000 active series.
 func BenchmarkQuarterMillionSeries(b *testing.B) {
-	const series, scrapes = 250_000, 160
+	const all, scrapes = 250_000, 160
 	for b.Loop() {
 		before, s, peak := liveHeap(), open(b, b.TempDir()), int64(0)
 		var longest time.Duration
 		for scrape := range int64(scrapes) {
-			for first := 0; first < series; first += 2000 {
-				var batch []rawclient.Series
+			for first := 0; first < all; first += 2000 {
+				var batch []series.Series
 				for pod := range 2000 {
 					batch = append(batch, one(first+pod, start+scrape*15_000, float64(scrape)))
 				}
@@ -52,5 +52,5 @@ func BenchmarkQuarterMillionSeries(b *testing.B) {
 		b.ReportMetric(longest.Seconds()*1e3, "longest-write-ms")
 		b.ReportMetric(liveHeap()-before, "heap-MiB")
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*series*scrapes), "ns/sample")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*all*scrapes), "ns/sample")
 }

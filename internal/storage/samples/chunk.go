@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/prometheus/util/kahansum"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // partitionLength is the time that a chunk, and a segment, can cover. A long window reads one digest for each
@@ -145,7 +145,7 @@ func decodeChunk(r *Run, chunk []byte, needs Needs, last *scrapeTimes) bool {
 		decodeFloats(r, &d, n, needs, last)
 	}
 	for range d.Count() {
-		s := rawclient.Sample{T: d.Int()}
+		s := series.Sample{T: d.Int()}
 		size := d.Count()
 		body := d
 		d.Take(size)

@@ -7,17 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 func TestCopiesStayTogetherAndKeepTheirBeatsWhenThinned(t *testing.T) {
-	var batch []rawclient.Series
+	var batch []series.Series
 	for _, pairs := range [][]string{
 		{"__name__", "x"}, {"__name__", "x", "a", "1"}, {"__name__", "x", replica.Label, "/a"}, {"__name__", "x", replica.Label, "/b"},
 		{"__name__", "up"}, {"__name__", "up", replica.Label, "/a"}, {"__name__", "other", replica.Label, "/a"},
 	} {
-		batch = append(batch, rawclient.Series{Labels: labels.FromStrings(pairs...), Samples: []rawclient.Sample{{T: start, F: 1}}})
+		batch = append(batch, series.Series{Labels: labels.FromStrings(pairs...), Samples: []series.Sample{{T: start, F: 1}}})
 	}
 	dir := t.TempDir()
 	s := open(t, dir)
@@ -48,7 +48,7 @@ func TestCopiesStayTogetherAndKeepTheirBeatsWhenThinned(t *testing.T) {
 func TestAReplicasSampleChangesTheEditionOfEveryMetricAroundIt(t *testing.T) {
 	s := open(t, t.TempDir())
 	before := s.Edition()
-	require.NoError(t, s.Add([]rawclient.Series{{Labels: labels.FromStrings("__name__", "x", replica.Label, "/a"), Samples: []rawclient.Sample{{T: start}}}}))
+	require.NoError(t, s.Add([]series.Series{{Labels: labels.FromStrings("__name__", "x", replica.Label, "/a"), Samples: []series.Sample{{T: start}}}}))
 	for at, same := range map[int64]bool{start - 60_000: false, start + 600_000: false, start - hour: true} {
 		require.Equal(t, same, before.Agrees(s.Edition(), pane.Span{From: at, To: at}, pane.MetricsOf("y")), at-start)
 	}

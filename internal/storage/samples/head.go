@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -59,7 +59,7 @@ func newHead() *head {
 }
 
 // add returns the times from the batch's oldest sample to its newest.
-func (h *head) add(batch []rawclient.Series) (span pane.Span) {
+func (h *head) add(batch []series.Series) (span pane.Span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	span = pane.Span{From: math.MaxInt64, To: math.MinInt64}
@@ -137,7 +137,7 @@ func (h *head) withPrefix(prefix []byte) []*headSeries {
 }
 
 // samples returns in buf the samples in span that the first so many batches gave s, oldest first.
-func (h *head) samples(buf []rawclient.Sample, s *headSeries, batches uint32, span pane.Span) []rawclient.Sample {
+func (h *head) samples(buf []series.Sample, s *headSeries, batches uint32, span pane.Span) []series.Sample {
 	h.mu.Lock()
 	points, histograms := s.points, h.histograms
 	h.mu.Unlock()
@@ -148,7 +148,7 @@ func (h *head) samples(buf []rawclient.Sample, s *headSeries, batches uint32, sp
 			continue
 		}
 		ordered = ordered && (len(buf) == 0 || buf[len(buf)-1].T < p.t)
-		buf = append(buf, rawclient.Sample{T: p.t, F: p.f})
+		buf = append(buf, series.Sample{T: p.t, F: p.f})
 		if p.histogram > 0 {
 			buf[len(buf)-1].H = readHistogram(&varint.Reader{Rest: histograms[p.histogram-1]}, new(histogram.FloatHistogram))
 		}

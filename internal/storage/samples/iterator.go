@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // Iterator returns a Prometheus iterator over r. It reuses the one given if it can.
@@ -23,7 +23,7 @@ type iterator struct {
 	run *Run
 	// float and other index the samples after at.
 	float, other int
-	at           rawclient.Sample
+	at           series.Sample
 	kind         chunkenc.ValueType
 	err          error
 }
@@ -32,7 +32,7 @@ func (it *iterator) Next() chunkenc.ValueType {
 	r := it.run
 	switch {
 	case it.float < len(r.T) && (it.other == len(r.Others) || r.T[it.float] < r.Others[it.other].T):
-		it.at, it.kind = rawclient.Sample{T: r.T[it.float], F: r.V[it.float]}, chunkenc.ValFloat
+		it.at, it.kind = series.Sample{T: r.T[it.float], F: r.V[it.float]}, chunkenc.ValFloat
 		it.float++
 	case it.other < len(r.Others):
 		if it.at, it.kind = r.Others[it.other], chunkenc.ValFloat; it.at.H != nil {

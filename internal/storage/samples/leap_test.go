@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestAScanLeapsOverRunsAndMissesNoSeries(t *testing.T) {
@@ -28,7 +28,7 @@ func TestAScanLeapsOverRunsAndMissesNoSeries(t *testing.T) {
 			}
 			ls := builder.Labels()
 			all[ls.String()] = ls
-			require.NoError(t, s.Add([]rawclient.Series{{Labels: ls, Samples: []rawclient.Sample{{T: start + round*hour, F: 1}}}}))
+			require.NoError(t, s.Add([]series.Series{{Labels: ls, Samples: []series.Sample{{T: start + round*hour, F: 1}}}}))
 		}
 	}
 	span := pane.Span{From: start, To: start + 3*hour}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -36,7 +36,7 @@ type tail struct {
 }
 
 // observe takes in a sample of the series. Samples may come in any order, and more than once.
-func (t *tail) observe(s rawclient.Sample) {
+func (t *tail) observe(s series.Sample) {
 	age := func(ms int64) int32 { return int32(min(ms, math.MaxInt32)) }
 	switch {
 	case !t.seen:
@@ -78,7 +78,7 @@ func (t *tail) overdue() pane.Span {
 }
 
 // IsStale reports whether s is a staleness marker.
-func IsStale(s rawclient.Sample) bool {
+func IsStale(s series.Sample) bool {
 	if s.H != nil {
 		return value.IsStaleNaN(s.H.Sum)
 	}

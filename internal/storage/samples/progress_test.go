@@ -12,7 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func overdueAt(progress []pane.Progress) (spans pane.Spans) {
@@ -27,14 +27,14 @@ func overdueAt(progress []pane.Progress) (spans pane.Spans) {
 func TestProgressSurvivesFlushesAndRestarts(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
-	require.NoError(t, s.Add([]rawclient.Series{one(0, start, 1), one(0, start+20_000, 1), one(0, start+10_000, 1), one(1, start+20_000, stale)}))
+	require.NoError(t, s.Add([]series.Series{one(0, start, 1), one(0, start+20_000, 1), one(0, start+10_000, 1), one(1, start+20_000, stale)}))
 	want := pane.Spans{{From: start + 30_000, To: start + 20_000 + Silence - 1}}
 	require.NoError(t, s.Sync(nil))
 	require.Equal(t, want, overdueAt(s.Progress([]plan.Source{"host=a", "host=b"})))
 	require.NoError(t, s.Close())
 	s = open(t, dir)
 	require.Equal(t, want, overdueAt(s.Progress([]plan.Source{"host=a"})))
-	require.NoError(t, s.Add([]rawclient.Series{one(0, start+30_000, stale)}))
+	require.NoError(t, s.Add([]series.Series{one(0, start+30_000, stale)}))
 	require.Empty(t, s.Progress([]plan.Source{"host=a"}))
 }
 
@@ -83,10 +83,10 @@ func BenchmarkProgress(b *testing.B) {
 				sources = append(sources, plan.Source(fmt.Sprint("host=web-", host)))
 				for i := range 1500 {
 					at := start + int64(i%150%3)*4000 // three scrape targets
-					tails.Observe(rawclient.Series{
+					tails.Observe(series.Series{
 						Labels: labels.FromStrings("__name__", fmt.Sprint("metric_", i%150), "host", fmt.Sprint("web-", host), "region", "eu-west",
 							"service", fmt.Sprint("service-", i%3), "pod", fmt.Sprint("service-7c9f8d6b5-", i%3), "route", fmt.Sprint("/api/v1/op", i/150)),
-						Samples: []rawclient.Sample{{T: at}, {T: at + 15_000}},
+						Samples: []series.Sample{{T: at}, {T: at + 15_000}},
 					})
 				}
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // MetricName returns the metric name that matchers insist on, or "".
@@ -69,15 +69,15 @@ func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHint
 		span = pane.Span{From: hints.Start, To: hints.End}
 	}
 	var found []storage.Series
-	err := s.matching(ctx, span, matchers, func(ls labels.Labels, series *Series) error {
-		found = append(found, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: series.detached().iterator})
+	err := s.matching(ctx, span, matchers, func(ls labels.Labels, all *Series) error {
+		found = append(found, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: all.detached().iterator})
 		return nil
 	})
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
 	slices.SortFunc(found, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
-	return rawclient.NewSeriesSet(found)
+	return series.NewSet(found)
 }
 
 func (s *Series) iterator(reuse chunkenc.Iterator) chunkenc.Iterator {

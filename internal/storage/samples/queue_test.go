@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestOneQueueWithABacklogIsBehind(t *testing.T) {
@@ -16,7 +16,7 @@ func TestOneQueueWithABacklogIsBehind(t *testing.T) {
 		s := open(t, t.TempDir())
 		for range 30 {
 			time.Sleep(time.Second)
-			require.NoError(t, s.Add([]rawclient.Series{one(0, time.Now().UnixMilli(), 1), one(1, time.Now().Add(-7*time.Minute).UnixMilli(), 1)}))
+			require.NoError(t, s.Add([]series.Series{one(0, time.Now().UnixMilli(), 1), one(1, time.Now().Add(-7*time.Minute).UnixMilli(), 1)}))
 		}
 		require.True(t, overdueAt(s.Progress([]plan.Source{"host=a"})).Has(time.Now().UnixMilli()))
 	})

@@ -3,12 +3,12 @@ package samples
 import (
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // Crowded returns the indexes of those of a batch's series that the store does not know, and cannot remember within so many bytes.
-func (s *Store) Crowded(batch []rawclient.Series, room int64) []int {
+func (s *Store) Crowded(batch []series.Series, room int64) []int {
 	const forgetEvery = 10 * time.Second
 	crowded := s.tails.crowded(batch, room)
 	// The store goes by its samples' times, which stand still while all senders are refused.
@@ -20,7 +20,7 @@ func (s *Store) Crowded(batch []rawclient.Series, room int64) []int {
 	return crowded
 }
 
-func (t *Tails) crowded(batch []rawclient.Series, room int64) (indexes []int) {
+func (t *Tails) crowded(batch []series.Series, room int64) (indexes []int) {
 	// Each series may be of a new metric.
 	const most = tailBytes + familyBytes
 	t.mu.Lock()

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestNewSeriesFindRoomOnceOthersHaveFallenSilent(t *testing.T) {
@@ -19,11 +19,11 @@ func TestNewSeriesFindRoomOnceOthersHaveFallenSilent(t *testing.T) {
 		s, err := Open(t.TempDir(), plan.DefaultSourceLabels(), nil)
 		require.NoError(t, err)
 		defer s.Close()
-		batch := func(from, to int) (series []rawclient.Series) {
+		batch := func(from, to int) (all []series.Series) {
 			for i := from; i < to; i++ {
-				series = append(series, rawclient.Series{Labels: labels.FromStrings("__name__", fmt.Sprint("m", i)), Samples: []rawclient.Sample{{T: time.Now().UnixMilli(), F: 1}}})
+				all = append(all, series.Series{Labels: labels.FromStrings("__name__", fmt.Sprint("m", i)), Samples: []series.Sample{{T: time.Now().UnixMilli(), F: 1}}})
 			}
-			return series
+			return all
 		}
 		first := batch(0, 100)
 		require.Equal(t, []int{100}, s.Crowded(batch(0, 101), room))

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // Run is samples of one series in rising order of time, laid out for kernels. Its zero value is empty.
@@ -19,7 +19,7 @@ type Run struct {
 	T []int64
 	V []float64
 	// Others are the staleness markers and native histograms.
-	Others []rawclient.Sample
+	Others []series.Sample
 	// Outlines are the stretches of which T and V hold only the first and the last float.
 	Outlines []Outline
 	// Wild may be set only if there are no outlines, and is set if there is a native histogram or
@@ -46,7 +46,7 @@ func (r *Run) Reset() {
 }
 
 // Append adds a sample that is newer than all in r.
-func (r *Run) Append(s rawclient.Sample) {
+func (r *Run) Append(s series.Sample) {
 	r.Wild = r.Wild || isWild(s)
 	if s.H != nil || value.IsStaleNaN(s.F) {
 		r.Others = append(r.Others, s)
@@ -55,7 +55,7 @@ func (r *Run) Append(s rawclient.Sample) {
 	}
 }
 
-func isWild(s rawclient.Sample) bool {
+func isWild(s series.Sample) bool {
 	return s.H != nil || !(math.Abs(s.F) < huge) && !value.IsStaleNaN(s.F)
 }
 
@@ -64,7 +64,7 @@ const huge = 1e150
 
 // Summable reports whether r has only floats, and no sum of its finite ones can overflow.
 func (r *Run) Summable() bool {
-	return !r.Wild || !slices.ContainsFunc(r.Others, func(s rawclient.Sample) bool { return !IsStale(s) }) &&
+	return !r.Wild || !slices.ContainsFunc(r.Others, func(s series.Sample) bool { return !IsStale(s) }) &&
 		!slices.ContainsFunc(r.V, func(v float64) bool { return math.Abs(v) >= huge && !math.IsInf(v, 0) })
 }
 
@@ -109,7 +109,7 @@ func (r *Run) Clone() *Run {
 	return clone
 }
 
-func sampleBytes(s rawclient.Sample) int64 {
+func sampleBytes(s series.Sample) int64 {
 	if s.H != nil {
 		return 24 + int64(s.H.Size())
 	}
@@ -121,7 +121,7 @@ func sampleBytes(s rawclient.Sample) int64 {
 func (r *Run) Drain(it chunkenc.Iterator, span pane.Span, maxBytes int64) (whole bool, err error) {
 	r.Reset()
 	for kind := it.Seek(span.From); kind != chunkenc.ValNone && maxBytes >= 0; kind = it.Next() {
-		var s rawclient.Sample
+		var s series.Sample
 		if kind == chunkenc.ValFloat {
 			s.T, s.F = it.At()
 		} else {
@@ -137,8 +137,8 @@ func (r *Run) Drain(it chunkenc.Iterator, span pane.Span, maxBytes int64) (whole
 }
 
 // All yields floats and others together, oldest first.
-func (r *Run) All() iter.Seq[rawclient.Sample] {
-	return func(yield func(rawclient.Sample) bool) {
+func (r *Run) All() iter.Seq[series.Sample] {
+	return func(yield func(series.Sample) bool) {
 		for it := (iterator{run: r}); it.Next() != chunkenc.ValNone && yield(it.at); {
 			continue
 		}
@@ -163,11 +163,11 @@ func after[E any](s []E, t int64, compare func(E, int64) int) int {
 	return i
 }
 
-func compareTime(s rawclient.Sample, t int64) int { return cmp.Compare(s.T, t) }
+func compareTime(s series.Sample, t int64) int { return cmp.Compare(s.T, t) }
 
 // newest sorts samples by time, and keeps the last of those that share a time.
-func newest(samples []rawclient.Sample) []rawclient.Sample {
-	slices.SortStableFunc(samples, func(a, b rawclient.Sample) int { return cmp.Compare(a.T, b.T) })
+func newest(samples []series.Sample) []series.Sample {
+	slices.SortStableFunc(samples, func(a, b series.Sample) int { return cmp.Compare(a.T, b.T) })
 	out := samples[:0]
 	for i, s := range samples {
 		if i+1 == len(samples) || samples[i+1].T != s.T {

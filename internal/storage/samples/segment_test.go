@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 func TestASegmentThatFailedToSyncIsNeverCalledDurable(t *testing.T) {
@@ -19,7 +19,7 @@ func TestASegmentThatFailedToSyncIsNeverCalledDurable(t *testing.T) {
 	s, err := Open(dir, plan.DefaultSourceLabels(), nil)
 	require.NoError(t, err)
 	require.NoError(t, s.Sync([]byte("before")))
-	require.NoError(t, s.Add([]rawclient.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a"), Samples: []rawclient.Sample{{T: 1000, F: 1}}}}))
+	require.NoError(t, s.Add([]series.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a"), Samples: []series.Sample{{T: 1000, F: 1}}}}))
 	segments, err := s.flushed()
 	require.NoError(t, err)
 	defer release(segments)

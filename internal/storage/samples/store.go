@@ -24,8 +24,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -125,14 +125,14 @@ func (s *Store) loadTails(span pane.Span) error {
 	view := Snapshot{span: span, segments: s.segments, head: s.head}
 	var run Run
 	var builder labels.ScratchBuilder
-	var all []rawclient.Sample
+	var all []series.Sample
 	defer s.tails.forget()
-	return view.Scan(context.Background(), "", span, func(series *Series) error {
-		if err := series.Read(&run, nil); err != nil {
+	return view.Scan(context.Background(), "", span, func(batch *Series) error {
+		if err := batch.Read(&run, nil); err != nil {
 			return err
 		}
-		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && (!IsStale(all[len(all)-1]) || series.IsCopy()) {
-			s.tails.Observe(rawclient.Series{Labels: series.key.Labels(&builder), Samples: all})
+		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && (!IsStale(all[len(all)-1]) || batch.IsCopy()) {
+			s.tails.Observe(series.Series{Labels: batch.key.Labels(&builder), Samples: all})
 		}
 		return nil
 	})
@@ -198,7 +198,7 @@ func (s *Store) Edition() Edition {
 
 // Add stores samples of any age, and replaces a held value at the same time. A Querier sees all of a batch
 // or none, and after an error none is stored. The store keeps no reference to the batch.
-func (s *Store) Add(batch []rawclient.Series) error {
+func (s *Store) Add(batch []series.Series) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if err := s.usable(); err != nil {
@@ -305,7 +305,7 @@ func (s *Store) Trim(before int64) error {
 	trimmed := s.segments[:n]
 	s.mu.Lock()
 	if s.segments = slices.Clone(s.segments[n:]); n > 0 {
-		s.editions.Touch(pane.OfAll(pane.Span{From: -rawclient.EndOfTime, To: partitionSpan(trimmed[n-1].partition()).To}))
+		s.editions.Touch(pane.OfAll(pane.Span{From: -series.EndOfTime, To: partitionSpan(trimmed[n-1].partition()).To}))
 	}
 	s.mu.Unlock()
 	discard(trimmed)

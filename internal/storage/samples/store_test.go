@@ -23,8 +23,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -41,8 +41,8 @@ func open(tb testing.TB, dir string) *Store {
 	return s
 }
 
-func one(pod int, t int64, f float64) rawclient.Series {
-	return rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "pod", fmt.Sprint(pod)), Samples: []rawclient.Sample{{T: t, F: f}}}
+func one(pod int, t int64, f float64) series.Series {
+	return series.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "pod", fmt.Sprint(pod)), Samples: []series.Sample{{T: t, F: f}}}
 }
 
 // contents is the bits of each value, by series and time.
@@ -50,7 +50,7 @@ type contents map[string]string
 
 func place(ls labels.Labels, t int64) string { return fmt.Sprint(ls, "@", t) }
 
-func bitsOf(s rawclient.Sample) string {
+func bitsOf(s series.Sample) string {
 	if h := s.H; h != nil {
 		text := fmt.Sprint(h.CounterResetHint, h.Schema, h.PositiveSpans, h.NegativeSpans)
 		for _, floats := range [][]float64{{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum}, h.PositiveBuckets, h.NegativeBuckets, h.CustomValues} {
@@ -64,7 +64,7 @@ func bitsOf(s rawclient.Sample) string {
 	return fmt.Sprintf("%x", math.Float64bits(s.F))
 }
 
-func (c contents) add(batch []rawclient.Series) {
+func (c contents) add(batch []series.Series) {
 	for _, series := range batch {
 		for _, s := range series.Samples {
 			c[place(series.Labels, s.T)] = bitsOf(s)
@@ -84,7 +84,7 @@ func readQuerier(q storage.Querier) (contents, error) {
 		if len(newest(slices.Clone(samples))) != len(samples) || !slices.IsSorted(run.T) {
 			return nil, errors.New("samples are repeated or out of order")
 		}
-		got.add([]rawclient.Series{{Labels: set.At().Labels(), Samples: samples}})
+		got.add([]series.Series{{Labels: set.At().Labels(), Samples: samples}})
 	}
 	return got, set.Err()
 }
@@ -105,13 +105,13 @@ func requireHolds(t *testing.T, s *Store, want contents) {
 	require.Equal(t, want, got)
 }
 
-func randomSample(r *rand.Rand, t int64, kind int) rawclient.Sample {
+func randomSample(r *rand.Rand, t int64, kind int) series.Sample {
 	odd := []float64{stale, math.NaN(), math.Float64frombits(0x7ff8000000000123), math.Inf(-1), math.Copysign(0, -1), 1 << 53, -(1 << 53), 5e-324}
 	f := []float64{float64(r.IntN(1000)), float64(r.IntN(1e6)-5e5) / 100, r.NormFloat64(), odd[r.IntN(len(odd))]}[kind%4]
 	if kind < 4 || r.IntN(3) == 0 {
-		return rawclient.Sample{T: t, F: f}
+		return series.Sample{T: t, F: f}
 	}
-	return rawclient.Sample{T: t, H: &histogram.FloatHistogram{
+	return series.Sample{T: t, H: &histogram.FloatHistogram{
 		CounterResetHint: histogram.CounterResetHint(r.IntN(4)), Schema: int32(r.IntN(8) - 4), ZeroThreshold: 1e-9, ZeroCount: 2, Count: 9, Sum: f,
 		PositiveSpans: []histogram.Span{{Offset: -3, Length: 2}, {Offset: 4, Length: 1}}, PositiveBuckets: []float64{1, 2, 3},
 		NegativeSpans: []histogram.Span{{Length: 1}}, NegativeBuckets: []float64{r.Float64()},
@@ -119,10 +119,10 @@ func randomSample(r *rand.Rand, t int64, kind int) rawclient.Sample {
 }
 
 // randomBatch has samples of many series around now, and some at any earlier time, even before 1970.
-func randomBatch(r *rand.Rand, now int64) (batch []rawclient.Series) {
+func randomBatch(r *rand.Rand, now int64) (batch []series.Series) {
 	for range 1 + r.IntN(30) {
 		n := r.IntN(160)
-		s := rawclient.Series{Labels: labels.FromStrings("__name__", []string{"x", "xy", "y"}[n%3], "Upper", "é", "host", fmt.Sprint(n%2), "n", fmt.Sprint(n))}
+		s := series.Series{Labels: labels.FromStrings("__name__", []string{"x", "xy", "y"}[n%3], "Upper", "é", "host", fmt.Sprint(n%2), "n", fmt.Sprint(n))}
 		t := now
 		if r.IntN(4) == 0 {
 			t = (r.Int64N(now+hour) - hour) / 600_000 * 600_000
@@ -139,20 +139,20 @@ func TestStoreEqualsAMap(t *testing.T) {
 	for seed := range uint64(3) {
 		r, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
 		s, held, synced := open(t, dir), contents{}, contents{}
-		values := map[string]rawclient.Sample{}
+		values := map[string]series.Sample{}
 		syncedValues, note := maps.Clone(values), []byte(nil)
 		for round := range int64(80) {
 			batch := randomBatch(r, round*2*60_000)
-			var expected []rawclient.Refusal
-			for i, series := range batch {
+			var expected []series.Refusal
+			for i, all := range batch {
 				var times []int64
-				for _, sample := range series.Samples {
-					if old, ok := values[place(series.Labels, sample.T)]; ok && !sameValue(old, sample) {
+				for _, sample := range all.Samples {
+					if old, ok := values[place(all.Labels, sample.T)]; ok && !sameValue(old, sample) {
 						times = append(times, sample.T)
 					}
 				}
 				if times != nil {
-					expected = append(expected, rawclient.Refusal{Series: i, Times: times, Cause: conflictCause})
+					expected = append(expected, series.Refusal{Series: i, Times: times, Cause: conflictCause})
 				}
 			}
 			refusals, err := s.Check(batch)
@@ -216,7 +216,7 @@ func TestStoreEqualsAMap(t *testing.T) {
 func TestLargeSegmentsAreLayeredAndTheNewestWins(t *testing.T) {
 	s, held := open(t, t.TempDir()), contents{}
 	for round, pods := range []int{30_000, 100, 100} {
-		var batch []rawclient.Series
+		var batch []series.Series
 		for pod := range pods {
 			batch = append(batch, one(pod, start+int64(pod%2*round), float64(round)))
 		}
@@ -231,7 +231,7 @@ func TestCompactionRunsBesideWritesTrimsAndClose(t *testing.T) {
 	dir, held := t.TempDir(), contents{}
 	s := open(t, dir)
 	write := func(round int, at int64) {
-		var batch []rawclient.Series
+		var batch []series.Series
 		for pod := range 1200 { // 5 MB, too much for a flush to merge
 			batch = append(batch, one(pod, at+int64(pod%2*round), float64(round)))
 			batch[pod].Labels = labels.NewBuilder(batch[pod].Labels).Set("text", strings.Repeat("x", 4000)).Labels()
@@ -269,13 +269,13 @@ func TestCompactionRunsBesideWritesTrimsAndClose(t *testing.T) {
 func TestResendsOfRefilledSamplesAreNoConflict(t *testing.T) {
 	sent := &histogram.FloatHistogram{Count: 1, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{1}}
 	refilled := &histogram.FloatHistogram{CounterResetHint: histogram.NotCounterReset, Count: 1, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{1, 0}}
-	s, series := open(t, t.TempDir()), one(0, 0, 0)
-	series.Samples = []rawclient.Sample{{T: 1, H: refilled}, {T: 2, H: &histogram.FloatHistogram{Sum: stale}}, {T: 3, F: math.NaN()}, {T: 4}, {T: 5, H: sent}}
-	require.NoError(t, s.Add([]rawclient.Series{series}))
-	series.Samples = []rawclient.Sample{{T: 1, H: sent}, {T: 2, F: stale}, {T: 3, F: math.NaN()}, {T: 4, F: math.Copysign(0, -1)}, {T: 5, F: 1}}
-	refusals, err := s.Check([]rawclient.Series{series})
+	s, all := open(t, t.TempDir()), one(0, 0, 0)
+	all.Samples = []series.Sample{{T: 1, H: refilled}, {T: 2, H: &histogram.FloatHistogram{Sum: stale}}, {T: 3, F: math.NaN()}, {T: 4}, {T: 5, H: sent}}
+	require.NoError(t, s.Add([]series.Series{all}))
+	all.Samples = []series.Sample{{T: 1, H: sent}, {T: 2, F: stale}, {T: 3, F: math.NaN()}, {T: 4, F: math.Copysign(0, -1)}, {T: 5, F: 1}}
+	refusals, err := s.Check([]series.Series{all})
 	require.NoError(t, err)
-	require.Equal(t, []rawclient.Refusal{{Times: []int64{4, 5}, Cause: conflictCause}}, refusals)
+	require.Equal(t, []series.Refusal{{Times: []int64{4, 5}, Cause: conflictCause}}, refusals)
 }
 
 func TestDamageIsNeverReadAsSamples(t *testing.T) {
@@ -318,7 +318,7 @@ func TestDamageIsNeverReadAsSamples(t *testing.T) {
 func TestAFailedSyncLosesNothing(t *testing.T) {
 	dir, held := t.TempDir(), contents{}
 	s := open(t, dir)
-	batch := []rawclient.Series{one(0, start, 1), one(0, start+hour, 2)}
+	batch := []series.Series{one(0, start, 1), one(0, start+hour, 2)}
 	held.add(batch)
 	require.NoError(t, s.Add(batch))
 	// A folder in a file's place fails the second segment of a flush, and then the manifest.
@@ -336,7 +336,7 @@ func TestAFailedSyncLosesNothing(t *testing.T) {
 func TestTrimFreesWholeHoursAtTheNextSync(t *testing.T) {
 	dir := t.TempDir()
 	s, kept := open(t, dir), contents{}
-	recent := []rawclient.Series{one(0, start+hour, 2), one(0, start+2*hour, 3)}
+	recent := []series.Series{one(0, start+hour, 2), one(0, start+2*hour, 3)}
 	kept.add(recent)
 	require.NoError(t, errors.Join(s.Add(append(recent, one(1, start, 1))), s.Sync(nil), s.Trim(start+hour+1), s.Sync(nil)))
 	requireHolds(t, s, kept)
@@ -369,7 +369,7 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 		}
 	})
 	for round := range int64(300) {
-		var batch []rawclient.Series
+		var batch []series.Series
 		for pod := range pods {
 			batch = append(batch, one(pod, start+round*60_000, 1))
 		}
@@ -382,7 +382,7 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 // churn writes scrapes of 500 pods that all have new names, and returns the most memory that the store reported.
 func churn(tb testing.TB, s *Store, scrapes int) (peak int64) {
 	for scrape := range scrapes {
-		var batch []rawclient.Series
+		var batch []series.Series
 		for pod := range 500 {
 			batch = append(batch, one(500*scrape+pod, start+int64(scrape)*15_000, 1))
 		}
@@ -398,7 +398,7 @@ func churn(tb testing.TB, s *Store, scrapes int) (peak int64) {
 func TestChurnLeavesMemoryFlat(t *testing.T) {
 	s := open(t, t.TempDir())
 	require.Less(t, churn(t, s, 300), int64(5<<20))
-	refusals, err := s.Check([]rawclient.Series{one(0, start, 2)})
+	refusals, err := s.Check([]series.Series{one(0, start, 2)})
 	require.NoError(t, err)
 	require.Len(t, refusals, 1, "a forgotten series still conflicts")
 }

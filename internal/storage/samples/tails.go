@@ -13,7 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -52,10 +52,10 @@ func NewTails(sourceLabels plan.SourceLabels) *Tails {
 }
 
 // Observe takes in samples, which may come in any order and more than once. It keeps no reference to them.
-func (t *Tails) Observe(batch ...rawclient.Series) { t.observe(batch, 0) }
+func (t *Tails) Observe(batch ...series.Series) { t.observe(batch, 0) }
 
 // observe takes the time at which a write brought the batch, or 0.
-func (t *Tails) observe(batch []rawclient.Series, now int64) {
+func (t *Tails) observe(batch []series.Series, now int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, series := range batch {
@@ -105,7 +105,7 @@ func (t *Tails) familyOf(series labels.Labels) uint32 {
 }
 
 // notNewer returns the indexes of the series whose samples may not all be newer than those held.
-func (t *Tails) notNewer(batch []rawclient.Series) (indexes []int) {
+func (t *Tails) notNewer(batch []series.Series) (indexes []int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i, series := range batch {
@@ -124,7 +124,7 @@ func (t *Tails) notNewer(batch []rawclient.Series) (indexes []int) {
 }
 
 // continues reports whether samples of one type follow the newest held one of their series, and that has their type.
-func (t *Tails) continues(series rawclient.Series, histogram bool) bool {
+func (t *Tails) continues(series series.Series, histogram bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tail, ok := t.byHash[series.Labels.Hash()]

@@ -6,14 +6,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestThinKeepsSomeMetricsOfOldPartitions(t *testing.T) {
 	dir, want := t.TempDir(), contents{}
 	s := open(t, dir)
 	add := func(metric string, hours int64, kept bool) {
-		batch := []rawclient.Series{{Labels: labels.FromStrings("__name__", metric, "host", "a"), Samples: []rawclient.Sample{{T: start + hours*hour, F: 1}}}}
+		batch := []series.Series{{Labels: labels.FromStrings("__name__", metric, "host", "a"), Samples: []series.Sample{{T: start + hours*hour, F: 1}}}}
 		require.NoError(t, s.Add(batch))
 		require.NoError(t, s.Sync(nil))
 		if kept {
@@ -23,7 +23,7 @@ func TestThinKeepsSomeMetricsOfOldPartitions(t *testing.T) {
 	check := func() {
 		require.NoError(t, s.Thin(start+3*hour+1, []string{"read"}))
 		require.NoError(t, s.Sync(nil))
-		q, err := s.Querier(0, rawclient.EndOfTime)
+		q, err := s.Querier(0, series.EndOfTime)
 		require.NoError(t, err)
 		defer q.Close()
 		got, err := readQuerier(q)

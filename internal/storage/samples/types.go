@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // Types is when a series has floats, and when native histograms. Staleness markers are neither.
@@ -21,7 +21,7 @@ func NoTypes() Types {
 }
 
 // With returns the types of a series that has some samples too.
-func (t Types) With(samples ...rawclient.Sample) Types {
+func (t Types) With(samples ...series.Sample) Types {
 	for _, s := range samples {
 		switch at := (pane.Span{From: s.T, To: s.T}); {
 		case IsStale(s):
@@ -44,7 +44,7 @@ type histogramMetrics struct {
 	set map[pane.Metric]bool
 }
 
-func (m *histogramMetrics) observe(batch []rawclient.Series) {
+func (m *histogramMetrics) observe(batch []series.Series) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := 0; m.set != nil && i < len(batch); i++ {
@@ -57,14 +57,14 @@ func (m *histogramMetrics) observe(batch []rawclient.Series) {
 	}
 }
 
-func metricOf(s rawclient.Series) pane.Metric {
+func metricOf(s series.Series) pane.Metric {
 	return pane.MetricOf(s.Labels.Get(model.MetricNameLabel))
 }
 
 // Types returns the held types of some series of a batch, by their index. It leaves out those that cannot have a change of type
 // for the batch to add to: floats of a metric that has no histogram, and samples that continue a series in its type.
 // Those are nearly all, and need no disk.
-func (s *Store) Types(batch []rawclient.Series) (map[int]Types, error) {
+func (s *Store) Types(batch []series.Series) (map[int]Types, error) {
 	s.histograms.mu.Lock()
 	defer s.histograms.mu.Unlock()
 	snapshot, err := s.snapshot(allTime)

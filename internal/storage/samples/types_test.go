@@ -8,7 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -21,10 +21,10 @@ func TestTypesAreFoundInTheHeadAndOnDisk(t *testing.T) {
 		require.NoError(t, err)
 		return store
 	}
-	float := func(t int64) rawclient.Sample { return rawclient.Sample{T: t, F: math.NaN()} }
-	histogram := func(t int64) rawclient.Sample { return rawclient.Sample{T: t, H: storetest.Histogram(1)} }
-	batch := []rawclient.Series{
-		storetest.Series("changed", "h", rawclient.Sample{T: 5, F: storetest.Stale}),
+	float := func(t int64) series.Sample { return series.Sample{T: t, F: math.NaN()} }
+	histogram := func(t int64) series.Sample { return series.Sample{T: t, H: storetest.Histogram(1)} }
+	batch := []series.Series{
+		storetest.Series("changed", "h", series.Sample{T: 5, F: storetest.Stale}),
 		storetest.Series("floats", "h", float(5)),
 		storetest.Series("floats", "other", histogram(5)),
 		storetest.Series("histograms", "h", histogram(4*hour)),
@@ -39,7 +39,7 @@ func TestTypesAreFoundInTheHeadAndOnDisk(t *testing.T) {
 	store := open()
 	_, err := store.Types(batch) // what is added after this must count too
 	require.NoError(t, err)
-	require.NoError(t, store.Add([]rawclient.Series{
+	require.NoError(t, store.Add([]series.Series{
 		storetest.Series("changed", "h", histogram(10), histogram(hour+10), float(hour+20), float(3*hour)),
 		storetest.Series("floats", "h", float(3*hour)),
 		storetest.Series("histograms", "h", histogram(3*hour)),

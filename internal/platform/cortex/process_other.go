@@ -1,7 +1,0 @@
-//go:build !linux
-
-package cortex
-
-import "syscall"
-
-func dieWithParent() *syscall.SysProcAttr { return nil }

@@ -1,0 +1,137 @@
+// Package storewatch tells a raw store that is frozen from one that is only busy.
+package storewatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+// A frozen raw store and a heavy query look alike: nothing arrives. So a request that has been waiting
+// asks the store something trivial now and then, and gives up if even that goes unanswered.
+const (
+	ProbeEvery   = 2 * time.Second
+	ProbeTimeout = 7 * time.Second
+	// silenceLasts is how long an unanswered probe is held against the store, unless a later one is answered.
+	silenceLasts = 15 * time.Second
+)
+
+// ErrSilent is why a request that waited on the store was given up.
+var ErrSilent = fmt.Errorf("the raw store has not answered for %s; check that it is up, and try again", ProbeTimeout)
+
+// Probe selects nothing.
+var Probe = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "terrace_no_such_metric")
+
+// Watcher shares one probe among all the requests that wait on a store.
+type Watcher struct {
+	Store storage.Queryable
+
+	probes singleflight.Group
+	// failed is when the last probe ended, if it went unanswered.
+	failed atomic.Pointer[time.Time]
+	// sent is when the probe that is under way began, if one is.
+	sent atomic.Pointer[time.Time]
+}
+
+// Unanswered returns how long the probe that is under way has waited, or 0 if there is none.
+func (w *Watcher) Unanswered() time.Duration {
+	sent := w.sent.Load()
+	if sent == nil {
+		return 0
+	}
+	return time.Since(*sent)
+}
+
+// Silent reports whether the last probe went unanswered, and lately.
+func (w *Watcher) Silent() bool {
+	at := w.failed.Load()
+	return at != nil && time.Since(*at) < silenceLasts
+}
+
+// Watch calls silent each time that it finds the store so, until ctx ends. Most requests end, and call stop,
+// before that takes a goroutine.
+//
+// A store that is known to be silent has only ProbeEvery to show otherwise. Requests still get that long, since
+// they may need none but the logs that answer.
+func (w *Watcher) Watch(ctx context.Context, silent func()) (stop func() bool) {
+	wait := ProbeEvery
+	if w.Silent() {
+		wait = 0
+	}
+	return time.AfterFunc(wait, func() {
+		for ; ctx.Err() == nil; await.Sleep(ctx, ProbeEvery) {
+			var impatient <-chan time.Time
+			if w.Silent() {
+				impatient = time.After(ProbeEvery)
+			}
+			select {
+			case probe := <-w.sharedProbe(ctx):
+				if probe.Err != nil {
+					silent()
+				}
+			case <-impatient:
+				silent()
+			case <-ctx.Done():
+			}
+		}
+	}).Stop
+}
+
+// Check brings Silent up to date. It returns early if ctx ends.
+func (w *Watcher) Check(ctx context.Context) {
+	select {
+	case <-w.sharedProbe(ctx):
+	case <-ctx.Done():
+	}
+}
+
+// sharedProbe returns the outcome of the probe that is under way, or else of a new one.
+func (w *Watcher) sharedProbe(ctx context.Context) <-chan singleflight.Result {
+	return w.probes.DoChan("", func() (any, error) { return nil, w.note(w.probe(context.WithoutCancel(ctx))) })
+}
+
+func (w *Watcher) note(silence error) error {
+	if silence != nil {
+		w.failed.Store(new(time.Now()))
+	} else {
+		w.failed.Store(nil)
+	}
+	return silence
+}
+
+// probe fails only for silence. A store that returns errors returns them to the requests too.
+func (w *Watcher) probe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	w.sent.Store(new(time.Now()))
+	defer w.sent.Store(nil)
+	// Across a broken link the probe's own connection times out first, while the requests wait on older ones.
+	err := SelectNothing(ctx, w.Store)
+	if silence, ok := errors.AsType[net.Error](err); ok && silence.Timeout() {
+		return silence
+	}
+	return ctx.Err()
+}
+
+// SelectNothing makes the cheapest read of a store.
+func SelectNothing(ctx context.Context, store storage.Queryable) error {
+	now := time.Now().UnixMilli()
+	q, err := store.Querier(now, now)
+	if err != nil {
+		return err
+	}
+	defer q.Close()
+	set := q.Select(ctx, false, &storage.SelectHints{Start: now, End: now}, Probe)
+	set.Next()
+	return set.Err()
+}
