@@ -136,7 +136,7 @@ func (c startCommand) Run(ctx context.Context) error {
 		if err := awaitReady(ctx, cluster); err != nil {
 			return err
 		}
-		if err := cluster.Announce(c.endpointsFiles(), fleet.RawQuery(machine)); err != nil {
+		if err := cluster.Announce(c.endpointsFiles(), fleet.RawQuery()); err != nil {
 			return err
 		}
 		fmt.Printf("The nodes of %s are up. Their addresses are in %s.\n", machine.Name, c.endpointsFiles()[0])
@@ -155,14 +155,15 @@ func (c endpointsCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	members, viewpoint := fleet.Members, fleet.Machines[0]
+	members := fleet.Members
 	if c.Machine != "" {
-		if viewpoint, err = fleet.Machine(c.Machine); err != nil {
+		machine, err := fleet.Machine(c.Machine)
+		if err != nil {
 			return err
 		}
-		members = viewpoint.Members
+		members = machine.Members
 	}
-	return printJSON(launch.EndpointsOf(launch.Describe(members), fleet.RawQuery(viewpoint)))
+	return printJSON(launch.EndpointsOf(launch.Describe(members), fleet.RawQuery()))
 }
 
 // readTopology reads a topology file or a fleet description.

@@ -31,14 +31,13 @@ type cli struct {
 	Backup    backupCommand    `cmd:"" help:"Copy a store, running or not, to a folder or a bucket."`
 	Restore   restoreCommand   `cmd:"" help:"Make a store of a backup."`
 	Import    importCommand    `cmd:"" help:"Bring history into a store, from Prometheus, Thanos, Cortex, Mimir or an embedded store."`
-	Cortex    cortexCommand    `cmd:"" help:"Check a replica of Cortex, mend what a power cut left in its logs, and start it."`
+	Store     storeCommands    `cmd:"" help:"Show the raw store's logs, clear its gaps, and set its retention."`
 
 	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`
 	Aggregator aggregatorCommand `cmd:"" group:"Roles" help:"Merge the panes of a region's agents."`
 	Engine     engineCommand     `cmd:"" group:"Roles" help:"Hold summaries and answer queries."`
 	Controller controllerCommand `cmd:"" group:"Roles" help:"Keep the catalog and plan generations."`
-	Raw        rawCommand        `cmd:"" group:"Roles" help:"Run the embedded raw store."`
-	Store      storeCommands     `cmd:"" group:"Roles" help:"Run or manage the raw store of logs and blocks, in a folder or a bucket."`
+	Raw        rawCommand        `cmd:"" group:"Roles" help:"Serve some logs of the raw store, in a folder or a bucket."`
 
 	Version kong.VersionFlag `help:"Print the version."`
 }

@@ -1,27 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"log/slog"
-	"os"
-	"syscall"
-	"time"
+	"fmt"
 
 	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
 
-	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
-	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/aggregator"
 	"github.com/pellucid-freight/terrace/internal/role/controller"
-	"github.com/pellucid-freight/terrace/internal/role/controller/replica"
 	"github.com/pellucid-freight/terrace/internal/role/engine"
-	"github.com/pellucid-freight/terrace/internal/role/raw"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 // nodeFlags are those of every role.
@@ -30,126 +26,122 @@ type nodeFlags struct {
 	Node node.Config     `embed:""`
 }
 
-// tierFlags are those of the three tiers.
-type tierFlags struct {
+// storeUserFlags are those of every role that calls the raw store.
+type storeUserFlags struct {
 	nodeFlags
-	Controllers []string         `required:"" placeholder:"URL" help:"Addresses of the controller's replicas: with --certs, those of their peer ports."`
-	Raw         rawclient.Config `embed:""`
+	RawURL       []string `name:"raw-url" env:"TERRACE_RAW_URL" required:"" placeholder:"URL" help:"Addresses of the raw nodes: with --certs, those of their peer ports."`
+	ReplaceStore string   `placeholder:"ID" help:"Carry on with the raw store that has this id, if the first is gone for good. A node that needs this says so."`
 }
 
-func dialRaw(n *node.Node, cfg rawclient.Config) (*rawclient.Remote, error) {
-	if n.Credential != nil {
-		cfg.Secure = n.Credential.SecureTo(wire.Raw)
+// run runs a node with a client of the store that its folder is bound to.
+func (f storeUserFlags) run(ctx context.Context, role wire.Role, run func(context.Context, *node.Node, *storeapi.Client) error) error {
+	return node.Run(ctx, role, f.Node, func(ctx context.Context, n *node.Node) error {
+		binding, err := storeapi.LoadBinding(n.Dir, objectlog.StoreID(f.ReplaceStore))
+		if err != nil {
+			return err
+		}
+		client, err := storeapi.NewClient(storeapi.Config{Addresses: f.RawURL, HTTP: node.PeerClient(n.Credential), Binding: binding, Account: n.Memory})
+		if err != nil {
+			return fmt.Errorf("--raw-url: %w", err)
+		}
+		return run(ctx, n, client)
+	})
+}
+
+// followerFlags are those of the roles that follow the catalog.
+type followerFlags struct {
+	storeUserFlags
+	Controllers []string `required:"" placeholder:"URL" help:"Addresses of the controllers: with --certs, those of their peer ports."`
+}
+
+func (f followerFlags) Validate() error {
+	for _, address := range f.Controllers {
+		err := checkURL("each of --controllers", address)
+		if err != nil {
+			return err
+		}
 	}
-	return rawclient.Dial(cfg)
+	return nil
+}
+
+func (f followerFlags) controller(n *node.Node) *controlapi.Client {
+	return &controlapi.Client{Transport: n.Transport, URLs: f.Controllers}
 }
 
 type agentCommand struct {
-	tierFlags
-	Config agent.Config `embed:""`
+	storeUserFlags
+	// Controllers has no effect. Every host's agent.yaml of an earlier release has it.
+	Controllers []string     `hidden:""`
+	Config      agent.Config `embed:""`
 }
 
 func (c agentCommand) Run(ctx context.Context) error {
-	if err := setCeiling(&c.Node, c.Config.Memory, agentHeadroom); err != nil {
+	err := setCeiling(&c.Node, c.Config.Memory, agentHeadroom)
+	if err != nil {
 		return err
 	}
 	agent.TuneRuntime(ctx, int64(c.Config.Memory), int64(c.Node.MaxMemory))
-	forsake := func(dir string) error { return agent.Forsake(agent.Folder{Path: dir, Log: slog.Default()}) }
-	return c.run(ctx, wire.Agent, forsake, func(ctx context.Context, n *node.Node, tracker *lineage.Tracker, raw *rawclient.Remote) error {
-		c.Config.Lineage = tracker
-		return agent.Run(ctx, n, tracker.Controller, raw, c.Config)
+	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, store *storeapi.Client) error {
+		return agent.Run(ctx, n, store, c.Config)
 	})
 }
 
 type aggregatorCommand struct {
-	tierFlags
+	followerFlags
 	Config aggregator.Config `embed:""`
 }
 
 func (c aggregatorCommand) Run(ctx context.Context) error {
-	if err := setCeiling(&c.Node, c.Config.Memory, aggregatorHeadroom); err != nil {
+	err := setCeiling(&c.Node, c.Config.Memory, aggregatorHeadroom)
+	if err != nil {
 		return err
 	}
-	return c.run(ctx, wire.Aggregator, aggregator.Forsake, func(ctx context.Context, n *node.Node, tracker *lineage.Tracker, raw *rawclient.Remote) error {
-		c.Config.Lineage = tracker
-		return aggregator.Run(ctx, n, tracker.Controller, raw, c.Config)
+	return c.run(ctx, wire.Aggregator, func(ctx context.Context, n *node.Node, store *storeapi.Client) error {
+		return aggregator.Run(ctx, n, c.controller(n), store, c.Config)
 	})
 }
 
 type engineCommand struct {
-	tierFlags
+	followerFlags
 	Config engine.Config `embed:""`
 }
 
 func (c engineCommand) Run(ctx context.Context) error {
-	if err := setCeiling(&c.Node, c.Config.Memory, engineHeadroom); err != nil {
+	err := setCeiling(&c.Node, c.Config.Memory, engineHeadroom)
+	if err != nil {
 		return err
 	}
-	return c.run(ctx, wire.Engine, engine.Forsake, func(ctx context.Context, n *node.Node, tracker *lineage.Tracker, raw *rawclient.Remote) error {
-		c.Config.Lineage = tracker
-		return engine.Run(ctx, n, tracker.Controller, raw, c.Config)
+	return c.run(ctx, wire.Engine, func(ctx context.Context, n *node.Node, store *storeapi.Client) error {
+		return engine.Run(ctx, n, c.controller(n), store, c.Config)
 	})
 }
 
 type controllerCommand struct {
-	nodeFlags
-	Raw    rawclient.Config  `embed:""`
+	storeUserFlags
 	Config controller.Config `embed:""`
 }
 
 func (c controllerCommand) Run(ctx context.Context) error {
-	if err := setCeiling(&c.Node, 0, controllerCeiling); err != nil {
+	err := setCeiling(&c.Node, 0, controllerCeiling)
+	if err != nil {
 		return err
 	}
-	return node.Run(ctx, wire.Controller, c.Node, func(ctx context.Context, n *node.Node) error {
-		store, err := dialRaw(n, c.Raw)
-		if err != nil {
-			return err
-		}
-		if own := n.Credential; own != nil {
-			pair, authorities, err := own.UsableFiles()
-			if err != nil {
-				return err
-			}
-			c.Config.TLS = replica.TLS{CertFile: pair, KeyFile: pair, CAFile: authorities, Name: certs.HostName(wire.Controller), Authorities: own.Authorities}
-		}
-		began := time.Now()
-		c.Config.DiskFailed = func(cause error) {
-			n.Log.Error("The controller cannot use its disk, and starts again until it can", "err", cause)
-			if await.Sleep(ctx, time.Until(began.Add(startAgainEvery))) {
-				n.Log.Error("Cannot start again", "err", startAgain())
-			}
-		}
+	return c.run(ctx, wire.Controller, func(ctx context.Context, n *node.Node, store *storeapi.Client) error {
 		return controller.Run(ctx, n, store, c.Config)
 	})
 }
 
-const startAgainEvery = 3 * time.Second
-
-// startAgain runs the program afresh in this process, and returns only if it cannot.
-func startAgain() error {
-	program, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	return syscall.Exec(program, os.Args, os.Environ()) //nolint:gosec // it is this program, with its own arguments
-}
-
 type rawCommand struct {
 	nodeFlags
-	Config raw.Config `embed:""`
+	Config store.Config `embed:""`
 }
 
 func (c rawCommand) Run(ctx context.Context) error {
-	if err := setCeiling(&c.Node, 0, rawCeiling()); err != nil {
-		return err
+	c.Node.MaxMemory = cmp.Or(c.Node.MaxMemory, rawCeiling())
+	if c.Node.MaxMemory < store.LeastCeiling {
+		return fmt.Errorf("--max-memory is %v, and this node needs at least %s", c.Node.MaxMemory, humanize.IBytes(store.LeastCeiling))
 	}
 	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error {
-		err := raw.Run(ctx, n, c.Config)
-		if errors.Is(err, raw.ErrDamaged) && ctx.Err() == nil {
-			n.Log.Error("Starting again", "err", err)
-			return errors.Join(err, startAgain())
-		}
-		return err
+		return store.Run(ctx, n, c.Config)
 	})
 }

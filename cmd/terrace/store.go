@@ -16,32 +16,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 type storeCommands struct {
-	Serve       storeServeCommand     `cmd:"" default:"withargs" help:"Run a node of the store. The word serve may be left out."`
 	Status      storeStatusCommand    `cmd:"" help:"Show each log's owner, size and gaps."`
 	ClearGap    storeClearGapCommand  `cmd:"" help:"List what has come back since a gap, and end its warnings."`
 	RepairBlock storeRepairCommand    `cmd:"" help:"Give up what cannot be read of a damaged block, and keep the rest."`
 	Retention   storeRetentionCommand `cmd:"" help:"Set how long the store keeps samples."`
-}
-
-type storeServeCommand struct {
-	nodeFlags
-	Config store.Config `embed:""`
-}
-
-func (c storeServeCommand) Run(ctx context.Context) error {
-	c.Node.MaxMemory = cmp.Or(c.Node.MaxMemory, rawCeiling())
-	if c.Node.MaxMemory < store.LeastCeiling {
-		return fmt.Errorf("--max-memory is %v, and this node needs at least %s", c.Node.MaxMemory, humanize.IBytes(store.LeastCeiling))
-	}
-	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error {
-		return store.Run(ctx, n, c.Config)
-	})
 }
 
 // storeFlags say how to reach a running store.

@@ -1,9 +1,6 @@
 package launch
 
 import (
-	"net/url"
-	"strings"
-
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -34,16 +31,7 @@ type ProcessInfo struct {
 
 // EndpointsOf returns the addresses of some processes, and their ids as they are now.
 func EndpointsOf(processes []*Process, rawQuery string) Endpoints {
-	e := Endpoints{Query: []string{}, Agents: []AgentEndpoint{}}
-	var rings []string
-	for ring := range strings.SplitSeq(rawQuery, ";") {
-		first, _, _ := strings.Cut(ring, ",")
-		if u, err := url.Parse(first); err == nil {
-			u.User, u.RawQuery = nil, "" // either may be a credential, and anyone can read the file
-			rings = append(rings, u.String())
-		}
-	}
-	e.RawQuery = strings.Join(rings, ";")
+	e := Endpoints{Query: []string{}, RawQuery: rawQuery, Agents: []AgentEndpoint{}}
 	for _, p := range processes {
 		e.Processes = append(e.Processes, ProcessInfo{Role: p.Role, ID: p.ID, PID: int(p.pid.Load()), URL: p.URL, Machine: p.Machine, Region: p.Region})
 		switch p.Role {

@@ -36,8 +36,6 @@ type Machine struct {
 
 	address string
 	keys    *machineKeys
-	// store is nil for the embedded one.
-	store *rawStore
 }
 
 // Member is one node of a fleet.
@@ -67,14 +65,10 @@ func (m *Member) keys() *roleKeys { return m.machine.keys.Settings.Roles.of(m.Ro
 // Memory returns the node's budget in bytes, or 0 for its role's default.
 func (m *Member) Memory() int64 { return int64(m.keys().Memory) }
 
-// ports returns the public port, the peer port and, for a controller, the replica port.
+// ports returns the public port and the peer port.
 func (m *Member) ports() []int {
 	keys := m.keys()
-	ports := []int{keys.Port + m.index, keys.PeerPort + m.index}
-	if m.Role == wire.Controller {
-		ports = append(ports, keys.ReplicaPort+m.index)
-	}
-	return ports
+	return []int{keys.Port + m.index, keys.PeerPort + m.index}
 }
 
 func join(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
@@ -142,33 +136,31 @@ func Describe(members []*Member) (processes []*Process) {
 	return processes
 }
 
-// RawQuery returns the addresses of the raw store's query API, as a machine sees them.
-func (f *Fleet) RawQuery(m *Machine) string {
-	if m.store != nil {
-		return m.store.list(m.store.urls)
+// RawQuery returns the address of the raw store's query API. Any raw node reads all logs.
+func (f *Fleet) RawQuery() string { return f.WithRole(wire.Raw)[0].publicURL(schemes{}) }
+
+// peerURLs returns where other nodes reach those of a role.
+func (f *Fleet) peerURLs(role wire.Role, secure bool) (urls []string) {
+	for _, m := range f.WithRole(role) {
+		urls = append(urls, m.peerURL(secure))
 	}
-	return f.WithRole(wire.Raw)[0].publicURL(schemes{})
+	return urls
 }
 
 // Processes lays a machine's nodes out in a directory. certsDir is empty for a fleet on loopback without TLS.
 func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, error) {
-	secure, scheme := certsDir != "", "https://"
+	secure := certsDir != ""
 	if !secure {
-		scheme = "http://"
 		if i := slices.IndexFunc(f.Machines, func(m *Machine) bool { return !wire.IsLoopback(m.address) }); i >= 0 {
 			return nil, fmt.Errorf("%s is beyond loopback, which needs mutual TLS; make certificates with terrace certs --fleet, and give --certs", f.Machines[i].Name)
 		}
 	}
-	var controllers, replicas []string
-	for _, c := range f.WithRole(wire.Controller) {
-		controllers = append(controllers, c.peerURL(secure))
-		replicas = append(replicas, c.ID+"="+scheme+join(c.machine.address, c.ports()[2]))
-	}
+	controllers := f.peerURLs(wire.Controller, secure)
+	raws := strings.Join(f.peerURLs(wire.Raw, secure), ",")
 	aggregators := map[string]int{}
 	for _, a := range f.WithRole(wire.Aggregator) {
 		aggregators[a.machine.keys.Region]++
 	}
-	raws := f.WithRole(wire.Raw)
 	processes := Describe(machine.Members)
 	for i, m := range machine.Members {
 		p, keys, ports := processes[i], m.keys(), m.ports()
@@ -181,37 +173,22 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			p.flag("certs", certsDir)
 			p.flag("peer-listen", join(machine.bind(), ports[1]))
 		}
-		switch m.Role {
-		case wire.Raw:
-			err := f.layRaw(p, dir)
+		if m.Role == wire.Raw {
+			err := f.layRaw(p, keys, dir)
 			if err != nil {
 				return nil, err
 			}
-			// Its query API would be a way around the engines' passwords, and their file may not be on this machine.
-			if keys.WebConfig == "" && slices.ContainsFunc(f.WithRole(wire.Engine), func(e *Member) bool { return e.keys().WebConfig != "" }) {
-				p.flag("health-only", "true")
-			}
-		case wire.Controller:
-			host := machine.bind()
-			if host == "" {
-				host = "0.0.0.0"
-			}
-			p.flag("replica-url", scheme+join(host, ports[2]))
-			p.flag("cluster", strings.Join(replicas, ","))
 			p.flag("aggregators", aggregatorsFlag(aggregators))
-			p.flag("source-labels", strings.Join(f.SourceLabels, ","))
-		default:
-			// Each node asks another replica first, which spreads the handshakes and reads.
+		} else {
+			p.flag("raw-url", raws)
+		}
+		if m.Role == wire.Aggregator || m.Role == wire.Engine {
+			// Each node asks another controller first, which spreads the handshakes and reads.
 			first := m.rank % len(controllers)
 			p.flag("controllers", strings.Join(slices.Concat(controllers[first:], controllers[:first]), ","))
-			if keys.Memory != 0 {
-				p.flag("memory", fmt.Sprintf("%dB", keys.Memory))
-			}
 		}
-		if store, given := machine.store, machine.keys.Settings.RawStore; store != nil {
-			p.useRaw(store.list(store.urls), store.list(store.writeURLs), given.Tenant, given.HTTPConfig)
-		} else {
-			p.useRaw(raws[0].peerURL(secure), "", "", "")
+		if keys.Memory != 0 {
+			p.flag("memory", fmt.Sprintf("%dB", keys.Memory))
 		}
 		for _, name := range slices.Sorted(maps.Keys(keys.Flags)) {
 			p.flag(strings.ReplaceAll(name, "_", "-"), keys.Flags[name])
@@ -226,21 +203,21 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 	return processes, nil
 }
 
-// checkOwnStore refuses to start an empty raw store beside the folder of one with another name. A node's folder is named after
-// its machine, so renaming that would otherwise start a new cluster.
-func checkOwnStore(dir, id string) error {
-	entries, _ := os.ReadDir(dir) // a new cluster has no folder yet
-	stores := slices.DeleteFunc(entries, func(e os.DirEntry) bool {
-		return !strings.HasPrefix(e.Name(), string(wire.Raw)+"-") || e.Type().IsRegular()
-	})
-	if len(stores) == 0 || slices.ContainsFunc(stores, func(e os.DirEntry) bool { return e.Name() == id }) {
+// layRaw points a raw node at its data.
+func (f *Fleet) layRaw(p *Process, keys *roleKeys, dir string) error {
+	f.store.point(p)
+	p.flag("source-labels", strings.Join(f.SourceLabels, ","))
+	// Its query API would be a way around the engines' passwords, and their file may not be on this machine.
+	if keys.WebConfig == "" && slices.ContainsFunc(f.WithRole(wire.Engine), func(e *Member) bool { return e.keys().WebConfig != "" }) {
+		p.flag("health-only", "true")
+	}
+	if f.store.Bucket != "" {
 		return nil
 	}
-	return fmt.Errorf("%s has the raw store %s, but the description calls this machine's %s; give the machine its former name, or rename that folder to carry on with its samples",
-		dir, stores[0].Name(), id)
+	return checkOwnStore(dir, p.ID)
 }
 
-// aggregatorsFlag tells a controller how many aggregators each region will have, whenever they start.
+// aggregatorsFlag tells a raw node how many aggregators each region will have, whenever they start.
 func aggregatorsFlag(byRegion map[string]int) string {
 	var entries []string
 	for _, region := range slices.Sorted(maps.Keys(byRegion)) {

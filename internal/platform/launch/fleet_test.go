@@ -11,18 +11,18 @@ import (
 )
 
 const wholeFleet = `
-raw_store:
-  url: http://me:hunter2@cortex{1..2}:9009/prometheus
-  write_url: http://cortex{1..2}:9009/api/v1/push
-  tenant: team-7
-  http_config: raw.yaml
+store:
+  bucket: s3://metrics/a?region=eu&credentials=keys
+  logs: 16
+
+
 roles:
   engine: {expose: true}
   agent: {memory: 32MiB, flags: {log_level: warn}}
 machines:
   - name: core-{a,b,c}
     address: 10.0.0.{1..3}
-    run: {controller: 1, engine: 4, aggregator: 50}
+    run: {raw: 1, controller: 1, engine: 4, aggregator: 50}
   - name: web{001..100}
     region: eu
     run: {agent: 400}
@@ -33,11 +33,11 @@ machines:
 func TestAShortFileDescribesAWholeFleet(t *testing.T) {
 	fleet, err := parseFleet(strings.NewReader(wholeFleet), "/etc/terrace")
 	require.NoError(t, err)
-	endpoints := EndpointsOf(Describe(fleet.Members), fleet.RawQuery(fleet.Machines[0]))
+	endpoints := EndpointsOf(Describe(fleet.Members), fleet.RawQuery())
 	require.Len(t, endpoints.Agents, 40_000)
 	require.Equal(t, AgentEndpoint{"agent-web100-399", "http://127.0.0.1:7399/api/v1/write", "web100"}, endpoints.Agents[39_999])
 	require.Equal(t, "http://10.0.0.3:9093", endpoints.Query[11])
-	require.Equal(t, "http://cortex1:9009/prometheus", endpoints.RawQuery)
+	require.Equal(t, "http://127.0.0.1:8500", endpoints.RawQuery)
 
 	machine, err := fleet.Machine("web007")
 	require.NoError(t, err)
@@ -47,17 +47,15 @@ func TestAShortFileDescribesAWholeFleet(t *testing.T) {
 	require.NoError(t, err)
 	require.Subset(t, agents[1].Args, []string{
 		"agent", "--id=agent-web007-1", "--listen=127.0.0.1:7001", "--peer-listen=:12202", "--advertise=https://web007:12202",
-		"--region=eu", "--memory=33554432B", "--log-level=warn", "--raw-http-config=/etc/terrace/raw.yaml",
+		"--region=eu", "--memory=33554432B", "--log-level=warn", "--raw-url=https://10.0.0.1:8510,https://10.0.0.2:8510,https://10.0.0.3:8510",
 	})
-	require.Subset(t, agents[1].Env, []string{"GOGC=50", "TERRACE_RAW_TENANT=team-7"})
-	require.Contains(t, agents[0].Env, "TERRACE_RAW_WRITE_URL=http://cortex1:9009/api/v1/push,http://cortex2:9009/api/v1/push", "a node can fail over")
-	require.Contains(t, agents[0].Env, "TERRACE_RAW_URL=http://me:hunter2@cortex1:9009/prometheus,http://me:hunter2@cortex2:9009/prometheus")
-	require.NotRegexp(t, "hunter2|team-7", strings.Join(agents[1].Args, " "), "anyone can read a command line")
+	require.Equal(t, []string{"GOGC=50"}, agents[1].Env)
+	require.NotContains(t, strings.Join(agents[1].Args, " "), "s3://", "only raw nodes reach the bucket")
 
 	core, err := fleet.Processes(fleet.Machines[1], t.TempDir(), "/certs")
 	require.NoError(t, err)
-	require.Equal(t, wire.Controller, core[0].Role)
-	require.Contains(t, core[0].Args, "--cluster=controller-core-a-0=https://10.0.0.1:8820,controller-core-b-0=https://10.0.0.2:8820,controller-core-c-0=https://10.0.0.3:8820")
+	require.Equal(t, wire.Raw, core[0].Role)
+	require.Contains(t, core[0].Args, "--aggregators==150")
 }
 
 func TestTheRawStoreIsNoWayAroundTheEnginesPasswords(t *testing.T) {
@@ -81,7 +79,7 @@ func TestBadFleets(t *testing.T) {
 		{"{agent: 400}", "{agent: -1}", "run.agent is -1"},
 		{"{agent: 400}", "{agent: 1.5}", "line 16"},
 		{"{agent: 400}", "{}", "runs nothing"},
-		{"{agent: 400}", "{agent: 400, raw: 1}", "one raw store"},
+		{"raw: 1", "raw: 0", "no machine runs a raw node"},
 		{"32MiB", "'1,5GiB'", "line 9"},
 		{"port: 7000", "port: 12000", "would both listen on port 12201"},
 		{"port: 7000", "port: 65500", "port 65536"},
@@ -93,9 +91,9 @@ func TestBadFleets(t *testing.T) {
 		{"web{001..100}", "w{1..999}{1..999}", "more than 200000"},
 		{"web{001..100}", "core-a", "core-a is taken"},
 		{"web{001..100}", "../web", "no valid name"},
-		{"controller: 1", "controller: 2", "6 controllers"},
-		{"engine: 4", "engine: 0", "no machine runs an engine"},
-		{"url: http://me", "url: htp://me", "http or https"},
+		{"controller: 1", "controller: 0", "no machine runs the role controller"},
+		{"engine: 4", "engine: 0", "no machine runs the role engine"},
+		{"    region: eu", "    raw_store: {url: 'http://me:hunter2@a'}", "terrace upgrade"},
 		{"machines:", "```\nmachines:", "Markdown fence"},
 		{"roles:", "version: 2\nroles:", "version 2"},
 	} {
@@ -116,16 +114,6 @@ func FuzzFleet(f *testing.F) {
 			require.NotEmpty(t, processes)
 		}
 	})
-}
-
-func TestRingsShareOutTheAddresses(t *testing.T) {
-	store, err := readRawStore(rawStoreKeys{URL: "http://me:pw@c{1..4}/p", WriteURL: "http://w{1..2}", Rings: 2})
-	require.NoError(t, err)
-	require.Equal(t, "http://me:pw@c1/p,http://me:pw@c2/p;http://me:pw@c3/p,http://me:pw@c4/p", store.list(store.urls))
-	require.Equal(t, "http://w1;http://w2", store.list(store.writeURLs))
-	require.Equal(t, "http://c1/p;http://c3/p", EndpointsOf(nil, store.list(store.urls)).RawQuery)
-	_, err = readRawStore(rawStoreKeys{URL: "http://c{1..4}", WriteURL: "http://c{1..4}", Rings: 3})
-	require.ErrorContains(t, err, "equally")
 }
 
 func TestOnlyAnExposedPortIsOnTheNetwork(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"net/netip"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,10 +21,13 @@ import (
 )
 
 const (
-	fleetVersion       = 1
-	maxNodes           = 1_000_000
-	defaultReplicaPort = 8820
+	fleetVersion = 1
+	maxNodes     = 1_000_000
 )
+
+// ErrForeignStore refuses settings that name a raw store other than Terrace's own.
+var ErrForeignStore = errors.New("it names Cortex or another foreign raw store, which Terrace no longer uses; " +
+	"move its samples with terrace upgrade, as docs/upgrading.md says, and run raw nodes in its place")
 
 // fleetFile is a fleet description as written. docs/deployment.md describes it.
 type fleetFile struct {
@@ -49,7 +51,8 @@ type machineKeys struct {
 
 // settings may be given for the fleet and for some machines. The machines' win, key by key.
 type settings struct {
-	RawStore rawStoreKeys      `yaml:"raw_store"`
+	// RawStore named a Cortex. It is read only to be refused with the steps to take.
+	RawStore map[string]any    `yaml:"raw_store"`
 	Roles    perRole[roleKeys] `yaml:"roles"`
 }
 
@@ -65,23 +68,16 @@ func (p *perRole[T]) of(role wire.Role) *T {
 	return []*T{&p.Raw, &p.Controller, &p.Aggregator, &p.Engine, &p.Agent}[slices.Index(wire.NodeRoles, role)]
 }
 
-type rawStoreKeys struct {
-	URL        string `yaml:"url"`
-	WriteURL   string `yaml:"write_url"`
-	Tenant     string `yaml:"tenant"`
-	HTTPConfig string `yaml:"http_config"`
-	Rings      int    `yaml:"rings"`
-}
-
 type roleKeys struct {
-	Memory      textfile.ByteSize `yaml:"memory"`
-	Port        int               `yaml:"port"`
-	PeerPort    int               `yaml:"peer_port"`
-	ReplicaPort int               `yaml:"replica_port"`
-	Expose      *bool             `yaml:"expose"`
-	WebConfig   string            `yaml:"web_config"`
-	Flags       map[string]string `yaml:"flags"`
-	Env         map[string]string `yaml:"env"`
+	Memory    textfile.ByteSize `yaml:"memory"`
+	Port      int               `yaml:"port"`
+	PeerPort  int               `yaml:"peer_port"`
+	Expose    *bool             `yaml:"expose"`
+	WebConfig string            `yaml:"web_config"`
+	Flags     map[string]string `yaml:"flags"`
+	Env       map[string]string `yaml:"env"`
+	// ReplicaPort has no effect. Descriptions of this version may have it.
+	ReplicaPort int `yaml:"replica_port"`
 }
 
 // over returns s, with what it leaves out taken from the fleet's settings or the defaults.
@@ -98,15 +94,12 @@ func (s settings) over(fleet settings, dir string) settings {
 		maps.Copy(merged, over)
 		return merged
 	}
-	own, all := s.RawStore, fleet.RawStore
-	s.RawStore = rawStoreKeys{cmp.Or(own.URL, all.URL), cmp.Or(own.WriteURL, all.WriteURL), cmp.Or(own.Tenant, all.Tenant), path(own.HTTPConfig, all.HTTPConfig), cmp.Or(own.Rings, all.Rings)}
 	for _, role := range wire.NodeRoles {
 		own, all, ports := s.Roles.of(role), fleet.Roles.of(role), node.DefaultPorts[role]
 		*own = roleKeys{
 			Memory: cmp.Or(own.Memory, all.Memory), Expose: cmp.Or(own.Expose, all.Expose, new(false)), WebConfig: path(own.WebConfig, all.WebConfig),
 			Port: cmp.Or(own.Port, all.Port, ports.Public), PeerPort: cmp.Or(own.PeerPort, all.PeerPort, ports.Peer),
-			ReplicaPort: cmp.Or(own.ReplicaPort, all.ReplicaPort, defaultReplicaPort),
-			Flags:       merge(all.Flags, own.Flags), Env: merge(all.Env, own.Env),
+			Flags: merge(all.Flags, own.Flags), Env: merge(all.Env, own.Env),
 		}
 	}
 	return s
@@ -155,6 +148,9 @@ func parseFleet(text io.Reader, dir string) (*Fleet, error) {
 	}
 	f := &Fleet{SourceLabels: file.SourceLabels, Labels: file.Labels, store: store, byName: map[string]*Machine{}}
 	for i, keys := range file.Machines {
+		if len(file.Settings.RawStore)+len(keys.Settings.RawStore) > 0 {
+			return nil, ErrForeignStore
+		}
 		keys.Settings = keys.Settings.over(file.Settings, dir)
 		if err := f.add(&keys); err != nil {
 			return nil, fmt.Errorf("entry %d of machines (%.80s): %w", i+1, keys.Name, err)
@@ -179,10 +175,6 @@ func (f *Fleet) add(keys *machineKeys) error {
 	if len(addresses) != len(names) {
 		return fmt.Errorf("it has %d names and %d addresses; give one address for each name", len(names), len(addresses))
 	}
-	store, err := readRawStore(keys.Settings.RawStore)
-	if err != nil {
-		return fmt.Errorf("raw_store: %w", err)
-	}
 	if _, err := netip.ParseAddr(keys.Bind); keys.Bind != "" && err != nil {
 		return fmt.Errorf("bind is %.80q; give an IP address, such as 0.0.0.0", keys.Bind)
 	}
@@ -196,7 +188,7 @@ func (f *Fleet) add(keys *machineKeys) error {
 		if name == certs.Admin.ID || f.byName[name] != nil {
 			return fmt.Errorf("the name %s is taken; choose another", name)
 		}
-		m := &Machine{Name: name, address: addresses[i], keys: keys, store: store}
+		m := &Machine{Name: name, address: addresses[i], keys: keys}
 		for _, role := range wire.NodeRoles {
 			count := int(*keys.Run.of(role))
 			if count < 0 || count > maxNodes-len(f.Members) {
@@ -220,62 +212,16 @@ func (f *Fleet) add(keys *machineKeys) error {
 	return nil
 }
 
-// rawStore is a store other than the embedded one. Each ring has the next equal share of its addresses.
-type rawStore struct {
-	urls, writeURLs []string
-	rings           int
-}
-
-// list returns addresses as a node's flags take them.
-func (s *rawStore) list(urls []string) string {
-	var rings []string
-	for ring := range slices.Chunk(urls, len(urls)/s.rings) {
-		rings = append(rings, strings.Join(ring, ","))
-	}
-	return strings.Join(rings, ";")
-}
-
-func readRawStore(keys rawStoreKeys) (store *rawStore, err error) {
-	if keys == (rawStoreKeys{}) {
-		return nil, nil //nolint:nilnil // nil is the embedded store
-	}
-	store = &rawStore{rings: cmp.Or(keys.Rings, 1)}
-	if store.urls, err = expand(keys.URL); err != nil {
-		return nil, fmt.Errorf("url: %w", err)
-	}
-	if store.writeURLs, err = expand(keys.WriteURL); err != nil {
-		return nil, fmt.Errorf("write_url: %w", err)
-	}
-	for _, text := range slices.Concat(store.urls, store.writeURLs) {
-		if strings.ContainsAny(text, ",;") {
-			return nil, errors.New("give several addresses as a pattern such as http://cortex{1..3}, and write a comma or semicolon within one as %2C or %3B")
-		}
-		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, errors.New("url and write_url must both be http or https URLs; for the embedded store, leave raw_store out and run one raw node")
-		}
-	}
-	if store.rings < 1 || len(store.urls)%store.rings != 0 || len(store.writeURLs)%store.rings != 0 {
-		return nil, fmt.Errorf("%d rings cannot share %d addresses in url and %d in write_url equally", store.rings, len(store.urls), len(store.writeURLs))
-	}
-	return store, nil
-}
-
+// checkRoles accepts a whole cluster, or a store alone.
 func (f *Fleet) checkRoles() error {
-	if f.store.Bucket != "" {
-		return f.store.checkMembers(f.Members)
-	}
-	if n := len(f.WithRole(wire.Controller)); n%2 == 0 || n > 7 {
-		return fmt.Errorf("the machines run %d controllers; run 3, or 1, 5 or 7", n)
-	}
-	for _, role := range []wire.Role{wire.Aggregator, wire.Engine} {
-		if len(f.WithRole(role)) == 0 {
-			return fmt.Errorf("no machine runs an %s; add one under run", role)
-		}
-	}
 	raws := len(f.WithRole(wire.Raw))
-	for _, m := range f.Machines {
-		if m.store == nil && raws != 1 || m.store != nil && raws != 0 {
-			return fmt.Errorf("%s needs one raw store; either give raw_store, or run exactly one raw node (there are %d)", m.Name, raws)
+	err := f.store.checkNodes(raws)
+	if err != nil || raws == len(f.Members) {
+		return err
+	}
+	for _, role := range []wire.Role{wire.Controller, wire.Aggregator, wire.Engine} {
+		if len(f.WithRole(role)) == 0 {
+			return fmt.Errorf("no machine runs the role %s; add it under run", role)
 		}
 	}
 	return nil

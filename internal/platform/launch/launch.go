@@ -23,13 +23,11 @@ import (
 )
 
 // stopOrder lets each role finish with those that it depends on still up.
-var stopOrder = [][]wire.Role{{wire.Agent, wire.Engine, wire.Aggregator}, {wire.Controller, wire.Raw}}
+var stopOrder = [][]wire.Role{{wire.Agent, wire.Engine, wire.Aggregator}, {wire.Controller}, {wire.Raw}}
 
 const (
 	// startAtOnce is how many agents may start together, so that a small cluster does not wait.
 	startAtOnce = 16
-	// aggregatorsWait is the longest that agents wait for this machine's aggregators, whose controller may be down.
-	aggregatorsWait = 10 * time.Second
 	// rewritePause keeps a storm of restarts from rewriting the endpoints file for each.
 	rewritePause = 50 * time.Millisecond
 )
@@ -65,31 +63,11 @@ func Start(program string, processes []*Process, stagger time.Duration, out io.W
 		s.running.Go(func() { c.keepLogsShort(ctx, roles) })
 		for _, p := range processes {
 			if slices.Contains(roles, p.Role) {
-				s.running.Go(func() {
-					if p.Role == wire.Agent {
-						c.awaitAggregators(ctx)
-					}
-					c.keepRunning(ctx, p)
-				})
+				s.running.Go(func() { c.keepRunning(ctx, p) })
 			}
 		}
 	}
 	return c
-}
-
-// awaitAggregators gives the aggregators a moment to register before agents enrol. An agent is given its shard for good,
-// out of two for each aggregator that is known then, so agents that came first would leave too few shards to spread.
-func (c *Cluster) awaitAggregators(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, aggregatorsWait)
-	defer cancel()
-	for _, p := range c.processes {
-		if p.Role == wire.Aggregator {
-			select {
-			case <-p.ready:
-			case <-ctx.Done():
-			}
-		}
-	}
 }
 
 // Stop ends every process, and returns when they are gone.

@@ -82,7 +82,7 @@ func TestALocalClusterResumesWithItsCounts(t *testing.T) {
 	again, _, err := Local{Dir: dir}.Processes()
 	require.NoError(t, err)
 	require.Len(t, again, 1+3+2+2+5)
-	require.Equal(t, first[1].Args[len(first[1].Args)-1], again[1].Args[len(again[1].Args)-1], "the replicas keep their addresses")
+	require.Equal(t, first[1].Args, again[1].Args, "the nodes keep their addresses")
 	_, _, err = Local{Dir: dir, Certs: dir}.Processes()
 	require.ErrorContains(t, err, "first started with --tls=false")
 }

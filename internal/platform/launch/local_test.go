@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 func TestALayoutWithoutSettingsDoesNotStartAnEmptyStore(t *testing.T) {
@@ -17,7 +15,7 @@ func TestALayoutWithoutSettingsDoesNotStartAnEmptyStore(t *testing.T) {
 	_, _, err := local.Processes()
 	require.ErrorContains(t, err, "was last run with --raw-url")
 
-	local.Raw = rawclient.Config{URL: "http://127.0.0.1:1"}
+	local.RawURLs = []string{"http://127.0.0.1:1"}
 	processes, _, err := local.Processes()
 	require.NoError(t, err)
 	require.Len(t, processes, controllers+5+1+1)

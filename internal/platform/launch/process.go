@@ -63,14 +63,6 @@ func (p *Process) flag(name, value string) {
 	}
 }
 
-// useRaw points a node at the raw store. What may be secret goes in the environment, which other users cannot read.
-func (p *Process) useRaw(url, writeURL, tenant, httpConfig string) {
-	if p.Role != wire.Raw {
-		p.Env = append(p.Env, "TERRACE_RAW_URL="+url, "TERRACE_RAW_WRITE_URL="+writeURL, "TERRACE_RAW_TENANT="+tenant)
-		p.flag("raw-http-config", httpConfig)
-	}
-}
-
 // keepRunning runs p, and again whenever it dies, until ctx ends.
 func (c *Cluster) keepRunning(ctx context.Context, p *Process) {
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {

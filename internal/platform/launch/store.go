@@ -3,6 +3,8 @@ package launch
 import (
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// storeKeys describe a store of logs and blocks. If they are given, raw nodes run terrace store.
+// storeKeys say where the raw store is. Without them it is a folder in the data of the one raw node.
 type storeKeys struct {
 	Bucket string `yaml:"bucket"`
 	Logs   int    `yaml:"logs"`
@@ -31,31 +33,35 @@ func (s storeKeys) resolve(dir string) (_ storeKeys, err error) {
 	return s, err
 }
 
-func (s storeKeys) checkMembers(members []*Member) error {
-	for _, m := range members {
-		if m.Role != wire.Raw {
-			return fmt.Errorf("%s cannot use a store of logs and blocks; a description with the key store may run only raw nodes", m.ID)
-		}
-		if m.machine.store != nil {
-			return errors.New("it has both store and raw_store; remove one")
-		}
+// checkNodes refuses a number of raw nodes that cannot serve the store.
+func (s storeKeys) checkNodes(count int) error {
+	if count == 0 {
+		return errors.New("no machine runs a raw node; add one under run")
 	}
-	if location.IsFolder(s.Bucket) && len(members) > 1 {
-		return fmt.Errorf("store.bucket is a folder, which only one raw node can use, but there are %d; give a URL that begins with s3://", len(members))
+	if count > 1 && (s.Bucket == "" || location.IsFolder(s.Bucket)) {
+		return fmt.Errorf("the store is a folder, which only one raw node can use, but there are %d; give a bucket, as a URL that begins with s3://", count)
 	}
 	return nil
 }
 
-// layRaw points a raw node at its data.
-func (f *Fleet) layRaw(p *Process, dir string) error {
-	if f.store.Bucket == "" {
-		return checkOwnStore(dir, p.ID)
+// point gives a raw node its store.
+func (s storeKeys) point(p *Process) {
+	p.flag("bucket", s.Bucket)
+	if s.Logs != 0 {
+		p.flag("logs", strconv.Itoa(s.Logs))
 	}
-	p.Args[0] = "store"
-	p.flag("bucket", f.store.Bucket)
-	p.flag("source-labels", strings.Join(f.SourceLabels, ","))
-	if f.store.Logs != 0 {
-		p.flag("logs", strconv.Itoa(f.store.Logs))
+}
+
+// checkOwnStore refuses to start an empty raw store beside the folder of one with another name. A node's folder is named after
+// its machine, so renaming that would otherwise start a new cluster.
+func checkOwnStore(dir, id string) error {
+	entries, _ := os.ReadDir(dir) // a new cluster has no folder yet
+	stores := slices.DeleteFunc(entries, func(e os.DirEntry) bool {
+		return !strings.HasPrefix(e.Name(), string(wire.Raw)+"-") || e.Type().IsRegular()
+	})
+	if len(stores) == 0 || slices.ContainsFunc(stores, func(e os.DirEntry) bool { return e.Name() == id }) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%s has the raw store %s, but the description calls this machine's %s; give the machine its former name, or rename that folder to carry on with its samples",
+		dir, stores[0].Name(), id)
 }

@@ -46,6 +46,15 @@ func (n *Network) Listen(ctx context.Context, host string, handler http.Handler,
 	n.ports[host] = &port{ctx, handler, account}
 }
 
+// Wrap puts a layer around a host's handler.
+func (n *Network) Wrap(host string, wrap func(http.Handler) http.Handler) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wrapped := *n.ports[host]
+	wrapped.handler = wrap(wrapped.handler)
+	n.ports[host] = &wrapped
+}
+
 // SetCut stops or resumes all traffic between two hosts. An empty name stands for all.
 func (n *Network) SetCut(a, b string, cut bool) {
 	n.mu.Lock()

@@ -67,14 +67,13 @@ func (w endingWriter) Write(data []byte) (int, error) {
 func TestAReadThatIsEndedHalfwayForMemorySaysSo(t *testing.T) {
 	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
 		w.agent("agent").write(manySeries("h", 5000)...)
-		p := *w.net.ports["a"]
-		serve := p.handler
-		p.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			ctx, end := context.WithCancelCause(r.Context())
-			defer end(nil)
-			serve.ServeHTTP(endingWriter{w, end}, r.WithContext(ctx))
+		w.net.Wrap("a", func(serve http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				ctx, end := context.WithCancelCause(r.Context())
+				defer end(nil)
+				serve.ServeHTTP(endingWriter{w, end}, r.WithContext(ctx))
+			})
 		})
-		w.net.listen("a", &p)
 		_, err := read(t.Context(), w.admin(), everything)
 		require.ErrorContains(t, err, memory.ErrShort.Error())
 	})

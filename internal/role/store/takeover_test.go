@@ -301,10 +301,9 @@ func TestASlowStoreIsNotSwampedWithConnectionsAndQuestions(t *testing.T) {
 			require.Greater(t, time.Since(began), 2*time.Second)
 		}
 		assert.LessOrEqual(t, w.net.Count(storeapi.Locate.Name), 1+2*writes)
-		w.net.mu.Lock()
-		defer w.net.mu.Unlock()
-		maps.DeleteFunc(w.net.Dialled(), func(pair [2]string, _ bool) bool { return pair[0] != "agent" })
-		assert.LessOrEqual(t, len(w.net.Dialled()), 2)
+		dialled := w.net.Dialled()
+		maps.DeleteFunc(dialled, func(pair [2]string, _ bool) bool { return pair[0] != "agent" })
+		assert.LessOrEqual(t, len(dialled), 2)
 	})
 }
 
