@@ -73,7 +73,7 @@ func (r *Router) route(shard int) shardRoute {
 func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (ShardChangesReply, string, error) {
 	began := time.Now()
 	route := r.route(request.Shard)
-	listed := r.listed(request.Shard)
+	listed := r.listed(request.Shard, request.Region)
 	ids := listed
 	if route.passedOver != "" && slices.Contains(listed, route.serving) {
 		ids = slices.Concat([]string{route.serving}, listed)
@@ -83,6 +83,9 @@ func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (Shar
 	isRound := schedule.PriorityOf(ctx) != schedule.Query
 	if isRound {
 		r.noteStall(request.Shard, time.Since(began), err)
+	}
+	if IsLost(err) {
+		return got.reply, "", fmt.Errorf("shard %d: %w", request.Shard, err)
 	}
 	if err != nil {
 		return got.reply, "", fmt.Errorf("no aggregator can complete shard %d: %w", request.Shard, err)
@@ -151,12 +154,9 @@ func (r *Router) soundFirst(ids []string) []string {
 }
 
 // beginTrial offers a round, in the background, to the aggregators that might serve a shard better than the one that has
-// just answered. One takes the shard over if it is prompt, and can read the raw store.
+// just answered. One takes the shard over if it is prompt.
 func (r *Router) beginTrial(ctx context.Context, request ShardChangesRequest, current answered[ShardChangesReply], listed []string) {
 	candidates := listed[:slices.Index(listed, current.id)]
-	if current.reply.LacksStore {
-		candidates = slices.DeleteFunc(slices.Clone(listed), func(id string) bool { return id == current.id })
-	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -166,17 +166,14 @@ func (r *Router) beginTrial(ctx context.Context, request ShardChangesRequest, cu
 	}
 	route.onTrial = true
 	patience := route.patience()
-	trial := ShardChangesRequest{Shard: request.Shard, Roster: request.Roster, Through: request.Through, Trial: true}
+	trial := ShardChangesRequest{Shard: request.Shard, Region: request.Region, AtLeast: request.AtLeast, Through: request.Through, ReportBytes: request.ReportBytes}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTimeout)
 		defer cancel()
 		got, err := try(ctx, r, candidates, patience, ShardChanges, trial)
 		if err == nil && got.took < patience {
+			// The substitute may finish the pulls that it has begun.
 			r.serve(request.Shard, got, listed)
-			// A substitute that is sound may finish the pulls that it has begun.
-			if current.reply.LacksStore {
-				r.restartPulls(request.Shard)
-			}
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
