@@ -130,29 +130,16 @@ func serverOf(method string) Role {
 // callersOf is the whole rule of who may call what.
 func callersOf(method string) []Role {
 	switch method {
-	case "ping", "controller/ping", "controller/store":
+	case "ping":
 		return NodeRoles
-	case "controller/enrol", "controller/owns", "controller/reserve", "controller/marker", "controller/whois", "controller/lost", "controller/wrote":
-		return []Role{Agent}
-	case "agent/process":
-		return []Role{Agent, Controller}
-	case "controller/scope":
-		return []Role{Raw}
-	case "controller/checked":
-		return []Role{Agent, Aggregator, Engine}
-	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
+	case "controller/ping", "controller/catalog", "controller/plan", "controller/report":
 		return []Role{Aggregator, Engine}
-	case "controller/recall":
-		return []Role{Aggregator}
-	case "controller/admit", "controller/turn", "controller/clock", "controller/reach", "aggregator/herald", "engine/herald",
-		"agent/count", "agent/share":
-		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}
 	case "raw/describe", "raw/locate", "raw/confirm",
 		"raw/headers", "raw/sources", "raw/read": // The store shows an agent only the sources that it has written.
 		return []Role{Raw, Controller, Aggregator, Engine, Agent, Admin}
-	case "raw/head", "raw/look-up", "raw/metadata", "raw/status":
+	case "raw/head", "raw/writers", "raw/look-up", "raw/metadata", "raw/status":
 		return []Role{Raw, Controller, Aggregator, Engine, Admin}
 	case "raw/append": // A raw node passes on an admin's direct write.
 		return []Role{Agent, Raw, Admin}

@@ -64,15 +64,13 @@ func WithAhead(ctx context.Context, send func([]byte) error) context.Context {
 
 // earlyReply is a response that may begin before its handler has returned.
 type earlyReply struct {
-	w      http.ResponseWriter
-	papers *Papers
-	begun  bool
+	w     http.ResponseWriter
+	begun bool
 }
 
 func (e *earlyReply) send(data []byte) error {
 	if !e.begun {
 		e.begun = true
-		e.papers.reply(e.w)
 		e.w.Header().Set("Content-Type", contentType)
 	}
 	if _, err := e.w.Write(data); err != nil {
