@@ -24,6 +24,8 @@ type Lookup struct {
 	// MaxLag and Origin are those of Request. Only LabelValues can use summaries.
 	MaxLag time.Duration
 	Origin Origin
+	// Draw is that of Request.
+	Draw bool
 }
 
 func (l Lookup) span() pane.Span { return pane.Span{From: l.Start, To: l.End} }
@@ -37,14 +39,14 @@ func (e *Answerer) LabelNames(ctx context.Context, l Lookup) ([]string, annotati
 
 // LabelValues returns the sorted values that the series have for a label, and an answer without a value that describes them.
 func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]string, *Answer, error) {
-	r := &request{Answerer: e, Request: Request{MaxLag: l.MaxLag, Origin: l.Origin}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
+	r := &request{Answerer: e, Request: Request{MaxLag: l.MaxLag, Origin: l.Origin, Draw: l.Draw}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
 	limited, cancel := context.WithTimeout(ctx, e.limits.Timeout)
 	defer cancel()
 	values, err := r.presentValues(limited, name, l)
 	if err == nil {
-		e.warnOfLosses(&r.answer.Annotations, r.answer.AsOf, l.span)
-		return values, r.answer, nil
-	} else if l.Origin == FromSummary {
+		return values, r.answer, r.judgeGaps(l.span)
+	}
+	if l.Origin == FromSummary {
 		return nil, nil, r.forbidden(err.Error())
 	}
 	a := &Answer{Origin: FromRaw, EvaluatedAt: r.arrival, AsOf: r.arrival, Reason: err.Error()}
@@ -59,7 +61,7 @@ func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask
 		l.Selectors = [][]*labels.Matcher{nil}
 	}
 	const stringBytes = 32
-	charged, began := memory.Share{Hold: memory.HoldOf(ctx)}, e.Now().UnixMilli()
+	charged := memory.Share{Hold: memory.HoldOf(ctx)}
 	err = e.lookUp(ctx, what, l, func(ctx context.Context, q storage.Querier) error {
 		all, notes = nil, nil
 		charged.Release()
@@ -76,16 +78,14 @@ func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask
 				all = append(all, strings.Clone(s)) // a TSDB's strings die with its querier
 			}
 		}
-		return nil
+		return e.refuseNewGap(warnedOf(notes), l.Draw)
 	})
-	e.warnOfLosses(&notes, began, l.span)
 	slices.Sort(all)
 	return slices.Compact(all), notes, err
 }
 
 // Series returns the label sets of the series. As in Prometheus, those of one selector are in the store's order.
 func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
-	began := e.Now().UnixMilli()
 	err = e.lookUp(ctx, "series", l, func(ctx context.Context, q storage.Querier) error {
 		all, notes = nil, nil
 		for _, matchers := range l.Selectors {
@@ -98,9 +98,8 @@ func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, n
 			}
 			notes.Merge(set.Warnings())
 		}
-		return nil
+		return e.refuseNewGap(warnedOf(notes), l.Draw)
 	})
-	e.warnOfLosses(&notes, began, l.span)
 	if len(l.Selectors) > 1 {
 		slices.SortFunc(all, labels.Compare)
 		all = slices.CompactFunc(all, labels.Equal)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// While the raw store is down, one dead agent stops all rounds. A minute later every pane is past max_lag, and raw cannot
+// While the raw store is down, no round can end. A minute later every pane is past max_lag, and raw cannot
 // stand in. Whoever is on call is then better served by a graph that says how old it is than by a refusal.
 
 // anyLag is longer than the history of any summary. It does not reach back to 1970, the as_of of panes that no round has vouched for.
@@ -45,14 +46,13 @@ func (e *Answerer) answerOutdated(ctx context.Context, req Request, refusal erro
 		if err != nil {
 			return err
 		}
-		return r.chargeText(ctx)
+		return cmp.Or(r.judgeGaps(r.reads), r.chargeText(ctx))
 	})
 	// If the caller forbade raw and the summaries are fresh, nothing is down: the request wants steps that no summary has yet.
 	if err != nil || req.Origin == FromSummary && r.lag() <= req.MaxLag {
 		r.answer.Close()
 		return nil
 	}
-	r.warnOfLosses()
 	a := r.answer
 	age := duration(r.arrival - a.AsOf).Round(time.Second)
 	// The refusal is flattened, so that the warning does not pass for a failure.

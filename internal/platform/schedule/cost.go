@@ -32,8 +32,6 @@ type measured struct {
 	at   time.Time
 	// whole means that the work ran to its end. Otherwise the cost is only a lower bound.
 	whole bool
-	// charged means that the work was charged, though its caller may not have foreseen that.
-	charged bool
 }
 
 // costAt returns the cost, or 0 once it is too old to believe.
@@ -46,7 +44,7 @@ func (m measured) costAt(now time.Time) time.Duration {
 
 // expect tells a turn what its kind last took, if anything.
 func (t *Turn) expect(m measured, now time.Time) {
-	t.cost, t.metered = max(t.least, m.costAt(now)), t.metered || m.charged
+	t.cost = max(t.least, m.costAt(now))
 	// A kind that was slow, and has been forgiven, must prove itself again.
 	t.known = m.whole && (t.cost >= m.cost || m.cost < t.queue.lanes[0].Limit)
 }
@@ -68,7 +66,7 @@ func (q *Queue) learn(from *Turn, cost time.Duration, whole bool) {
 	if !whole && cost <= q.costs[k].costAt(now) {
 		return
 	}
-	q.costs[k] = measured{cost, now, whole, from.charged > 0}
+	q.costs[k] = measured{cost, now, whole}
 	for _, waiting := range q.waiting {
 		for _, t := range waiting {
 			if t.kind == k {
@@ -77,48 +75,4 @@ func (q *Queue) learn(from *Turn, cost time.Duration, whole bool) {
 		}
 	}
 	q.shed()
-}
-
-// meterSlack is how long an unused allowance is kept, and the most that is ever owed.
-const meterSlack = 10 * time.Second
-
-// meter spreads charges over time, at so many cores.
-type meter struct {
-	cores float64
-	// paid is when the charges so far will have been paid. timer is set until then.
-	paid  time.Time
-	timer *time.Timer
-}
-
-func (m *meter) owing() bool { return m.timer != nil }
-
-func isMetered(t *Turn) bool { return t.metered }
-
-// Charge counts processor time that the work has cost the resource. See Resource.Cores.
-func (t *Turn) Charge(cost time.Duration) {
-	if t == nil || t.queue.meter.cores == 0 {
-		return
-	}
-	q, m := t.queue, &t.queue.meter
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	t.charged += cost
-	now := time.Now()
-	owed := max(m.paid.Sub(now), -meterSlack) + time.Duration(min(float64(cost)/m.cores, float64(2*meterSlack)))
-	m.paid = now.Add(min(owed, meterSlack))
-	if owed > 0 && !m.owing() {
-		m.timer = time.AfterFunc(m.paid.Sub(now), q.settle)
-	}
-}
-
-// settle lets metered work start again, unless more has been charged meanwhile.
-func (q *Queue) settle() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if owed := time.Until(q.meter.paid); owed > 0 {
-		q.meter.timer.Reset(owed)
-		return
-	}
-	q.meter.timer = nil
-	q.dispatch()
 }

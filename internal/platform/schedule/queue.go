@@ -15,8 +15,6 @@ type Work struct {
 	Kind string
 	// Cost is the least that the work is expected to take.
 	Cost time.Duration
-	// Metered work waits while the resource's charges are unpaid.
-	Metered bool
 	// Evict, if set, must make the work stop soon and leave its turn. It must not block or use the queue.
 	// The caller then enters again, with the Cost that it was given.
 	Evict func(cost time.Duration)
@@ -37,7 +35,6 @@ type Queue struct {
 	// started counts the turns given.
 	started uint64
 	costs   costs
-	meter   meter
 	// ceding is the turn that was evicted for another client and has yet to leave.
 	ceding *Turn
 	// shedding is set while a timer is due to run shed.
@@ -57,7 +54,7 @@ func (l *lane) fits(t *Turn) bool {
 }
 
 func newQueue(name string, r Resource) *Queue {
-	q := &Queue{name: name, backlog: r.Backlog, shares: map[shareKey]*share{}, costs: costs{}, meter: meter{cores: r.Cores}}
+	q := &Queue{name: name, backlog: r.Backlog, shares: map[shareKey]*share{}, costs: costs{}}
 	for _, l := range r.Lanes {
 		q.lanes = append(q.lanes, &lane{Lane: l})
 	}
@@ -69,7 +66,7 @@ func (q *Queue) Enter(ctx context.Context, w Work) (*Turn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	t := &Turn{queue: q, ctx: ctx, priority: PriorityOf(ctx), kind: kindOf(w.Kind), metered: w.Metered, evict: w.Evict, least: w.Cost, arrived: time.Now()}
+	t := &Turn{queue: q, ctx: ctx, priority: PriorityOf(ctx), kind: kindOf(w.Kind), evict: w.Evict, least: w.Cost, arrived: time.Now()}
 	q.mu.Lock()
 	t.expect(q.costs[t.kind], t.arrived)
 	q.join(t, ClientOf(ctx))
@@ -139,7 +136,7 @@ func (q *Queue) free(l *lane) bool {
 // laneFor returns the lane that t can have now, or nil.
 func (q *Queue) laneFor(t *Turn) *lane {
 	for _, l := range q.lanes {
-		if l.fits(t) && q.free(l) && (!t.metered || !q.meter.owing() || l.Limit > 0 && l.Limit <= q.lanes[0].Limit && !slices.ContainsFunc(l.running, isMetered)) {
+		if l.fits(t) && q.free(l) {
 			return l
 		}
 	}
@@ -243,6 +240,6 @@ func (q *Queue) finish(t *Turn) {
 	if q.ceding == t {
 		q.ceding = nil
 	}
-	q.learn(t, max(time.Since(t.began), t.charged), !t.evicted && t.ctx.Err() == nil)
+	q.learn(t, time.Since(t.began), !t.evicted && t.ctx.Err() == nil)
 	q.dispatch()
 }

@@ -40,9 +40,6 @@ type Resource struct {
 	Lanes []Lane
 	// Backlog, if not 0, is how many queries may wait. Other work is bounded by the nodes that send it.
 	Backlog int
-	// Cores, if not 0, is the rate at which Turn.Charge is paid off. While some is owed, metered work waits,
-	// but for one at a time in each lane whose Limit is no more than the first lane's.
-	Cores float64
 }
 
 // Config describes a node's resources. One with no lanes must not be used.

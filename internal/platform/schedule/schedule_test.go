@@ -217,36 +217,17 @@ func TestLongWorkLendsItsCoreToShortWork(t *testing.T) {
 	})
 }
 
-func TestChargesHoldBackOnlyCostlyMeteredWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		metered := byCost
-		metered.Cores = 2
-		q, wide := newQueue("", metered), Work{Kind: "wide", Metered: true}
-		charge := func(cost time.Duration) time.Duration {
-			began := time.Now()
-			require.NoError(t, q.Do(t.Context(), wide, func(ctx context.Context) { TurnOf(ctx).Charge(cost) }))
-			return time.Since(began)
-		}
-		require.Zero(t, charge(26*time.Second), "an idle store has 20 core-seconds in hand")
-		require.Equal(t, 5*ms, begin(t.Context(), q, Work{Metered: true}, 5*ms).wait().took)
-		require.Equal(t, 995*ms, begin(t.Context(), q, Work{}, 995*ms).wait().took)
-		require.Equal(t, 2*time.Second, charge(time.Hour))
-		wide.Metered = false // Its kind is known to be charged.
-		require.Equal(t, meterSlack, charge(0))
-	})
-}
-
 func TestRandomWorkEndsAndKeepsToTheSlots(t *testing.T) {
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			q := newQueue("", Resource{Lanes: []Lane{{Slots: 2, Limit: 10 * ms}, {Slots: 1, Limit: 100 * ms}, {Slots: 3, WhileLive: 1}}, Backlog: 8, Cores: 0.1})
+			q := newQueue("", Resource{Lanes: []Lane{{Slots: 2, Limit: 10 * ms}, {Slots: 1, Limit: 100 * ms}, {Slots: 3, WhileLive: 1}}, Backlog: 8})
 			var running atomic.Int64
 			var all sync.WaitGroup
 			for range 300 {
 				ctx := For(With(t.Context(), Priority(random.IntN(4))), Client{fmt.Sprint(random.IntN(3)), fmt.Sprint(random.IntN(2))})
 				ctx, cancel := context.WithTimeout(ctx, ms<<random.IntN(20))
-				w, needs := Work{Kind: fmt.Sprint(random.IntN(9)), Metered: random.IntN(2) == 0}, ms<<random.IntN(10)
+				w, needs := Work{Kind: fmt.Sprint(random.IntN(9))}, ms<<random.IntN(10)
 				all.Go(func() {
 					defer cancel()
 					_ = q.Do(ctx, w, func(ctx context.Context) {
@@ -254,7 +235,6 @@ func TestRandomWorkEndsAndKeepsToTheSlots(t *testing.T) {
 							t.Error("more work runs than there are slots")
 						}
 						await.Sleep(ctx, needs)
-						TurnOf(ctx).Charge(needs)
 						running.Add(-1)
 					})
 				})

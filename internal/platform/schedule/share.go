@@ -60,7 +60,7 @@ func (q *Queue) firstFit(t *Turn) int {
 // That client's newest work goes, so its oldest always ends.
 func (q *Queue) cedeTo(t *Turn) {
 	l := q.lanes[q.firstFit(t)]
-	if l.Limit > 0 || t.user.running > 0 || q.ceding != nil || t.metered && q.meter.owing() {
+	if l.Limit > 0 || t.user.running > 0 || q.ceding != nil {
 		return
 	}
 	for _, other := range slices.Backward(l.running) {

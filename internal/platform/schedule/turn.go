@@ -12,7 +12,6 @@ type Turn struct {
 	ctx          context.Context
 	priority     Priority
 	kind         kind
-	metered      bool
 	evict        func(time.Duration)
 	origin, user *share
 	// least is Work.Cost.
@@ -22,7 +21,7 @@ type Turn struct {
 	decided chan struct{}
 
 	// These are guarded by the queue's lock. cost is how long the work is expected to take.
-	cost, charged  time.Duration
+	cost           time.Duration
 	refusal        error
 	lane           *lane
 	began          time.Time

@@ -170,6 +170,8 @@ type Scope struct {
 	Sources []plan.Source
 	// AtLeast is a position that the answer must reflect. Zero stands for the head.
 	AtLeast objectlog.Position
+	// Shown are positions that the caller has seen. If the log lacks one, the answer has the gap for that.
+	Shown []objectlog.Position `cbor:",omitempty"`
 	// Limit, unless it is 0, is how many series or strings are enough.
 	Limit int
 }

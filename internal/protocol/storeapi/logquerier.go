@@ -109,6 +109,7 @@ func (q *logQuerier) lookUp(ctx context.Context, request LookUpRequest, matchers
 		return request.Ask(ctx, q.local, slices.Clone(matchers))
 	}
 	request.Sources, request.AtLeast = q.request.Request.Sources, q.request.Request.AtLeast
+	request.Shown = q.request.Request.Shown
 	request.From, request.To = q.from, q.to
 	for _, m := range matchers {
 		request.Matchers = append(request.Matchers, Matcher{m.Type, []byte(m.Name), []byte(m.Value)})

@@ -23,6 +23,8 @@ type ReadOptions struct {
 	// AtLeast has positions that are recent enough. A log that has one is spared a look at the bucket, and fails the read
 	// with Lacking if it has lost the position.
 	AtLeast Cut
+	// Shown has Scope.Shown for all logs.
+	Shown []objectlog.Position
 	// Observe is told what each log's answer reflects, before any of it is returned. It is called on any goroutine.
 	Observe func(log int, view View)
 }
@@ -68,6 +70,11 @@ func (q *querier) route(ctx context.Context, matchers []*labels.Matcher) (logs [
 		}
 		if q.logs[log] == nil {
 			request := Envelope[Scope]{layout.Store, log, Scope{Sources: sources[log], AtLeast: q.options.AtLeast[log]}}
+			for _, p := range q.options.Shown {
+				if p.Log == log && len(request.Request.Shown) < MaxListed {
+					request.Request.Shown = append(request.Request.Shown, p)
+				}
+			}
 			q.logs[log] = &logQuerier{client: q.client, request: request, from: q.from, to: q.to, observe: q.options.Observe}
 		}
 		logs = append(logs, log)

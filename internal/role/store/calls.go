@@ -68,7 +68,9 @@ func (n *Node) share(ctx context.Context, e storeapi.Envelope[storeapi.Load]) (b
 }
 
 func head(ctx context.Context, log *samplelog.Log, _ wire.Empty) (header.Head, error) {
-	return log.Head(ctx)
+	head, err := log.Head(ctx)
+	head.Clock = time.Now().UnixMilli()
+	return head, err
 }
 
 // snapshotAtLeast returns a snapshot that reflects a position, or for a zero one every write that has been acknowledged.

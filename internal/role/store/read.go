@@ -48,11 +48,20 @@ func (n *Node) localView(ctx context.Context, log int, scope storeapi.Scope) (st
 	}
 	ctx, cancel := context.WithTimeout(ctx, localPatience)
 	defer cancel()
-	snapshot, err := visibleSnapshot(ctx, owned.samples, scope.AtLeast, scope.Sources)
+	snapshot, err := scopedSnapshot(ctx, owned.samples, scope)
 	if err != nil {
 		return storeapi.LocalView{}, false
 	}
 	return storeapi.LocalView{Queryable: snapshot, View: viewOf(snapshot, scope.Sources)}, true
+}
+
+// scopedSnapshot returns what a read may see. It has the gap for any shown position that the log lacks.
+func scopedSnapshot(ctx context.Context, log *samplelog.Log, scope storeapi.Scope) (*samplelog.Snapshot, error) {
+	_, err := log.Objects().Check(ctx, scope.Shown...)
+	if err != nil {
+		return nil, err
+	}
+	return visibleSnapshot(ctx, log, scope.AtLeast, scope.Sources)
 }
 
 func (n *Node) serveRead(w http.ResponseWriter, r *http.Request) error {
@@ -80,7 +89,7 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := visibleSnapshot(ctx, log, scope.AtLeast, scope.Sources)
+	snapshot, err := scopedSnapshot(ctx, log, scope)
 	if err != nil {
 		return err
 	}
@@ -122,7 +131,7 @@ func (n *Node) lookUp(ctx context.Context, log *samplelog.Log, request storeapi.
 	if err != nil {
 		return reply, invalidUnlessShort(err)
 	}
-	snapshot, err := visibleSnapshot(ctx, log, request.AtLeast, request.Sources)
+	snapshot, err := scopedSnapshot(ctx, log, request.Scope)
 	if err != nil {
 		return reply, err
 	}

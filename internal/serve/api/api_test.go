@@ -21,14 +21,15 @@ import (
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/prometheus/prometheus/util/jsonutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/census"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 type reply struct {
@@ -200,14 +201,29 @@ func TestAResponseWarnsOfASilentRegion(t *testing.T) {
 	require.Equal(t, "no-store", w.Header().Get("Cache-Control"))
 }
 
-func TestAResponseWarnsOfEveryLoss(t *testing.T) {
-	queries, mux := query.New(nil, promqltest.LoadedStorage(t, "load 1m\n  m 1x120\n"), query.Limits{}, nil), http.NewServeMux()
-	queries.Losses = func() (losses []plan.Loss) {
-		for minute := range int64(20) {
-			losses = append(losses, plan.Loss{Arrived: pane.Span{From: (10 + minute) * 60_000, To: (10+minute)*60_000 + 1000}, State: plan.Lasting})
-		}
-		return losses
+// gappedStore has no series, and warns of gaps as the raw store's client does.
+type gappedStore struct {
+	storage.Querier
+	storage.SeriesSet
+	warnings annotations.Annotations
+}
+
+func (s gappedStore) Warnings() annotations.Annotations { return s.warnings }
+
+func (s gappedStore) Select(context.Context, bool, *storage.SelectHints, ...*labels.Matcher) storage.SeriesSet {
+	return s
+}
+
+func (s gappedStore) LabelNames(context.Context, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return nil, s.warnings, nil
+}
+
+func TestAResponseWarnsOfEveryGap(t *testing.T) {
+	store := gappedStore{Querier: storage.NoopQuerier(), SeriesSet: storage.EmptySeriesSet()}
+	for log := range 20 {
+		store.warnings.Add(header.GapWarning{Gap: objectlog.Gap{Log: log}})
 	}
+	queries, mux := query.New(nil, &storage.MockQueryable{MockQuerier: store}, query.Limits{}, nil), http.NewServeMux()
 	Register(mux, queries, nil)
 	for _, request := range []string{`query?query=sum_over_time(m[2h])&time=7200`, `query_range?query=m&start=0&end=7200&step=60`, `series?match[]=m`, `labels`} {
 		_, got := call(t, mux, http.MethodGet, request)

@@ -33,6 +33,7 @@ func lookup(r *http.Request) (l query.Lookup, limit int, err error) {
 	}
 	l.Start, l.End = p.timeOr("start", minTime), p.timeOr("end", maxTime)
 	l.MaxLag, l.Origin = p.freshness()
+	l.Draw = p.draw()
 	if l.Selectors, err = query.ParseSelectors(r.Context(), r.Form["match[]"]); query.FailureOf(err) == query.Unavailable {
 		return l, limit, err
 	}

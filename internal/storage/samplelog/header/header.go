@@ -90,14 +90,25 @@ type Head struct {
 	ForgottenBefore int64
 	// Gaps are those that no admin has cleared.
 	Gaps []objectlog.Gap
+	// Clock is the owner's, in Unix milliseconds. Only a reply to another node has it.
+	Clock int64 `cbor:",omitempty"`
 }
+
+// GapWarning is the annotation of a read that reaches a gap.
+type GapWarning struct{ Gap objectlog.Gap }
+
+func (w GapWarning) Error() string {
+	return fmt.Sprintf("%v: the raw store may lack samples %s (gap %s of log %d: %s)", annotations.PromQLWarning, w.Gap.Times(), w.Gap.ID, w.Gap.Log, w.Gap.Cause)
+}
+
+// Unwrap makes it a warning, as opposed to an info.
+func (GapWarning) Unwrap() error { return annotations.PromQLWarning }
 
 // GapWarnings returns a warning for each gap that a read from one time to another reaches.
 func GapWarnings(gaps []objectlog.Gap, from, to int64) (warnings annotations.Annotations) {
 	for _, gap := range gaps {
 		if max(from, gap.From) <= min(to, gap.To) {
-			warnings.Add(fmt.Errorf("%w: the raw store may lack samples %s (gap %s of log %d: %s)",
-				annotations.PromQLWarning, gap.Times(), gap.ID, gap.Log, gap.Cause))
+			warnings.Add(GapWarning{gap})
 		}
 	}
 	return warnings

@@ -1,0 +1,130 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// An answer learns of gaps from whatever it read: the store warns with its samples, a fleet has the gaps of its heads,
+// and a view has those of its holder's rounds. So the gaps are never older than the data.
+
+// NewGapFor is how long after a gap is written an engine refuses what reaches it, unless that is for drawing.
+// Agents mend most of a gap in that time, and a ruler would keep for good what it made of the hole.
+const NewGapFor = 2 * time.Minute
+
+// Gap is a gap in one of the store's logs.
+type Gap struct {
+	objectlog.Gap
+	// Cleared is the as_of of the round that found the gap cleared, or 0. Older panes may still have the hole.
+	Cleared int64 `cbor:",omitempty"`
+}
+
+// Gapped is a View whose panes may have holes.
+type Gapped interface {
+	// Gaps covers all that has been read from the view so far.
+	Gaps() []Gap
+}
+
+// knownGaps returns the gaps behind the panes that the request has read. Some may be listed twice.
+func (r *request) knownGaps() []Gap {
+	gaps := slices.Clone(r.answer.Gaps)
+	for _, view := range slices.Concat(r.views, r.finderViews) {
+		if gapped, ok := view.(Gapped); ok {
+			gaps = append(gaps, gapped.Gaps()...)
+		}
+	}
+	if r.fleet != nil {
+		gaps = append(gaps, r.fleet.Gaps...)
+	}
+	return gaps
+}
+
+// judgeGaps has a complete answer warn of the gaps that it reaches, or refuses it. reads returns its sample times.
+func (r *request) judgeGaps(reads func() pane.Span) error {
+	open := warnedOf(r.answer.Annotations)
+	gaps := r.knownGaps()
+	if len(gaps) == 0 {
+		return r.refuseNewGap(open, r.Draw)
+	}
+	times := reads()
+	for _, gap := range gaps {
+		mended := gap.Cleared != 0 && r.answer.AsOf >= gap.Cleared
+		if mended || times.Intersect(pane.Span{From: gap.From, To: gap.To}).Empty() {
+			continue
+		}
+		r.answer.Annotations.Add(header.GapWarning{Gap: gap.Gap})
+		if gap.Cleared == 0 {
+			open = append(open, gap.Gap)
+		}
+	}
+	return r.refuseNewGap(open, r.Draw)
+}
+
+// refuseNewGap fails if an engine's answer reaches a gap that is new, and is not for drawing.
+func (e *Answerer) refuseNewGap(reached []objectlog.Gap, draw bool) error {
+	if draw || e.summaries == nil {
+		return nil
+	}
+	for _, gap := range reached {
+		// The distance counts either way, so that a raw node whose clock is far ahead cannot prolong the refusal.
+		age := e.Now().Sub(time.UnixMilli(gap.Written))
+		if age.Abs() < NewGapFor {
+			return failf(Unavailable, "the raw store may lack samples %s (gap %s of log %d: %s), and agents are sending them again. "+
+				"Try again in %v, or add draw=true for an answer with a warning", gap.Times(), gap.ID, gap.Log, gap.Cause, (NewGapFor - age).Round(time.Second))
+		}
+	}
+	return nil
+}
+
+// warnedOf returns the gaps that some annotations warn of.
+func warnedOf(notes annotations.Annotations) (gaps []objectlog.Gap) {
+	for _, note := range notes {
+		if warning, ok := errors.AsType[header.GapWarning](note); ok {
+			gaps = append(gaps, warning.Gap)
+		}
+	}
+	slices.SortFunc(gaps, func(a, b objectlog.Gap) int { return strings.Compare(a.ID, b.ID) })
+	return gaps
+}
+
+// reads returns the times of the samples that the query reads.
+func (r *request) reads() pane.Span {
+	expr, err := parseFor(r.Request.Query, r.asked)
+	if err != nil || len(selectorsOf(expr)) == 0 {
+		return pane.Span{From: 1}
+	}
+	from, to := promql.FindMinMaxTime(&parser.EvalStmt{
+		Expr: expr, Start: time.UnixMilli(min(r.Start, r.answer.EvaluatedAt)), End: time.UnixMilli(r.End), Interval: duration(r.Step),
+		LookbackDelta: max(r.Lookback, dialect.Lookback),
+	})
+	return pane.Span{From: from, To: to}
+}
+
+// Notes puts the annotations of a query into words. As in Prometheus, those past ten of a kind are only counted, but never one of a gap or of age.
+func (a *Answer) Notes(query string) (warnings, infos []string) {
+	others := annotations.Annotations{}
+	for text, note := range a.Annotations {
+		if errors.As(note, new(header.GapWarning)) || errors.Is(note, errOutdated) {
+			warnings = append(warnings, text)
+		} else {
+			others[text] = note
+		}
+	}
+	slices.Sort(warnings)
+	for _, outage := range a.Outages {
+		warnings = append(warnings, outage.String())
+	}
+	more, infos := others.AsStrings(query, 10, 10)
+	return append(warnings, more...), infos
+}
