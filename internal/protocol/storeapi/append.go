@@ -31,6 +31,8 @@ type Appended struct {
 	header.Reply
 	// Verdicts has, by log, each verdict on Write.Newest other than objectlog.Contained. The caller must mend those logs.
 	Verdicts map[int]objectlog.Verdict
+	// Encoded has what was sent to each log that answered, as the body of a Remote Write 1.0 request.
+	Encoded [][]byte
 }
 
 // part is the series of a Write that belong in one log.
@@ -38,6 +40,8 @@ type part struct {
 	series []series.Series
 	// places has the index in the Write of each series that has samples.
 	places []int
+	// encoded is set once the series have been sent.
+	encoded []byte
 }
 
 // Append stores a write. Without an error, all its samples are durable but those that were refused.
@@ -61,6 +65,7 @@ func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 		}
 		appended.Receipts = append(appended.Receipts, reply.Receipts...)
 		appended.Refusals = append(appended.Refusals, reply.Refusals...)
+		appended.Encoded = append(appended.Encoded, parts[logs[place]].encoded)
 		if reply.Newest != objectlog.Contained {
 			appended.Verdicts[logs[place]] = reply.Newest
 		}
@@ -102,7 +107,8 @@ func split(layout Layout, all []series.Series) map[int]*part {
 }
 
 func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) (*AppendReply, error) {
-	request := AppendRequest{Writer: w.Writer, Series: remotewrite.Encode(p.series), Mending: w.Mending, Newest: w.Newest[log], Clock: time.Now().UnixMilli()}
+	p.encoded = remotewrite.Encode(p.series)
+	request := AppendRequest{Writer: w.Writer, Series: p.encoded, Mending: w.Mending, Newest: w.Newest[log], Clock: time.Now().UnixMilli()}
 	reply, err := c.AppendTo(ctx, log, request)
 	if err != nil {
 		return nil, err

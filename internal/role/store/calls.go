@@ -96,7 +96,9 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 		return reply, err
 	}
 	reply.Usable, err = confirmCopies(ctx, log, request)
-	reply.Head = log.objects.Applied().Position
+	applied := log.objects.Applied()
+	reply.Head, reply.Gaps = applied.Position, applied.Gaps
+	reply.Clock = time.Now().UnixMilli()
 	return reply, err
 }
 
