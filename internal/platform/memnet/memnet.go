@@ -46,6 +46,13 @@ func (n *Network) Listen(ctx context.Context, host string, handler http.Handler,
 	n.ports[host] = &port{ctx, handler, account}
 }
 
+// Alias makes one host's name lead to another's listener.
+func (n *Network) Alias(name, host string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ports[name] = n.ports[host]
+}
+
 // Wrap puts a layer around a host's handler.
 func (n *Network) Wrap(host string, wrap func(http.Handler) http.Handler) {
 	n.mu.Lock()

@@ -50,7 +50,7 @@ func TestAnAgentPoursNothingIntoAStoreThatIsNotItsOwn(t *testing.T) {
 		a.restartAt(staging, disk, "")
 		a.write(point("h", now(), 4))
 		clear(a.newest)
-		staging.net.listen("a", staging.net.ports["p"])
+		staging.net.Alias("a", "p")
 		_, err = a.try(t.Context(), point("h", now(), 5))
 		requireCode(t, wire.OtherStore, err)
 

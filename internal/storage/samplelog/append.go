@@ -206,10 +206,12 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 	err = t.decide(w.Series, g.indexes)
 	mustSweep := t.atLimit && !e.swept && distance(r.now, j.sweptAt) >= sweepEvery.Milliseconds()
 	if err == nil && e.suffices() && !mustSweep {
-		done, err = p.queue(w.Writer, t)
+		keepsPast := t.hasCopy && l.keepsPast(ctx, w, t)
+		done, err = p.queue(w.Writer, t, keepsPast)
 	}
 	if !done {
 		j.truncate(t.knownBefore)
+		j.watch = nil
 	}
 	if mustSweep {
 		j.sweep(v, r.now)
@@ -219,14 +221,14 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 }
 
 // queue makes a record of a trial's verdict. It reports false if the verdict is void.
-func (p *Pending) queue(writer header.Writer, t *trial) (bool, error) {
+func (p *Pending) queue(writer header.Writer, t *trial, keepsPast bool) (bool, error) {
 	l, j := p.log, t.judge
 	if len(t.kept) == 0 && j.home == nil {
 		p.needsLook = true
 		p.count(t)
 		return true, nil
 	}
-	rec := &record{writer: writer, updates: []update{t.update()}}
+	rec := &record{writer: writer, updates: []update{t.update(keepsPast)}}
 	u := &rec.updates[0]
 	hasNewSeries := len(j.series) > len(t.knownBefore)
 	err := l.resources.admit(rec.bytes()+j.usage().all-t.bytesBefore, hasNewSeries)

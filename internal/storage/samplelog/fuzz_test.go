@@ -30,7 +30,7 @@ func exampleRecord() *record {
 		defined.add(u.labels())
 	}
 	a := addition{period: 1, defined: defined.definitions, segment: builder.finish()}
-	written, _ := describe(a.segment, func(uint32, seriesRef) traits { return traitsOf(u.labels()) })
+	written, _ := describe(a.segment, false, func(uint32, seriesRef) traits { return traitsOf(u.labels()) })
 	return &record{
 		writer:       agent("a"),
 		updates:      []update{{source: "host=a", home: home{1, "east", "a"}, addition: a}, {source: "host=b", written: written, revised: written.Times()}},

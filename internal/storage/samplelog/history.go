@@ -8,7 +8,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -137,7 +136,7 @@ func (h history) find(metrics pane.Metrics) pane.Metrics {
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // describe derives the header of a segment. It asks for the traits of each series by its index and its reference.
-func describe(s *segment, traitsAt func(index uint32, ref seriesRef) traits) (written pane.Changes, revised pane.Spans) {
+func describe(s *segment, keepsPast bool, traitsAt func(index uint32, ref seriesRef) traits) (written pane.Changes, revised pane.Spans) {
 	var metrics pane.Metrics
 	hasCopy := false
 	for index, ref := range s.refs() {
@@ -153,18 +152,9 @@ func describe(s *segment, traitsAt func(index uint32, ref seriesRef) traits) (wr
 	}
 	spans = joinSpans(spans)
 	if hasCopy {
-		revised = revisedBy(spans)
+		revised = revisedBy(spans, keepsPast)
 	}
 	return pane.Changes{{Spans: spans, Metrics: metricSet(metrics)}}, revised
-}
-
-// revisedBy returns the times at which samples of an HA replica can change what a read shows.
-func revisedBy(spans pane.Spans) pane.Spans {
-	touched := make([]pane.Span, len(spans))
-	for i, span := range spans {
-		touched[i] = replica.Touched(span)
-	}
-	return pane.Set(touched...)
 }
 
 // extendSpans adds a time that is later than any in spans, in place.

@@ -210,7 +210,7 @@ func (b *importBatch) record() *record {
 		src := b.sources[name]
 		u := update{source: name, written: pane.Changes{{Spans: src.spans, Metrics: metricSet(slices.Collect(maps.Keys(src.metrics)))}}}
 		if src.hasCopy {
-			u.revised = revisedBy(src.spans)
+			u.revised = revisedBy(src.spans, false)
 		}
 		r.updates = append(r.updates, u)
 	}
@@ -294,6 +294,7 @@ func (l *Log) queueAdoption(ctx context.Context, b *importBatch, judges *[]*judg
 		// Each source counts as a writer, or one shard would get a whole fleet.
 		r.updates[i].home = l.homeOf(j, header.Writer{ID: importer.ID + "/" + string(j.name)})
 		j.built = false
+		j.watch = nil
 	}
 	return l.enqueue(r, anyPeriod)
 }

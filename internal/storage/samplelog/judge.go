@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // seriesKey knows a series by 128 bits. Its seeds are random and it is never stored, so nobody can arrange a collision.
@@ -33,7 +34,7 @@ type judge struct {
 	users    int
 	reported usage
 
-	// gate guards the rest. It is not held while blocks are read.
+	// gate guards the rest. It is not held while blocks are read, but for an election.
 	gate  await.Gate
 	built bool
 	// home is nil until a record of the source has been queued.
@@ -56,6 +57,9 @@ type judge struct {
 	sweptCut uint32
 	// clockLead is how far the owner's clock was ahead of the last writer's.
 	clockLead int64
+
+	// watch, unless it is nil, has seen each write of a replica since it was made.
+	watch *replica.Watch
 
 	// defined is how many series the dictionary of period has, once the queued records are applied.
 	period  uint32

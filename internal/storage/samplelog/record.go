@@ -33,13 +33,22 @@ type update struct {
 	mended uint64
 	// addition has no segment if the update is only a header.
 	addition addition
-	// written and revised are the header. They are not stored beside a segment, since they follow from it.
+	// keepsPast says that the segment's samples of replicas change no read before its oldest sample.
+	keepsPast bool
+	// written and revised are the header. They are not stored beside a segment, since they follow from it and keepsPast.
 	written pane.Changes
 	revised pane.Spans
 
 	// previous is the source's record before this one. Applying the record sets it.
 	previous objectlog.RecordID
 }
+
+// The kinds of update, as they are stored.
+const (
+	headerOnly = iota
+	plainSegment
+	segmentKeepingPast
+)
 
 // bytes is about what applying the record adds to memory.
 func (r *record) bytes() (bytes int64) {
@@ -64,10 +73,13 @@ func (r *record) encode() []byte {
 		out = appendHome(out, u.home)
 		out = binary.AppendUvarint(out, u.mended)
 		if u.addition.segment == nil {
-			out = metrics.appendChanges(append(out, 0), u.written)
+			out = metrics.appendChanges(append(out, headerOnly), u.written)
 			return appendSpans(out, u.revised)
 		}
-		return appendAddition(append(out, 1), u.addition)
+		if u.keepsPast {
+			return appendAddition(append(out, segmentKeepingPast), u.addition)
+		}
+		return appendAddition(append(out, plainSegment), u.addition)
 	})
 	out = appendList(out, r.adopted, appendBytes)
 	return appendList(out, r.descriptions, appendDescription)
@@ -84,11 +96,13 @@ func decodeRecord(data []byte) (*record, error) {
 	decoded := &record{writer: readWriter(r)}
 	decoded.updates = readList(r, func(r *varint.Reader) update {
 		u := update{source: plan.Source(r.Bytes()), home: readHome(r), mended: r.Uint()}
-		if r.UpTo(1) == 0 {
+		kind := r.UpTo(segmentKeepingPast)
+		if kind == headerOnly {
 			u.written = metrics.readChanges(r)
 			u.revised = readSpans(r)
 			return u
 		}
+		u.keepsPast = kind == segmentKeepingPast
 		u.addition = readAddition(r)
 		return u
 	})

@@ -110,7 +110,7 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 			e.period = u.addition.period
 			if e.written == nil {
 				d := &src.part(e.period).dictionary
-				e.written, e.revised = describe(u.addition.segment, func(_ uint32, ref seriesRef) traits { return d.traits(ref) })
+				e.written, e.revised = describe(u.addition.segment, u.keepsPast, func(_ uint32, ref seriesRef) traits { return d.traits(ref) })
 			}
 		case len(r.adopted) > 0:
 			e.period = 0

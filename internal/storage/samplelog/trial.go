@@ -29,6 +29,8 @@ type trial struct {
 
 	kept     []keptSeries
 	refusals []series.Refusal
+	// withBeats, if a replica's series was kept, is all that was kept with all its beats, new or not.
+	withBeats []series.Series
 	// added and repeats count samples other than beats.
 	added, repeats int
 	// hasCopy says that a series of an HA replica was kept, and atLimit that a limit refused a series.
@@ -90,8 +92,10 @@ func (t *trial) addBeats() error {
 	for i, k := range t.kept {
 		kept[i] = series.Series{Labels: k.labels, Samples: k.samples}
 	}
-	for _, beats := range replica.Beats(kept) {
-		err := t.decideSeries(addedBeat, &beats)
+	beats := replica.Beats(kept)
+	t.withBeats = slices.Concat(kept, beats)
+	for i := range beats {
+		err := t.decideSeries(addedBeat, &beats[i])
 		if err != nil {
 			return err
 		}
@@ -278,9 +282,9 @@ func (t *trial) refuse(index int, kind series.RefusalKind, cause string, times .
 }
 
 // update returns what the trial has kept, as the update of a record.
-func (t *trial) update() update {
+func (t *trial) update(keepsPast bool) update {
 	j := t.judge
-	u := update{source: j.name}
+	u := update{source: j.name, keepsPast: keepsPast}
 	if len(t.kept) == 0 {
 		return u
 	}
@@ -321,7 +325,7 @@ func (t *trial) update() update {
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
-	u.written, u.revised = describe(u.addition.segment, func(index uint32, _ seriesRef) traits { return j.series[t.kept[index].at].traits })
+	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return j.series[t.kept[index].at].traits })
 	return u
 }
 
