@@ -187,6 +187,9 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			first := m.rank % len(controllers)
 			p.flag("controllers", strings.Join(slices.Concat(controllers[first:], controllers[:first]), ","))
 		}
+		if m.Role == wire.Controller {
+			p.flag("agent-memory", f.leastAgentMemory())
+		}
 		if keys.Memory != 0 {
 			p.flag("memory", fmt.Sprintf("%dB", keys.Memory))
 		}
@@ -201,6 +204,20 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		return nil, err
 	}
 	return processes, nil
+}
+
+// leastAgentMemory returns the smallest budget that the description gives an agent, or nothing if it gives none.
+func (f *Fleet) leastAgentMemory() string {
+	var budgets []int64
+	for _, m := range f.WithRole(wire.Agent) {
+		if m.Memory() != 0 {
+			budgets = append(budgets, m.Memory())
+		}
+	}
+	if len(budgets) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%dB", slices.Min(budgets))
 }
 
 // layRaw points a raw node at its data.
