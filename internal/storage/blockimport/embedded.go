@@ -25,7 +25,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 )
 
-// This file reads the folder of the embedded store, which docs/formats/raw-disk.md describes.
+// This file reads the folder of the embedded store, which docs/formats/earlier-releases.md describes.
 
 const (
 	embeddedFormatFile = "raw.format"

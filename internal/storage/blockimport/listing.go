@@ -16,9 +16,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// markerName is the metric in which earlier releases kept their own records, in the embedded store and in Cortex.
-const markerName = series.ReservedPrefix + "_marker_v1"
-
 // listingBytes bounds the memory of a listing. Tests lower it.
 var listingBytes = 256 << 20
 
@@ -89,7 +86,7 @@ func withExternal(builder *labels.Builder, own, external labels.Labels) labels.L
 func (r *run) entryFor(sent labels.Labels, from origin) entry {
 	e := entry{labels: sent, invalid: checkLabels(sent)}
 	// Agents have taken the replica labels off what they wrote to an embedded store. Any that remain were shown.
-	if e.invalid == nil && !from.embedded {
+	if e.invalid == nil && !from.embedded && !r.plan.options.AsShown {
 		e.labels = r.scheme.Stored(sent)
 	}
 	e.source = r.store.SourceLabels.Of(e.labels)

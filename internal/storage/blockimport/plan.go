@@ -39,6 +39,8 @@ type Options struct {
 	ReplicaLabels, TargetLabels []string
 	// From and Until, if set, leave out the samples before the one, and from the other on.
 	From, Until time.Time
+	// AsShown means that the input is the store of an earlier release, whose agents had taken replica labels off.
+	AsShown bool
 	// Merge lets blocks of different folders or tenants have the same external labels at the same time.
 	Merge bool
 	// Salvage takes the whole records of a damaged write-ahead log, where otherwise nothing would be imported.

@@ -95,7 +95,7 @@ func (p *Plan) String() string {
 		s := streams[name]
 		fmt.Fprintf(&text, "%s with external labels %s, %s\n", english.Plural(len(s.blocks), "block", ""), name, spanText(s.covered.Hull()))
 	}
-	if slices.ContainsFunc(p.Blocks, func(b Block) bool { return b.Labels.IsEmpty() && b.origin.tenant == "" && !b.origin.embedded }) {
+	if !p.options.AsShown && slices.ContainsFunc(p.Blocks, func(b Block) bool { return b.Labels.IsEmpty() && b.origin.tenant == "" && !b.origin.embedded }) {
 		text.WriteString("Prometheus keeps no external labels in its blocks. If it sends any, give them with --label.\n")
 	}
 	for _, logged := range p.Logged {

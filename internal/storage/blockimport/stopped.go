@@ -11,50 +11,79 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
-// stoppedOwner owns the logs during RunStopped.
-var stoppedOwner = objectlog.Owner{ID: "@import"}
+// StoppedOwner owns the logs of a Stopped.
+var StoppedOwner = objectlog.Owner{ID: "@import"}
 
-// RunStopped is Run for a store that exists, and that no node is serving. It owns the logs until it returns.
-func (p *Plan) RunStopped(ctx context.Context, b bucket.Bucket, report func(Progress)) (_ Result, err error) {
-	store, err := objectlog.Open(ctx, b)
-	if err != nil {
-		return Result{}, err
-	}
-	config := samplelog.Config{Resources: samplelog.NewResources(samplelog.ResourceConfig{Scratch: p.options.Scratch})}
-	var logs []*samplelog.Log
-	defer func() { err = errors.Join(err, release(ctx, logs)) }()
-	for number := range store.Settings().Logs {
-		status, err := store.Peek(ctx, number)
-		if err != nil {
-			return Result{}, err
-		}
-		// The lock of a folder proves that its last owner has gone.
-		if !bucket.IsExclusive(b) && !status.Released && status.Owner != stoppedOwner {
-			return Result{}, fmt.Errorf("%s has not given up log %d; import through the running store", status.Owner.ID, number)
-		}
-		log, err := samplelog.Open(ctx, store, objectlog.Claim{Log: number, After: status.Epoch, Owner: stoppedOwner}, config)
-		if err != nil {
-			return Result{}, err
-		}
-		logs = append(logs, log)
-	}
-	return p.Run(ctx, Store{
-		Logs:         len(logs),
-		SourceLabels: store.Settings().SourceLabels,
-		Retention:    logs[0].Retention(),
-		Import: func(ctx context.Context, log int, batch []byte) (Counts, error) {
-			return logs[log].ImportBatch(ctx, batch)
-		},
-	}, report)
+// Stopped is a store that no node is serving, and whose logs of samples this process owns.
+type Stopped struct {
+	Store *objectlog.Store
+	Logs  []*samplelog.Log
 }
 
-// release lets a node take the logs at once, also after an interrupt.
-func release(ctx context.Context, logs []*samplelog.Log) (err error) {
+// TakeStopped takes the logs of a store that exists. The caller must release them.
+func TakeStopped(ctx context.Context, b bucket.Bucket, scratch string) (*Stopped, error) {
+	store, err := objectlog.Open(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stopped{Store: store}
+	config := samplelog.Config{Resources: samplelog.NewResources(samplelog.ResourceConfig{Scratch: scratch})}
+	for range store.Settings().Logs {
+		err := s.takeNext(ctx, bucket.IsExclusive(b), config)
+		if err != nil {
+			return nil, errors.Join(err, s.Release(ctx))
+		}
+	}
+	return s, nil
+}
+
+func (s *Stopped) takeNext(ctx context.Context, locked bool, config samplelog.Config) error {
+	number := len(s.Logs)
+	status, err := s.Store.Peek(ctx, number)
+	if err != nil {
+		return err
+	}
+	// The lock of a folder proves that its last owner has gone.
+	if !locked && !status.Released && status.Owner != StoppedOwner {
+		return fmt.Errorf("%s has not given up log %d; stop the store's nodes cleanly, or import through the running store", status.Owner.ID, number)
+	}
+	log, err := samplelog.Open(ctx, s.Store, objectlog.Claim{Log: number, After: status.Epoch, Owner: StoppedOwner}, config)
+	if err != nil {
+		return err
+	}
+	s.Logs = append(s.Logs, log)
+	return nil
+}
+
+// Target returns the store as Run takes it.
+func (s *Stopped) Target() Store {
+	return Store{
+		Logs:         len(s.Logs),
+		SourceLabels: s.Store.Settings().SourceLabels,
+		Retention:    s.Logs[0].Retention(),
+		Import: func(ctx context.Context, log int, batch []byte) (Counts, error) {
+			return s.Logs[log].ImportBatch(ctx, batch)
+		},
+	}
+}
+
+// Release lets a node take the logs at once, also after an interrupt.
+func (s *Stopped) Release(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
-	for _, log := range logs {
+	for _, log := range s.Logs {
 		err = errors.Join(err, log.Objects().Release(ctx, objectlog.Owner{}))
 		log.Close()
 	}
 	return err
+}
+
+// RunStopped is Run for a store that exists, and that no node is serving. It owns the logs until it returns.
+func (p *Plan) RunStopped(ctx context.Context, b bucket.Bucket, report func(Progress)) (Result, error) {
+	stopped, err := TakeStopped(ctx, b, p.options.Scratch)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := p.Run(ctx, stopped.Target(), report)
+	return result, errors.Join(err, stopped.Release(ctx))
 }

@@ -1,138 +1,244 @@
-// Package upgrade turns the folder of an embedded store into a store of logs and blocks.
+// Package upgrade brings what a cluster of an earlier release has stored into a store of logs and blocks: the samples
+// and metadata of its embedded store or of Cortex, and the queries, settings and warnings of its catalog.
+// docs/upgrading.md is its manual.
 //
-// Three invariants hold:
+// Four invariants hold:
 //
-//  1. The embedded store's files are only read, so the release that wrote them still opens them.
-//  2. The new store gets its name only once it has every sample. Until then no node can serve it.
-//  3. A run that is killed leaves a part of the new store, which the next run completes.
+//  1. The earlier release's files are only read, so it still opens them.
+//  2. Nothing is lost unsaid. Input that may not be whole is refused, or with Salvage becomes a gap.
+//  3. No node serves the store from the first change until the last: see Check.
+//  4. Each step can be repeated, so the next run completes one that was killed.
 package upgrade
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
-// These follow the new store's name in the names of two folders beside it.
-const (
-	partialSuffix = ".partial"
-	scratchSuffix = ".scratch"
-)
+// ErrCortex tells the operator of a cluster on Cortex what to do.
+var ErrCortex = errors.New(`this release keeps samples in a store of its own, and cannot use Cortex. To move:
+  1. Stop the agents, then the other nodes, and then Cortex. Keep all their folders.
+  2. On one machine, gather the data folders of the controllers and of Cortex's replicas, and a copy of each ring's bucket.
+  3. Run: terrace upgrade --store s3://BUCKET/PREFIX?region=REGION FOLDER...
+  4. In a fleet description, replace raw_store by store with that bucket, and add raw nodes. Give terrace up --bucket in place of --raw-url.
+docs/upgrading.md has more`)
+
+// ErrNotWhole means that the input may lack something, and that Salvage is not set.
+var ErrNotWhole = errors.New("the upgrade could lose something")
 
 // Upgrade describes one.
 type Upgrade struct {
-	// From is the embedded store's folder. To is that of the new store, which may lie within it.
-	From, To string
-	// SourceLabels are the cluster's. They can never change afterwards.
+	From Folders
+	// To is where the store is, or will be. No node may be serving it.
+	To bucket.Bucket
+	// Logs counts only if there is no store yet. So do SourceLabels, which are by default the earlier cluster's.
+	Logs         int
 	SourceLabels plan.SourceLabels
+	// Salvage goes on with input that may not be whole.
+	Salvage bool
+	// Scratch is a folder for temporary files.
+	Scratch string
+	// CarryQueries appends the queries to the new catalog. It may be called again by a later run.
+	CarryQueries func(ctx context.Context, store *objectlog.Store, queries []plan.Query, lastGeneration uint64) error
+	// Say is given lines for the operator.
+	Say func(lines string)
 	// Progress may be nil.
 	Progress func(blockimport.Progress)
 }
 
-// Report is what an upgrade found and did.
-type Report struct {
-	// Found is lines for the operator, on what was read and what was skipped.
-	Found  string
-	Result blockimport.Result
+// flaw is a reason why the input may not be whole.
+type flaw struct {
+	problem, remedy string
+	// lacks is the times of the samples that may be missing. It is nil if none are.
+	lacks *pane.Span
 }
 
-// Needed reports whether there is an embedded store, and no new store yet.
-func (u Upgrade) Needed() (bool, error) {
-	entries, err := os.ReadDir(u.To)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	return len(entries) == 0 && blockimport.IsEmbedded(u.From), nil
+// gap is a warning that the new store must give.
+type gap struct {
+	detail  string
+	samples pane.Span
 }
 
-// Run makes the new store, unless that is not Needed. The store has one log, and gets its retention from its first node.
-// Run fails if the embedded store is running. If that has lost records, it fails with blockimport.ErrDamagedLog.
-func (u Upgrade) Run(ctx context.Context) (Report, error) {
-	needed, err := u.Needed()
-	if !needed {
-		return Report{}, err
+// Run makes the store if there is none, and adds all that the input has.
+func (u Upgrade) Run(ctx context.Context) error {
+	if len(u.From.Embedded)+len(u.From.Cortex) == 0 {
+		return errors.New("found no folder of an embedded store, or of Cortex")
 	}
-	if len(u.SourceLabels) == 0 {
-		return Report{}, errors.New("an upgrade needs the cluster's source labels")
-	}
-	u.To = filepath.Clean(u.To)
-	// This lock also keeps a second run away from the scratch folder.
-	partial, err := bucket.OpenFolder(u.To + partialSuffix)
+	catalog, flaws, err := readCatalog(u.From.Catalogs)
 	if err != nil {
-		return Report{}, err
+		return err
 	}
-	defer partial.Close()
-	defer os.RemoveAll(u.To + scratchSuffix)
-
-	found, err := u.prepare(ctx)
+	gaps, open := catalog.losses()
+	flaws = append(flaws, open...)
+	// Reading the store's logs can take minutes.
+	err = u.refuse(flaws)
 	if err != nil {
-		return Report{}, err
+		return err
 	}
-	defer found.Close()
-	err = u.createStore(ctx, partial)
+	input, lacking, err := u.prepare(ctx, catalog)
 	if err != nil {
-		return Report{}, err
+		return err
 	}
-	report := Report{Found: found.String()}
-	report.Result, err = found.RunStopped(ctx, partial, u.Progress)
+	defer input.Close()
+	u.Say(input.String())
+	flaws = append(flaws, lacking...)
+	err = u.refuse(flaws)
 	if err != nil {
-		return report, err
+		return err
 	}
-	// A clock that is behind would otherwise cost the newest samples.
-	if len(report.Result.Invalid) > 0 {
-		return report, fmt.Errorf("the new store would lack samples:\n%sCheck the clock. To go on without them, rename %s to %s",
-			report.Result, u.To+partialSuffix, u.To)
+	for _, f := range flaws {
+		u.Say(fmt.Sprintf("Going on, though %s.\n", f.problem))
+		if f.lacks != nil {
+			gaps = append(gaps, gap{detail: f.problem, samples: *f.lacks})
+		}
 	}
-	return report, u.publish()
+	return u.write(ctx, catalog, input, gaps)
 }
 
-func (u Upgrade) prepare(ctx context.Context) (*blockimport.Plan, error) {
-	scratch := u.To + scratchSuffix
-	err := os.RemoveAll(scratch)
+func (u Upgrade) refuse(flaws []flaw) error {
+	if len(flaws) == 0 || u.Salvage {
+		return nil
+	}
+	var list strings.Builder
+	for _, f := range flaws {
+		fmt.Fprintf(&list, "  - %s; %s\n", f.problem, f.remedy)
+	}
+	return fmt.Errorf("%w:\n%sIf that cannot be done, terrace upgrade --salvage takes what there is, and answers warn of any samples that may be missing", ErrNotWhole, &list)
+}
+
+func (u Upgrade) prepare(ctx context.Context, catalog oldCatalog) (*blockimport.Plan, []flaw, error) {
+	input, err := blockimport.Prepare(ctx, slices.Concat(u.From.Embedded, u.From.Cortex), blockimport.Options{
+		AsShown: true, Merge: true, Salvage: true, Scratch: u.Scratch,
+		Reading: func(dir string) { u.Say(fmt.Sprintf("Reading the logs of %s.\n", dir)) },
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	flaws, err := checkWhole(ctx, catalog, input, u.From)
+	if err != nil {
+		input.Close()
+		return nil, nil, err
+	}
+	if len(input.Damaged) > 0 {
+		problem := fmt.Sprintf("records were lost from %s", strings.Join(input.Damaged, ", "))
+		flaws = append(flaws, flaw{problem: problem, remedy: letAgentsMend, lacks: new(allUntilNow())})
+	}
+	return input, flaws, nil
+}
+
+func (u Upgrade) write(ctx context.Context, catalog oldCatalog, input *blockimport.Plan, gaps []gap) error {
+	stopped, err := u.begin(ctx, catalog)
+	if err != nil {
+		return err
+	}
+	err = u.fill(ctx, stopped, catalog, input, gaps)
+	err = errors.Join(err, stopped.Release(ctx))
+	if err != nil {
+		return err
+	}
+	for _, dir := range u.From.Embedded {
+		err := writeReceipt(dir, stopped.Store.ID())
+		if err != nil {
+			return err
+		}
+	}
+	return markFinished(ctx, u.To)
+}
+
+// begin takes the logs of the store, and marks it as unfinished. A store that nodes are serving is left as it is.
+func (u Upgrade) begin(ctx context.Context, catalog oldCatalog) (*blockimport.Stopped, error) {
+	_, err := objectlog.Open(ctx, u.To)
+	if errors.Is(err, objectlog.ErrNoStore) {
+		err = u.createStore(ctx, catalog)
+	}
 	if err != nil {
 		return nil, err
 	}
-	err = os.Mkdir(scratch, 0o750)
+	stopped, err := blockimport.TakeStopped(ctx, u.To, u.Scratch)
 	if err != nil {
 		return nil, err
 	}
-	found, err := blockimport.Prepare(ctx, []string{u.From}, blockimport.Options{Scratch: scratch})
-	if errors.Is(err, blockimport.ErrDamagedLog) {
-		return nil, fmt.Errorf("%w; run the earlier release until its agents have sent them again", err)
+	err = markUnfinished(ctx, u.To)
+	if err != nil {
+		return nil, errors.Join(err, stopped.Release(ctx))
 	}
-	return found, err
+	return stopped, nil
 }
 
-func (u Upgrade) createStore(ctx context.Context, partial bucket.Bucket) error {
-	store, err := objectlog.OpenOrCreate(ctx, partial, objectlog.Settings{Logs: 1, SourceLabels: u.SourceLabels})
+func (u Upgrade) createStore(ctx context.Context, catalog oldCatalog) error {
+	settings := objectlog.Settings{Logs: u.Logs, SourceLabels: u.SourceLabels}
+	if len(settings.SourceLabels) == 0 {
+		settings.SourceLabels = catalog.Catalog.SourceLabels
+	}
+	if len(settings.SourceLabels) == 0 {
+		settings.SourceLabels = plan.DefaultSourceLabels()
+	}
+	err := markUnfinished(ctx, u.To)
 	if err != nil {
 		return err
 	}
-	begun := store.Settings().SourceLabels
-	if !slices.Equal(begun, u.SourceLabels) {
-		return fmt.Errorf("the upgrade was begun with the source labels %q; delete %s to begin again", begun, u.To+partialSuffix)
-	}
-	return nil
+	_, err = objectlog.OpenOrCreate(ctx, u.To, settings)
+	return err
 }
 
-func (u Upgrade) publish() error {
-	err := os.Remove(u.To) // It is empty, if it is there.
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	err = os.Rename(u.To+partialSuffix, u.To)
+func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog oldCatalog, input *blockimport.Plan, gaps []gap) error {
+	target := stopped.Target()
+	target.Retention = 0 // A store keeps a little more than its retention, which is no reason to stop.
+	result, err := input.Run(ctx, target, u.Progress)
+	u.Say(result.String())
 	if err != nil {
 		return err
 	}
-	return durable.Sync(filepath.Dir(u.To))
+	if len(result.Invalid) > 0 {
+		err := u.refuse([]flaw{{problem: "some samples cannot be stored", remedy: "if they are ahead, check the clock"}})
+		if err != nil {
+			return err
+		}
+	}
+	for _, log := range stopped.Logs {
+		err := carrySettings(ctx, log, catalog, gaps)
+		if err != nil {
+			return err
+		}
+	}
+	if len(gaps) > 0 {
+		u.Say(fmt.Sprintf("Answers warn of %s. terrace store status has the details.\n", english.Plural(len(gaps), "loss", "losses")))
+	}
+	if len(catalog.queries) == 0 {
+		u.Say("Found no installed queries.\n")
+		return nil
+	}
+	u.Say(fmt.Sprintf("Carrying over %s.\n", english.Plural(len(catalog.queries), "query", "queries")))
+	return u.CarryQueries(ctx, stopped.Store, catalog.queries, catalog.LastGeneration)
+}
+
+// carrySettings gives a log the earlier retention, unless it has one, and the gaps that it lacks.
+func carrySettings(ctx context.Context, log *samplelog.Log, catalog oldCatalog, gaps []gap) error {
+	written := log.Objects().Applied().Gaps
+	for _, g := range gaps {
+		if slices.ContainsFunc(written, func(w objectlog.Gap) bool { return w.Detail == g.detail }) {
+			continue
+		}
+		err := log.Objects().WriteGap(ctx, g.detail, g.samples.From, g.samples.To)
+		if err != nil {
+			return err
+		}
+	}
+	if log.Retention() != 0 || catalog.Catalog.Retention == 0 {
+		return nil
+	}
+	return log.SetRetention(ctx, time.Duration(catalog.Catalog.Retention)*time.Millisecond)
 }

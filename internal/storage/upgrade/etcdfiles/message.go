@@ -1,0 +1,62 @@
+package etcdfiles
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// message is the fields of a protocol buffer, in order. A field that is absent reads as zero.
+type message []field
+
+type field struct {
+	tag    protowire.Number
+	number uint64
+	bytes  []byte
+}
+
+// parser keeps its first error, so that nested messages can be read in a row.
+type parser struct{ err error }
+
+func (p *parser) parse(data []byte) (m message) {
+	for len(data) > 0 {
+		tag, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			p.err = cmp.Or(p.err, protowire.ParseError(size))
+			return nil
+		}
+		_, _, tagSize := protowire.ConsumeTag(data)
+		f := field{tag: tag}
+		if kind == protowire.VarintType {
+			f.number, _ = protowire.ConsumeVarint(data[tagSize:])
+		}
+		if kind == protowire.BytesType {
+			f.bytes, _ = protowire.ConsumeBytes(data[tagSize:])
+		}
+		m = append(m, f)
+		data = data[size:]
+	}
+	return m
+}
+
+func (m message) first(tag protowire.Number) field {
+	for _, f := range m {
+		if f.tag == tag {
+			return f
+		}
+	}
+	return field{}
+}
+
+func (m message) number(tag protowire.Number) uint64 { return m.first(tag).number }
+
+func (m message) bytes(tag protowire.Number) []byte { return m.first(tag).bytes }
+
+func (m message) all(tag protowire.Number) (values [][]byte) {
+	for _, f := range m {
+		if f.tag == tag {
+			values = append(values, f.bytes)
+		}
+	}
+	return values
+}

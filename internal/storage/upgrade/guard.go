@@ -1,0 +1,101 @@
+package upgrade
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/prometheus/prometheus/tsdb/wlog"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+const (
+	// unfinishedPrefix has an object for each run since the last that ended well.
+	unfinishedPrefix = "upgrading/"
+	// receiptFile, in the folder of an embedded store, says which store has its samples.
+	receiptFile = "upgraded"
+)
+
+// ErrNeeded means that a store lacks what an earlier release has stored.
+var ErrNeeded = errors.New("the upgrade from an earlier release has not been finished")
+
+// Check fails with ErrNeeded if the raw node with the data folder dir must not serve, or make, the store in a bucket.
+func Check(ctx context.Context, dir string, b bucket.Bucket) error {
+	unfinished, err := bucket.ListAll(ctx, b, unfinishedPrefix)
+	if err != nil {
+		return err
+	}
+	if len(unfinished) > 0 {
+		return fmt.Errorf("%w: run terrace upgrade again", ErrNeeded)
+	}
+	if dir == "" || !blockimport.IsEmbedded(dir) {
+		return nil
+	}
+	needed := fmt.Errorf("%w: %s has samples that the store lacks; stop this node, and run terrace upgrade with that folder and the controllers'", ErrNeeded, dir)
+	store, err := objectlog.Open(ctx, b)
+	if errors.Is(err, objectlog.ErrNoStore) {
+		return needed
+	}
+	if err != nil {
+		return err
+	}
+	wanted, err := receiptFor(dir, store.ID())
+	if err != nil {
+		return err
+	}
+	receipt, err := os.ReadFile(filepath.Join(dir, receiptFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if string(receipt) != wanted {
+		return needed
+	}
+	return nil
+}
+
+// receiptFor changes if the earlier release runs on the folder again, since each start begins a segment of its log.
+func receiptFor(dir string, store objectlog.StoreID) (string, error) {
+	_, segment, err := wlog.Segments(filepath.Join(dir, "tsdb", "wal"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	return fmt.Sprintf("terrace-upgraded 1\nstore %s\nsegment %d\n", store, segment), nil
+}
+
+// writeReceipt passes over a folder that cannot be written, since no node can run there.
+func writeReceipt(dir string, store objectlog.StoreID) error {
+	receipt, err := receiptFor(dir, store)
+	if err != nil {
+		return err
+	}
+	err = durable.Replace(filepath.Join(dir, receiptFile), []byte(receipt), 0o644)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
+}
+
+func markUnfinished(ctx context.Context, b bucket.Bucket) error {
+	return bucket.PutBytes(ctx, b, unfinishedPrefix+rand.Text(), []byte("terrace-upgrading 1\n"))
+}
+
+func markFinished(ctx context.Context, b bucket.Bucket) error {
+	marks, err := bucket.ListAll(ctx, b, unfinishedPrefix)
+	if err != nil {
+		return err
+	}
+	var keys []string
+	for _, mark := range marks {
+		keys = append(keys, mark.Key)
+	}
+	return b.Delete(ctx, keys...)
+}
