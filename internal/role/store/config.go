@@ -61,12 +61,17 @@ func checkRetention(retention time.Duration) error {
 	return nil
 }
 
+// DefaultLogs returns how many logs a new store has, in a folder or a bucket.
+func DefaultLogs(folder bool) int {
+	if folder {
+		return 1
+	}
+	return defaultBucketLogs
+}
+
 // newSettings returns those of a store that this node makes.
 func (c Config) newSettings(folder bool) objectlog.Settings {
-	settings := objectlog.Settings{Logs: cmp.Or(c.Logs, defaultBucketLogs), SourceLabels: c.SourceLabels}
-	if folder {
-		settings.Logs = cmp.Or(c.Logs, 1)
-	}
+	settings := objectlog.Settings{Logs: cmp.Or(c.Logs, DefaultLogs(folder)), SourceLabels: c.SourceLabels}
 	if len(settings.SourceLabels) == 0 {
 		settings.SourceLabels = plan.DefaultSourceLabels()
 	}

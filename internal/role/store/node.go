@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/internal/storage/upgrade"
 )
 
 const (
@@ -150,6 +151,13 @@ type fatal struct{ error }
 func (f fatal) Unwrap() error { return f.error }
 
 func (n *Node) openStore() (*objectlog.Store, error) {
+	err := upgrade.Check(n.ctx, n.env.Bucket, n.env.Dir)
+	if errors.Is(err, upgrade.ErrNeeded) {
+		return nil, fatal{err} // The node must give up the lock of a folder.
+	}
+	if err != nil {
+		return nil, err
+	}
 	store, err := objectlog.Open(n.ctx, n.env.Bucket)
 	if errors.Is(err, objectlog.ErrNoStore) {
 		// A new, empty store in the place of a known one would pass for whole.

@@ -38,6 +38,11 @@ func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
 	receiver := remotewrite.Handler(n.writeDirectly, remotewrite.Limits{})
 	registry.MustRegister(receiver)
 	mux.Handle("/api/v1/write", wire.Only(remotewrite.OnlyDirect(receiver), wire.Admin))
+
+	// An agent of an earlier release could take a 404 for bad data, and have its sender drop that.
+	mux.HandleFunc("/terrace/v1/", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this store has been upgraded; upgrade the node that calls it", http.StatusServiceUnavailable)
+	})
 }
 
 func notForAgents(next http.Handler) http.Handler {

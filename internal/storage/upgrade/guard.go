@@ -28,8 +28,8 @@ const (
 // ErrNeeded means that a store lacks what an earlier release has stored.
 var ErrNeeded = errors.New("the upgrade from an earlier release has not been finished")
 
-// Check fails with ErrNeeded if the raw node with the data folder dir must not serve, or make, the store in a bucket.
-func Check(ctx context.Context, dir string, b bucket.Bucket) error {
+// Check fails with ErrNeeded if raw nodes with the data folders dirs must not serve, or make, the store in a bucket.
+func Check(ctx context.Context, b bucket.Bucket, dirs ...string) error {
 	unfinished, err := bucket.ListAll(ctx, b, unfinishedPrefix)
 	if err != nil {
 		return err
@@ -37,10 +37,20 @@ func Check(ctx context.Context, dir string, b bucket.Bucket) error {
 	if len(unfinished) > 0 {
 		return fmt.Errorf("%w: run terrace upgrade again", ErrNeeded)
 	}
-	if dir == "" || !blockimport.IsEmbedded(dir) {
+	for _, dir := range dirs {
+		err := checkReceipt(ctx, b, dir)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkReceipt(ctx context.Context, b bucket.Bucket, dir string) error {
+	if !blockimport.IsEmbedded(dir) {
 		return nil
 	}
-	needed := fmt.Errorf("%w: %s has samples that the store lacks; stop this node, and run terrace upgrade with that folder and the controllers'", ErrNeeded, dir)
+	needed := fmt.Errorf("%w: %s has samples that the store lacks; run terrace upgrade with that folder and the controllers'", ErrNeeded, dir)
 	store, err := objectlog.Open(ctx, b)
 	if errors.Is(err, objectlog.ErrNoStore) {
 		return needed
