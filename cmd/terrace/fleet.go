@@ -82,15 +82,24 @@ func checkArguments(processes []*launch.Process) error {
 			continue
 		}
 		checked[p.Role] = true
-		parser, err := newParser(new(cli))
-		if err == nil {
-			_, err = parser.Parse(p.Args)
-		}
+		_, err := parseArguments(p)
 		if err != nil {
-			return fmt.Errorf("the settings of %s: %w", p.ID, err)
+			return err
 		}
 	}
 	return nil
+}
+
+func parseArguments(p *launch.Process) (*cli, error) {
+	parsed := new(cli)
+	parser, err := newParser(parsed)
+	if err == nil {
+		_, err = parser.Parse(p.Args)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the settings of %s: %w", p.ID, err)
+	}
+	return parsed, nil
 }
 
 // awaitReady waits for the nodes, and now and then says which one it is waiting for.
@@ -130,7 +139,13 @@ func (c startCommand) Run(ctx context.Context) error {
 			}
 		}
 	}
-	lay := func() ([]*launch.Process, error) { return fleet.Processes(machine, c.Data, c.Certs) }
+	lay := func() ([]*launch.Process, error) {
+		processes, err := fleet.Processes(machine, c.Data, c.Certs)
+		if err != nil {
+			return nil, err
+		}
+		return processes, c.upgrade(ctx, processes)
+	}
 	return c.supervise(ctx, lay, func(cluster *launch.Cluster) error {
 		// The other machines may start at any time, so there is no deadline.
 		if err := awaitReady(ctx, cluster); err != nil {
@@ -143,6 +158,19 @@ func (c startCommand) Run(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	})
+}
+
+// upgrade does nothing on a machine without a raw node.
+func (c startCommand) upgrade(ctx context.Context, processes []*launch.Process) error {
+	i := slices.IndexFunc(processes, func(p *launch.Process) bool { return p.Role == wire.Raw })
+	if i < 0 {
+		return nil
+	}
+	parsed, err := parseArguments(processes[i])
+	if err != nil {
+		return err
+	}
+	return upgradeOldCluster(ctx, c.Data, parsed.Raw.Node.Data, parsed.Raw.Config)
 }
 
 type endpointsCommand struct {

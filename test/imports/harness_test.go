@@ -204,7 +204,7 @@ type store struct {
 
 func startStore(t testing.TB, data string, flags ...string) store {
 	address := freeAddress(t)
-	args := append([]string{"store", "--data", data, "--listen", address, "--max-memory", "2GiB"}, flags...)
+	args := append([]string{"raw", "--data", data, "--listen", address, "--max-memory", "2GiB"}, flags...)
 	return store{data, "http://" + address, start(t, "http://"+address+"/-/ready", terrace, args...)}
 }
 

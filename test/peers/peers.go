@@ -26,7 +26,7 @@ const (
 	VMAlert         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmalert"
 	// Collector is an OpenTelemetry collector. The folder "collector" is its module.
 	Collector Program = "github.com/pellucid-freight/terrace/test/peers/collector"
-	// Cortex has its own module too, in test/cortex.
+	// Cortex is the store of earlier releases' fleets. The folder "cortex" is its module.
 	Cortex Program = "github.com/cortexproject/cortex/cmd/cortex"
 	// The releases are Terrace itself, from the repository's history.
 	FirstRelease  Program = "github.com/pellucid-freight/terrace/cmd/terrace"
@@ -48,7 +48,7 @@ func Binary(p Program) (string, error) {
 	inputs := []string{"go.mod"}
 	switch p {
 	case Cortex:
-		module = filepath.Join(module, "..", "..", "cortex")
+		module = filepath.Join(module, "..", "cortex")
 	case Collector:
 		module, inputs = filepath.Join(module, "..", "collector"), append(inputs, "main.go")
 	}
@@ -79,7 +79,8 @@ func cached(p Program, pins []byte, source func() (module string, err error)) (s
 	building := fmt.Sprintf("%s.%s", binary, rand.Text())
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", building)
 	if p == Cortex {
-		build.Args = append(build.Args, "-tags", "slicelabels")
+		// A library of Cortex's finds its own files by their paths, and panics if those were trimmed.
+		build.Args = append(build.Args, "-tags", "slicelabels", "-trimpath=false")
 	}
 	main, _, _ := strings.Cut(string(p), "@")
 	build.Args = append(build.Args, main)

@@ -18,16 +18,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/upgrade"
 )
 
 const (
 	fleetVersion = 1
 	maxNodes     = 1_000_000
 )
-
-// ErrForeignStore refuses settings that name a raw store other than Terrace's own.
-var ErrForeignStore = errors.New("it names Cortex or another foreign raw store, which Terrace no longer uses; " +
-	"move its samples with terrace upgrade, as docs/upgrading.md says, and run raw nodes in its place")
 
 // fleetFile is a fleet description as written. docs/deployment.md describes it.
 type fleetFile struct {
@@ -149,7 +146,7 @@ func parseFleet(text io.Reader, dir string) (*Fleet, error) {
 	f := &Fleet{SourceLabels: file.SourceLabels, Labels: file.Labels, store: store, byName: map[string]*Machine{}}
 	for i, keys := range file.Machines {
 		if len(file.Settings.RawStore)+len(keys.Settings.RawStore) > 0 {
-			return nil, ErrForeignStore
+			return nil, fmt.Errorf("raw_store: %w", upgrade.ErrCortex)
 		}
 		keys.Settings = keys.Settings.over(file.Settings, dir)
 		if err := f.add(&keys); err != nil {
