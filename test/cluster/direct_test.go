@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -13,7 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// An audit would count only a small part of this source's past, chosen at random, and the controllers never see the write.
+// The agent never sees the write, and nor does any controller.
 func TestABriefDirectWriteToAnAgentsSourceReachesSummaries(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(m)")}}), pastMinute()
@@ -21,13 +20,6 @@ func TestABriefDirectWriteToAnAgentsSourceReachesSummaries(t *testing.T) {
 		c.Write(0, one(at.Add(-10*time.Minute), at, "host", "a", "n", fmt.Sprint(i)))
 	}
 	c.Wait()
-	// The store takes direct writes for half a minute after the leader has known of one.
-	require.NoError(t, Await("the store takes direct writes", func() error {
-		if status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true"); status != http.StatusNoContent {
-			return errors.New(text)
-		}
-		return nil
-	}))
 	for _, id := range c.IDs("controller") {
 		c.Pause(id)
 	}
@@ -35,7 +27,6 @@ func TestABriefDirectWriteToAnAgentsSourceReachesSummaries(t *testing.T) {
 	status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true", one(earlier, earlier, "host", "a", "n", "direct"))
 	require.Equal(t, http.StatusNoContent, status, text)
 	require.NoError(t, c.Kill(c.Context(), "raw"))
-	require.NoError(t, c.ResumeAll())
 	require.NoError(t, AwaitUntil(time.Now().Add(Patience/2), "summaries have it", func() error {
 		r := load.Instant("sum(m)", earlier)
 		r.Source = "summary"

@@ -2,14 +2,15 @@ package cluster
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
+	"net/url"
 	"path/filepath"
-	"regexp"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,12 +20,10 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunks"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
-	"github.com/pellucid-freight/terrace/internal/storage/statefile"
-	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
@@ -37,27 +36,30 @@ func (c *Cluster) writeCounted(agent int, name string, end time.Time) int {
 	return len(series.Samples)
 }
 
-// askCounted fails the test if an answer passes a hole off as whole. It returns a refusal.
-func (c *Cluster) askCounted(source string, at time.Time, all int) (warned bool, _ error) {
+// askCounted draws countAll, and fails the test if the answer passes a hole off as whole. It returns a refusal.
+func (c *Cluster) askCounted(source string, at time.Time, all int) (count int, warned bool, _ error) {
 	c.t.Helper()
-	r := load.Instant(countAll, at)
-	r.Source = source
-	status, response := c.Try(c.Query[0], r)
-	if status != http.StatusOK {
-		return false, errors.New(response.Error)
+	form := url.Values{"query": {countAll}, "time": {fmt.Sprintf("%.3f", float64(at.UnixMilli())/1000)}, "source": {source}, "draw": {"true"}}
+	body, err := Get(c.Query[0] + "/api/v1/query?" + form.Encode())
+	if err != nil {
+		return 0, false, err
+	}
+	var response check.Response
+	require.NoError(c.t, json.Unmarshal(body, &response))
+	for _, series := range response.Data.Result {
+		count += int(series.Value.V)
 	}
 	if len(response.Warnings) == 0 {
-		require.Len(c.t, response.Data.Result, 1)
-		require.InDelta(c.t, all, response.Data.Result[0].Value.V, 0, "a hole has no warning, from %s", source)
+		require.Equal(c.t, all, count, "a hole has no warning, from %s", source)
 	}
-	return len(response.Warnings) > 0, nil
+	return count, len(response.Warnings) > 0, nil
 }
 
 // awaitCounted waits for a raw answer that has a warning, or one that has none.
 func (c *Cluster) awaitCounted(at time.Time, all int, warning bool) {
 	c.t.Helper()
 	require.NoError(c.t, Await("it is answered", func() error {
-		warned, err := c.askCounted("store", at, all)
+		_, warned, err := c.askCounted("store", at, all)
 		if err == nil && warned != warning {
 			err = fmt.Errorf("it has a warning: %v", warned)
 		}
@@ -65,34 +67,64 @@ func (c *Cluster) awaitCounted(at time.Time, all int, warning bool) {
 	}))
 }
 
-// The backup has the last pulse, and the only agent that could tell is away.
-func TestARestoreThatNoPulseShowsIsWarnedOf(t *testing.T) {
-	t.Parallel()
-	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
-	all, store, controllers := c.writeCounted(0, "before", at), c.Nodes().Of("raw"), c.Nodes().Of("controller")
-	c.awaitCounted(at, all, false)
-	for _, n := range controllers {
-		require.NoError(t, n.Pause())
-	}
-	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
-	all += c.writeCounted(0, "after", at)
-	c.Pause(c.Agents[0].ID)
-	c.together(store, rig.Disk.Restore)
-	for _, n := range controllers {
-		require.NoError(t, n.Resume())
-	}
-	c.awaitCounted(at, all, true)
-	require.NoError(t, c.ResumeAll())
-	require.NoError(t, Await("all is back", func() error {
-		r := load.Instant(`c{n="after"}`, at)
-		if _, response := c.Try(c.Query[0], r); len(response.Data.Result) == 0 {
-			return fmt.Errorf("the answer is %+v", response)
+// awaitWarnedCount waits until a source counts so many of all the samples, and warns.
+func (c *Cluster) awaitWarnedCount(source string, at time.Time, all, want int) {
+	c.t.Helper()
+	require.NoError(c.t, Await(source+" agrees", func() error {
+		count, warned, err := c.askCounted(source, at, all)
+		if err == nil && (count != want || !warned) {
+			err = fmt.Errorf("it counts %d for %d, and warns: %v", count, want, warned)
 		}
-		return nil
+		return err
 	}))
 }
 
-// Later the catalog is lost too, and with it the only other record of that.
+// awaitMended waits until all samples are back, and sees that clearing the gaps then ends the warnings.
+func (c *Cluster) awaitMended(at time.Time, all int) {
+	c.t.Helper()
+	c.awaitWarnedCount("store", at, all, all)
+	c.run("store", "clear-gap", "--all", "--url", c.RawQuery)
+	c.awaitCounted(at, all, false)
+}
+
+func (c *Cluster) run(args ...string) {
+	c.t.Helper()
+	_, err := rig.Command(c.Context(), c.Config.Binary, args...)
+	require.NoError(c.t, err)
+}
+
+// backUpStore runs terrace backup. Its result restores the store, on a disk that has been lost with those of some others.
+func (c *Cluster) backUpStore() (restore func(lost ...*rig.Node)) {
+	store, backup := c.Node("raw"), c.t.TempDir()
+	c.run("backup", filepath.Join(string(store.Disk), "store"), backup)
+	return func(lost ...*rig.Node) {
+		restored := c.t.TempDir()
+		c.run("restore", backup, filepath.Join(restored, "store"))
+		c.together(append(lost, store), func(d rig.Disk) error {
+			if d == store.Disk {
+				return rig.Disk(restored).CopyTo(d)
+			}
+			return d.Wipe()
+		})
+	}
+}
+
+// Nobody who saw the lost write is there to tell.
+func TestARestoreIsWarnedOfWhileItsOnlyWitnessIsAway(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	all := c.writeCounted(0, "before", at)
+	c.awaitCounted(at, all, false)
+	restore := c.backUpStore()
+	all += c.writeCounted(0, "after", at)
+	c.Pause(c.Agents[0].ID)
+	restore(append(c.Nodes().Of("aggregator"), c.Nodes().Of("engine")...)...)
+	c.awaitCounted(at, all, true)
+	require.NoError(t, c.ResumeAll())
+	c.awaitMended(at, all)
+}
+
+// Only an engine that has read the write can tell. Later all other disks are lost too.
 func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
@@ -100,13 +132,13 @@ func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 	c.together(machine, rig.Disk.BackUp)
 	all += c.writeCounted(0, "after", at)
 	c.awaitCounted(at, all, false)
-	time.Sleep(3 * time.Second) // so that the backup lacks a pulse
+	time.Sleep(3 * time.Second)
 	c.together(machine, rig.Disk.Restore)
 	c.awaitCounted(at, all, true)
 	for _, reader := range []string{c.Query[0], c.RawQuery} {
-		for _, lookUp := range []string{"labels", "label/host/values", "series?match[]=c"} {
+		for _, lookUp := range []string{"labels?", "label/host/values?", "series?match[]=c&"} {
 			require.NoError(t, Await(reader+" warns in "+lookUp, func() error {
-				body, err := Get(reader + "/api/v1/" + lookUp)
+				body, err := Get(reader + "/api/v1/" + lookUp + "draw=true")
 				if err == nil && !bytes.Contains(body, []byte("may lack samples")) {
 					require.FailNow(t, "a look-up has no warning", "%s: %s", lookUp, body)
 				}
@@ -126,23 +158,11 @@ func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 		require.Equal(t, want, response.StatusCode, "Remote Read%s", query)
 	}
 
-	time.Sleep(5 * time.Second) // The leader lists it in the store within a second of its becoming a lasting one.
-	c.together(c.Nodes().Of("controller"), rig.Disk.Wipe)
-	var advice string
-	require.NoError(t, Await("the controller gives the remedy", func() error {
-		_, err := c.Terrace("status")
-		if advice = regexp.MustCompile(`--abandon-catalog=\d+`).FindString(fmt.Sprint(err)); advice == "" {
-			return errors.Join(errors.New("it says something else"), err)
-		}
-		return nil
-	}))
-	require.NoError(t, c.Stop())
-	c.Config.Args = append(c.Config.Args, advice)
-	c.Resume()
+	c.together(c.Nodes().Without(c.Node("raw")), rig.Disk.Wipe)
 	c.awaitCounted(at, all, true)
 }
 
-func TestARestoredCatalogWaitsForAnAgentThatItLacks(t *testing.T) {
+func TestAnAgentThatARestoredStoreHasNeverMetMendsIt(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	all := c.writeCounted(0, "before", at)
@@ -150,20 +170,20 @@ func TestARestoredCatalogWaitsForAnAgentThatItLacks(t *testing.T) {
 	c.together(c.core(), func(d rig.Disk) error { return d.CopyTo(d + ".kept") })
 	all += c.writeCounted(1, "after", at)
 	c.Wait()
-	time.Sleep(3 * time.Second) // Aggregators save their rosters each second.
+	time.Sleep(3 * time.Second)
 	c.Pause(c.Agents[1].ID)
-	for range 2 { // By the second time, no roster has that agent.
+	for range 2 { // The second snapshot lacks the first one's gap.
 		c.together(c.core(), func(d rig.Disk) error { return (d + ".kept").CopyTo(d) })
 		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-			_, _ = c.askCounted("summary", at, all) // a refusal will do
-			_, _ = c.askCounted("store", at, all)
+			_, _, _ = c.askCounted("summary", at, all) // a refusal will do
+			_, _, _ = c.askCounted("store", at, all)
 		}
 	}
 	require.NoError(t, c.ResumeAll())
-	c.awaitCounted(at, all, false)
+	c.awaitMended(at, all)
 }
 
-func TestADirectWriteThatIsLostWithTheCatalogIsWarnedOf(t *testing.T) {
+func TestADirectWriteThatASnapshotLacksIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
 	all := c.writeCounted(0, "before", at)
@@ -174,115 +194,102 @@ func TestADirectWriteThatIsLostWithTheCatalogIsWarnedOf(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, status, text)
 	all += len(direct.Samples)
 	c.awaitCounted(at, all, false)
-	require.NoError(t, Await("an aggregator has heard of it", func() error {
-		saved, err := statefile.File[catalog.State](filepath.Join(string(c.Nodes().Of("aggregator")[0].Disk), "catalog")).Load()
-		if err == nil && saved.Catalog.Direct == 0 {
-			err = errors.New("it has not")
-		}
-		return err
-	}))
 	c.together(c.core(), rig.Disk.Restore)
 	c.awaitCounted(at, all, true)
 }
 
-func TestABatchInDoubtIsFinishedByTheNextProcess(t *testing.T) {
+// The store may or may not have taken a write that got a 503. Summaries must agree with it either way, and after the retry.
+func TestAWriteInDoubtLeavesTheAgentsCopyEqualToTheStore(t *testing.T) {
 	t.Parallel()
-	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, countAll)}}), pastMinute()
 	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "first"))
-	store := c.Nodes().Of("raw")[0]
+	store, doubted := c.Node("raw"), Steady(at, at, "__name__", "c", "host", "h", "n", "doubted")
 	require.NoError(t, store.Pause())
-	status, _ := c.sendOnce(c.Context(), 0, Steady(time.Now(), time.Now(), "__name__", "c", "host", "h", "n", "doubted"))
+	status, _ := c.sendOnce(c.Context(), 0, doubted)
 	require.Equal(t, http.StatusServiceUnavailable, status)
-	c.together(append(c.Nodes().Of("agent"), store), func(rig.Disk) error { return nil })
+	require.NoError(t, c.Kill(c.Context(), c.Agents[0].ID))
+	require.NoError(t, store.Resume()) // It finds the request in its socket.
 	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "next"))
-	require.InDelta(t, 1, c.Value(`count_over_time(c{n="doubted"}[1h])`, time.Now(), "store"), 0)
+	c.Wait()
+	require.InDelta(t, c.Value(countAll, at, "store"), c.Value(countAll, at, "summary"), 0)
+	c.Write(0, doubted)
+	c.Wait()
+	require.InDelta(t, 3, c.Value(countAll, at, "summary"), 0)
+	require.InDelta(t, 3, c.Value(countAll, at, "store"), 0)
 }
 
-// A snapshot of a whole disk keeps the file by which a node knows its folder from a copy.
 func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
 	t.Parallel()
-	// The leader asks the store for its writers each second, and saves them every 5 s.
-	t.Run("under one leader", func(t *testing.T) { restoreStoreAndAgent(t, 5*time.Second, false) })
-	t.Run("under a new leader", func(t *testing.T) { restoreStoreAndAgent(t, 15*time.Second, true) })
+	t.Run("under one leader", func(t *testing.T) { restoreStoreAndAgent(t, 5*time.Second, nil) })
+	t.Run("under a new leader", func(t *testing.T) { restoreStoreAndAgent(t, 15*time.Second, []string{"controller"}) })
+	t.Run("with engines that have restarted", func(t *testing.T) { restoreStoreAndAgent(t, 30*time.Second, []string{"engine", "aggregator"}) })
 }
 
-func restoreStoreAndAgent(t *testing.T, after time.Duration, killControllers bool) {
+func restoreStoreAndAgent(t *testing.T, after time.Duration, killed []string) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
 	all, machine := c.writeCounted(0, "before", at), append(c.Nodes().Of("raw"), c.Nodes().Of("agent")...)
 	c.together(machine, rig.Disk.BackUp)
 	all += c.writeCounted(0, "after", at)
 	c.awaitCounted(at, all, false)
-	if time.Sleep(after); killControllers {
-		for _, n := range c.Nodes().Of("controller") {
-			require.NoError(t, n.Kill(c.Context()))
-		}
+	time.Sleep(after)
+	restarted := machine
+	for _, role := range killed {
+		restarted = append(restarted, c.Nodes().Of(role)...)
 	}
-	c.together(machine, func(d rig.Disk) error {
-		origin, aside := filepath.Join(string(d), "origin"), string(d)+".origin"
-		return errors.Join(os.Rename(origin, aside), d.Restore(), os.Rename(aside, origin))
+	c.together(restarted, func(d rig.Disk) error {
+		if d != machine[0].Disk && d != machine[1].Disk {
+			return nil
+		}
+		return d.Restore()
 	})
 	c.awaitCounted(at, all, true)
 }
 
-// The store may have been restored, and the other agent may owe it the very sample.
-func TestASharedSourceWaitsForAControllerAfterTheStoreRestarts(t *testing.T) {
+func TestASharedSourceNeedsNoControllerAfterTheStoreRestarts(t *testing.T) {
 	t.Parallel()
-	c := Start(t, rig.Config{Agents: 2})
-	sample := func(host string) prompb.TimeSeries {
-		return Steady(time.Now(), time.Now(), "__name__", "c", "host", host)
+	c, at := Start(t, rig.Config{Agents: 2}), pastMinute()
+	sample := func(value float64) prompb.TimeSeries {
+		return Series(at, at, func(time.Duration) float64 { return value }, "__name__", "c", "host", "shared")
 	}
-	c.Write(0, sample("own"), sample("shared"))
-	c.Write(1, sample("shared"))
-	c.awaitCounted(time.Now(), 3, false) // The leader has checked this start.
+	c.Write(0, one(at, at, "host", "shared", "via", "0"))
+	c.Write(1, sample(1))
 	for _, id := range c.IDs("controller") {
 		c.Pause(id)
 	}
-	require.NoError(t, c.Kill(c.Context(), c.IDs("raw")[0]))
-	c.Write(0, sample("own"))
-	status, text := c.sendOnce(c.Context(), 0, sample("shared"))
-	require.Equal(t, http.StatusServiceUnavailable, status, text)
-	require.NoError(t, c.ResumeAll())
-	c.Write(0, sample("shared"))
+	require.NoError(t, c.Kill(c.Context(), "raw"))
+	status, text := c.Send(0, sample(2))
+	require.Equal(t, http.StatusBadRequest, status, text)
+	c.Write(0, sample(1), one(at, at, "host", "shared", "via", "later"))
+	require.InDelta(t, 1, c.Value("c", at, "store"), 0)
 }
 
-func TestAnAddedBlockThatARestoreTakesIsWarnedOf(t *testing.T) {
+func TestAnImportThatARestoreTakesIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
-	before, store := c.writeCounted(0, "before", at), c.Nodes().Of("raw")
-	lastWeek := at.Add(-7 * 24 * time.Hour)
+	before, lastWeek := c.writeCounted(0, "before", at), at.Add(-7*24*time.Hour)
 	c.awaitCounted(at, before, false)
-	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
-	c.together(store, func(d rig.Disk) error {
-		return errors.Join(addBlock(d, at), addBlock(d, lastWeek))
-	})
-	summariesCount := func(want int) {
-		require.NoError(t, Await("summaries agree with the store", func() error {
-			r := load.Instant(countAll, at)
-			r.Source = "summary"
-			if _, response := c.Try(c.Query[0], r); len(response.Data.Result) != 1 || response.Data.Result[0].Value.V != float64(want) {
-				return fmt.Errorf("want %d, and the answer is %+v", want, response)
-			}
-			return nil
-		}))
-	}
+	restore, blocks := c.backUpStore(), t.TempDir()
+	require.NoError(t, errors.Join(addBlock(blocks, at), addBlock(blocks, lastWeek)))
+	c.run("import", "--url", c.RawQuery, blocks)
 	c.awaitCounted(at, before+7, false)
-	summariesCount(before + 7)
-	c.together(store, rig.Disk.Restore)
+	c.Wait()
+	require.InDelta(t, before+7, c.Value(countAll, at, "summary"), 0)
+	restore()
 	c.awaitCounted(at, before+7, true)
 	c.awaitCounted(lastWeek, 7, true)
-	summariesCount(before)
+	c.awaitWarnedCount("summary", at, before+7, before)
 }
 
-// addBlock puts seven samples that countAll counts at a time beside the store's own blocks.
-func addBlock(d rig.Disk, at time.Time) error {
+// addBlock puts a block in a folder, with seven samples that countAll counts at a time.
+func addBlock(dir string, at time.Time) error {
 	series := storage.NewListSeries(labels.FromStrings("__name__", "c", "host", "imported"), chunks.GenerateSamples(int(at.UnixMilli())-1000, 7))
-	_, err := tsdb.CreateBlock([]storage.Series{series}, filepath.Join(string(d), "tsdb"), 0, slog.New(slog.DiscardHandler))
+	_, err := tsdb.CreateBlock([]storage.Series{series}, dir, 0, slog.New(slog.DiscardHandler))
 	return err
 }
 
-// Only the aggregators know of the agent's claim. At the second restore, only they know of the loss.
-func TestAnEmptiedAgentThatARestoredCatalogLacksIsWarnedOf(t *testing.T) {
+// At the second restore, only the engine and the aggregator know of the loss.
+func TestAnEmptiedAgentThatASnapshotLacksIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2}), time.Now().Add(-time.Minute)
 	all := c.writeCounted(0, "before", at)
@@ -291,7 +298,7 @@ func TestAnEmptiedAgentThatARestoredCatalogLacksIsWarnedOf(t *testing.T) {
 	restore := func(d rig.Disk) error { return (d + ".kept").CopyTo(d) }
 	all += c.writeCounted(1, "after", at)
 	c.awaitCounted(at, all, false)
-	time.Sleep(3 * time.Second) // Aggregators save their rosters each second.
+	time.Sleep(3 * time.Second)
 	emptied := c.Node(c.Agents[1].ID)
 	c.together(append(c.core(), emptied), func(d rig.Disk) error {
 		if d == emptied.Disk {
@@ -299,18 +306,49 @@ func TestAnEmptiedAgentThatARestoredCatalogLacksIsWarnedOf(t *testing.T) {
 		}
 		return restore(d)
 	})
-	for range 2 {
-		c.awaitCounted(at, all, true)
-		require.NoError(t, Await("the loss is a lasting one", func() error {
-			saved, err := statefile.File[catalog.State](filepath.Join(string(c.Nodes().Of("aggregator")[0].Disk), "catalog")).Load()
-			if err == nil && (len(saved.Catalog.Losses) == 0 || slices.ContainsFunc(saved.Catalog.Losses, func(l plan.Loss) bool { return l.State != plan.Lasting })) {
-				err = fmt.Errorf("the losses are %+v", saved.Catalog.Losses)
+	c.awaitCounted(at, all, true)
+	c.together(c.core(), restore)
+	c.awaitCounted(at, all, true)
+}
+
+// Each write is of a new host, so the table of sources changes as often as the samples do.
+func TestABackupAndARestoreLoseNothingUnderLoad(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, countAll)}}), pastMinute()
+	var stop atomic.Bool
+	var all atomic.Int64
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop.Store(true)
+	for agent := range c.Agents {
+		load.Go(func() {
+			for n := 0; !stop.Load(); n++ {
+				series := Steady(at.Add(-5*time.Minute), at, "__name__", "c", "host", fmt.Sprint(agent, "-", n))
+				status, text := c.Send(agent, series)
+				if !assert.Equal(t, 2, status/100, text) {
+					return
+				}
+				all.Add(int64(len(series.Samples)))
+				time.Sleep(50 * time.Millisecond)
 			}
-			return err
-		}))
-		if restore != nil {
-			c.together(c.core(), restore)
-			restore = nil
-		}
+		})
 	}
+	moreWrites := func() {
+		least := all.Load() + 500
+		require.Eventually(t, func() bool { return all.Load() >= least }, 2*time.Minute, 10*time.Millisecond)
+	}
+	moreWrites()
+	restore := c.backUpStore()
+	moreWrites()
+	moreWrites()
+	restore(c.Nodes().Of("controller")...)
+	moreWrites()
+	stop.Store(true)
+	load.Wait()
+
+	c.awaitMended(at, int(all.Load()))
+	c.Wait()
+	_, warned, err := c.askCounted("summary", at, int(all.Load()))
+	require.NoError(t, err)
+	require.False(t, warned)
 }

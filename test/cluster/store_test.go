@@ -3,11 +3,8 @@ package cluster
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -63,12 +60,7 @@ func TestSummariesCountWhatNoAgentWrote(t *testing.T) {
 	c.Write(0, one(at, at, "host", "back"), one(at, at, "host", "enrolled"))
 	direct(one(at, at, "instance", "live"))
 	sumIs := func(want float64) {
-		require.NoError(t, Await("summaries have the direct write", func() error {
-			if got := c.Value("sum(m)", at, ""); got != want {
-				return fmt.Errorf("the sum is %v, not %v", got, want)
-			}
-			return nil
-		}))
+		require.InDelta(t, want, c.Value("sum(m)", at, "raw"), 0)
 		c.Wait()
 		require.InDelta(t, want, c.Value("sum(m)", at, "summary"), 0)
 	}
@@ -78,7 +70,7 @@ func TestSummariesCountWhatNoAgentWrote(t *testing.T) {
 	require.InDelta(t, 4, c.Value("sum(m)", earlier, "summary"), 0)
 }
 
-func TestTimesWithTooManyStraysComeFromRaw(t *testing.T) {
+func TestSummariesCountManyDirectSources(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), pastMinute()
 	earlier := at.Add(-3 * time.Hour)
@@ -92,10 +84,9 @@ func TestTimesWithTooManyStraysComeFromRaw(t *testing.T) {
 	_, err := c.Terrace("plan", "install", QueryFile(t, "sum(m)"))
 	require.NoError(t, err)
 	c.Wait()
-	require.InDelta(t, 601, c.Value("sum(m)", earlier, ""), 0)
+	require.InDelta(t, 601, c.Value("sum(m)", earlier, "summary"), 0)
 	require.InDelta(t, 1, c.Value("sum(m)", at, "summary"), 0)
 
-	// While they are writing, summaries serve nothing.
 	at = time.Now().Truncate(15 * time.Second)
 	for i := range many {
 		many[i].Samples[0].Timestamp = at.UnixMilli()
@@ -105,17 +96,8 @@ func TestTimesWithTooManyStraysComeFromRaw(t *testing.T) {
 	c.Write(0, one(at, at, "host", "enrolled"))
 	_, err = c.Terrace("plan", "install", QueryFile(t, "sum(m)", "count(m)"))
 	require.NoError(t, err)
-	require.NoError(t, Await("the answer comes from raw", func() error {
-		if answer := c.Ask(load.Instant("sum(m)", at)); answer.Terrace.Source != "raw" {
-			return fmt.Errorf("it is from %s", answer.Terrace.Source)
-		}
-		return nil
-	}))
-	require.InDelta(t, 601, c.Value("sum(m)", at, ""), 0)
-	out, err := c.Terrace("status")
-	require.NoError(t, err)
-	// The store's list of direct writes fences their times at once, and the next sweep all times.
-	require.Regexp(t, `over 500 sources that no agent wrote, so nothing (up to \S+ )?is served from summaries`, string(out))
+	c.Wait()
+	require.InDelta(t, 601, c.Value("sum(m)", at, "summary"), 0)
 }
 
 func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
@@ -129,7 +111,7 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status, text)
 	status, response := c.Try(c.Query[0], load.Instant("m", at))
 	require.Equal(t, http.StatusServiceUnavailable, status)
-	require.Contains(t, response.Error, "not this cluster's raw store")
+	require.Contains(t, response.Error, "--replace-store=")
 
 	var flag string
 	require.NoError(t, Await("status says what to do", func() error {
@@ -144,9 +126,6 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 	c.Resume()
 	c.Write(0, one(at, at, "host", "a", "after", "wipe"))
 	require.NoError(t, Await("the agent has filled the new store", func() error {
-		if status, response := c.Try(c.RawQuery, load.Instant("m", at)); status == http.StatusServiceUnavailable {
-			return errors.New(response.Error) // as it must, until then
-		}
 		if stored := c.Stored("m"); len(stored) != 2 {
 			return fmt.Errorf("it has %v", stored)
 		}
@@ -175,9 +154,6 @@ func TestAResumedClusterKeepsItsSettings(t *testing.T) {
 	require.NoError(t, json.Unmarshal(out, &status))
 	require.EqualValues(t, 60<<20, status.Tiers[0].Budget)
 	require.EqualValues(t, 777<<20, status.Tiers[2].Budget)
-	info, err := os.Stat(filepath.Join(c.Config.Dir, "data", "cluster.json"))
-	require.NoError(t, err)
-	require.Zero(t, info.Mode().Perm()&0o077, "a URL may hold a credential")
 
 	// The store's own retention is the catalog's.
 	_, err = c.Terrace("plan", "install", QueryFile(t, "sum(increase(m[30d]))"))

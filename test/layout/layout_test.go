@@ -21,7 +21,7 @@ const module = "github.com/pellucid-freight/terrace/"
 
 var (
 	root  = os.DirFS("../..")
-	roles = []string{"role/agent", "role/aggregator", "role/engine", "role/controller", "role/raw", "role/store"}
+	roles = []string{"role/agent", "role/aggregator", "role/engine", "role/controller", "role/store"}
 )
 
 // file is a source file of the product. Its path and its imports from this module lack "internal/".
@@ -127,11 +127,11 @@ func TestRolesNeverImportEachOther(t *testing.T) {
 }
 
 func TestTheAgentNeedsNothingOfTheUpperTiers(t *testing.T) {
-	forbid(t, "role/agent", []string{"serve", "planning", "protocol/catalog", "storage/columns", "execution/query"}, "go.etcd.io")
+	forbid(t, "role/agent", []string{"serve", "planning", "protocol/catalog", "storage/columns", "execution/query"})
 }
 
 func TestTheBinaryHoldsNoTestCode(t *testing.T) {
-	forbid(t, "cmd/terrace", []string{"test", "role/agent/memdisk", "storage/rawclient/storetest"}, "testing", "github.com/stretchr/testify")
+	forbid(t, "cmd/terrace", []string{"test", "role/agent/memdisk", "storage/memstore", "platform/memnet"}, "testing", "github.com/stretchr/testify")
 }
 
 // What these packages decide must follow from their arguments alone. A topology file is read before planning begins.

@@ -123,7 +123,7 @@ func newCluster(t *testing.T, binary string, flags ...[]string) *cluster {
 }
 
 func (c *cluster) start(n *node) {
-	args := slices.Concat([]string{"store", "--id", n.id, "--data", n.dir, "--listen", n.address}, n.flags)
+	args := slices.Concat([]string{"raw", "--id", n.id, "--data", n.dir, "--listen", n.address}, n.flags)
 	child, err := rig.Spawn(exec.Command(c.binary, args...), n.log)
 	require.NoError(c.t, err)
 	n.Child = child

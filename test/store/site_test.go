@@ -107,7 +107,7 @@ func (s *site) logOf(p *process) string { return filepath.Join(s.dir, p.id+".log
 // start returns once the nodes are ready.
 func (s *site) start(nodes ...*process) {
 	for _, p := range nodes {
-		args := []string{"store", "--id", p.id, "--data", filepath.Join(s.dir, p.id), "--certs", s.certs(), "--listen", p.public, "--peer-listen", p.peer}
+		args := []string{"raw", "--id", p.id, "--data", filepath.Join(s.dir, p.id), "--certs", s.certs(), "--listen", p.public, "--peer-listen", p.peer}
 		var err error
 		p.Child, err = rig.Spawn(exec.Command(binary, append(args, s.flags...)...), s.logOf(p))
 		require.NoError(s.t, err)
