@@ -128,7 +128,7 @@ func (e *Engine) behindInStore(ctx context.Context, last dated, selectors []pane
 	for i, suspect := range suspects {
 		sources[i] = plan.Source(suspect.Source)
 	}
-	progress, err := evaluate.Progress(ctx, e.raw, e.follower.Catalog().SourceLabels, sources, min(at, e.clock.now().UnixMilli()), selectors...)
+	progress, err := evaluate.Progress(ctx, e.reader(), e.follower.Catalog().SourceLabels, sources, min(at, e.clock.now().UnixMilli()), selectors...)
 	if err != nil {
 		return n
 	}
@@ -151,7 +151,7 @@ func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last 
 	// Queries that come during the read go on with what there is.
 	last.asOf = now.UnixMilli()
 	e.rawCensuses.Put(key, last, len(key)+int(last.Bytes()))
-	progress, err := evaluate.ProgressOfAll(ctx, e.raw, e.follower.Catalog().SourceLabels, last.asOf, selectors...)
+	progress, err := evaluate.ProgressOfAll(ctx, e.reader(), e.follower.Catalog().SourceLabels, last.asOf, selectors...)
 	if err == nil {
 		progress = pane.KeepBacklogs(last.Behind(last.through, selectors...), progress, last.asOf)
 		last.through = now.Add(-sealDelay).UnixMilli()

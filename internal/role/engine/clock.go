@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -99,23 +98,4 @@ func (c *clock) check() error {
 		return wire.Errorf(wire.NotReady, "no other node has confirmed this engine's clock yet; try again, or check its clock and its network")
 	}
 	return nil
-}
-
-// ask returns the opinion of one more clock while this one is unconfirmed. If the two agree, that confirms it.
-func (c *clock) ask(ctx context.Context, other func(context.Context) (time.Time, error)) []time.Duration {
-	if c.confirmed.Load() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	sent := c.now()
-	theirs, err := other(ctx)
-	if err != nil {
-		return nil
-	}
-	opinion := c.opinion(sent, theirs.UnixMilli())
-	if opinion == 0 {
-		c.confirmed.Store(true)
-	}
-	return []time.Duration{opinion}
 }

@@ -62,7 +62,7 @@ func (c *collector) untilNextDemandTick() time.Duration {
 	defer c.mu.RUnlock()
 	period := leastDemandPeriod
 	for _, s := range c.shards {
-		period = max(period, time.Duration(len(s.cursor.Positions))*demandPeriodPerAgent)
+		period = max(period, time.Duration(s.agents)*demandPeriodPerAgent)
 	}
 	now := c.clock.now()
 	return now.Truncate(period).Add(period).Sub(now)
@@ -71,11 +71,11 @@ func (c *collector) untilNextDemandTick() time.Duration {
 // AwaitPanes implements query.Filling. It returns early if a round of this engine ends.
 func (e *Engine) AwaitPanes(ctx context.Context) bool {
 	e.mu.RLock()
-	before := e.vouched
+	before := e.completed
 	e.mu.RUnlock()
 	poll, cancel := context.WithTimeout(ctx, panePoll)
 	defer cancel()
-	_ = e.await(poll, func() bool { return e.vouched > before }) // Either way it is time to look again.
+	_ = e.await(poll, func() bool { return e.completed > before }) // Either way it is time to look again.
 	return ctx.Err() == nil
 }
 

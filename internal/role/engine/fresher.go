@@ -9,7 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
 
 // An engine whose rounds have stopped still draws graphs, with their age. It is not ready while another engine is fresh, so
@@ -37,7 +37,7 @@ func (c *collector) currentLag() time.Duration {
 func (c *collector) tellLag(context.Context, wire.Empty) (time.Duration, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.vouched == 0 {
+	if c.completed == 0 {
 		return max(c.lag(), readyLag), nil
 	}
 	return c.lag(), nil
@@ -53,8 +53,8 @@ func (e *Engine) watchForFresher(ctx context.Context) {
 // watchStoreWhileBehind probes the raw store from shortly before graphs fall out of date, until ctx ends.
 // Each refresh would otherwise find a frozen store for itself, which can take longer than its timeout.
 func (e *Engine) watchStoreWhileBehind(ctx context.Context) {
-	for await.Sleep(ctx, rawclient.ProbeEvery) {
-		if e.currentLag() >= readyLag-rawclient.ProbeTimeout {
+	for await.Sleep(ctx, storewatch.ProbeEvery) {
+		if e.currentLag() >= readyLag-storewatch.ProbeTimeout {
 			e.Queries.CheckStore(ctx)
 		}
 	}

@@ -23,16 +23,16 @@ import (
 // The format is described in docs/formats/columns.md.
 const (
 	manifestName  = "manifest"
-	manifestMagic = "TRCT\x03"
+	manifestMagic = "TRCT\x04"
 )
 
-// meaning names all that a summary's panes depend on, so that a disk from another cluster, whose generations have the
-// same numbers, is not believed.
+// meaning names all that a summary's panes depend on, and its plan. Another cluster's generations have the same
+// numbers, and so may this one's after a restore.
 type meaning [16]byte
 
 func meaningOf(s *plan.Summary) meaning {
 	meant := plan.Summary{
-		Kind: s.Kind, Input: s.Input, Local: s.Local, Grouping: s.Grouping, K: s.K, Leaders: s.Leaders, Scale: s.Scale, Grid: s.Grid, Reach: s.Reach,
+		PlanID: s.PlanID, Kind: s.Kind, Input: s.Input, Local: s.Local, Grouping: s.Grouping, K: s.K, Leaders: s.Leaders, Scale: s.Scale, Grid: s.Grid, Reach: s.Reach,
 	}
 	if s.Key.Partition != 0 {
 		meant.Partitions, meant.SplitBy = s.Partitions, s.SplitBy

@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// readHeads returns the head of every log.
+func (c *collector) readHeads(ctx context.Context) ([]header.Head, error) {
+	c.unanswered.CompareAndSwap(nil, new(time.Now()))
+	heads, err := c.raw.Heads(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the raw store does not answer; check that it is up: %w", err)
+	}
+	c.unanswered.Store(nil)
+	return heads, nil
+}
+
+// storeSilence returns how long the store has left calls for its heads unanswered.
+func (c *collector) storeSilence() time.Duration {
+	since := c.unanswered.Load()
+	if since == nil {
+		return 0
+	}
+	return time.Since(*since)
+}
+
+// gapsOf returns the gaps that no admin has cleared.
+func gapsOf(heads []header.Head) (gaps []query.Gap) {
+	for _, head := range heads {
+		for _, gap := range head.Gaps {
+			gaps = append(gaps, query.Gap{Gap: gap})
+		}
+	}
+	return gaps
+}
+
+// noteHeads takes in what weakens answers, whether or not the round then ends. The caller holds the lock.
+func (c *collector) noteHeads(heads []header.Head) {
+	open := gapsOf(heads)
+	isOpen := func(gap query.Gap) bool { return slices.Contains(open, query.Gap{Gap: gap.Gap}) }
+	c.gaps = append(slices.DeleteFunc(slices.Clone(c.gaps), isOpen), open...)
+
+	c.forgottenBefore = math.MinInt64
+	for _, head := range heads {
+		c.forgottenBefore = max(c.forgottenBefore, head.ForgottenBefore)
+	}
+	for l := range c.ledgers {
+		l.forgottenBefore = c.forgottenBefore
+	}
+}
+
+// closeGaps notes which gaps a complete round has found cleared, and forgets those that no pane is old enough to show.
+// The caller holds the lock.
+func (c *collector) closeGaps(heads []header.Head) {
+	oldest := c.asOf
+	for l := range c.ledgers {
+		oldest = l.oldest(oldest)
+	}
+	open := gapsOf(heads)
+	var kept []query.Gap
+	for _, gap := range c.gaps {
+		if gap.Cleared == 0 && !slices.Contains(open, gap) {
+			gap.Cleared = c.asOf
+		}
+		if gap.Cleared == 0 || oldest < gap.Cleared {
+			kept = append(kept, gap)
+		}
+	}
+	c.gaps = kept
+}

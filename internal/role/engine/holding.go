@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+)
+
+var errNotHeld = errors.New("this engine does not hold the summary")
+
+// summaryID names a summary or a partition. After a restore, a key alone may name that of another plan.
+type summaryID struct {
+	Key    pane.Key
+	PlanID uint64
+}
+
+func idOf(s *plan.Summary) summaryID { return summaryID{s.Key, s.PlanID} }
+
+func idsOf(summaries []*plan.Summary) (ids []summaryID) {
+	for _, s := range summaries {
+		if !slices.Contains(ids, idOf(s)) {
+			ids = append(ids, idOf(s))
+		}
+	}
+	return ids
+}
+
+// in returns the summary of a plan that id names, or nil. The plan may be nil too.
+func (id summaryID) in(p *plan.Plan) *plan.Summary {
+	if p == nil || p.ID != id.PlanID {
+		return nil
+	}
+	return p.Summary(id.Key)
+}
+
+// ledger returns the ledger of a summary, or nil. The caller holds the lock.
+func (c *collector) ledger(id summaryID) *ledger {
+	g := c.generations[id.Key.Generation]
+	if g == nil || g.plan.ID != id.PlanID {
+		return nil
+	}
+	return g.byKey[id.Key]
+}
+
+// Ready panes are those that a query with the default max_lag can use, with some time to spare.
+const (
+	readyLag = 50 * time.Second
+	// readyTail is the newest part of the history, which may still be on its way.
+	readyTail = 30 * time.Second
+)
+
+// holding is what an engine has of one summary.
+type holding struct {
+	Coverage pane.Coverage
+	// Ready means that the copy serves all that is asked of its generation: the whole history, or while that
+	// generation is partial, the coarse steps.
+	Ready bool
+	// Starting means that the holder is not ready itself.
+	Starting bool `cbor:",omitempty"`
+	// Clock is the holder's, by which the coverage is stated.
+	Clock int64
+	// Revisions are those of the panes that the coverage describes.
+	Revisions revisions
+	// Gaps are those that the panes may show.
+	Gaps []query.Gap `cbor:",omitempty"`
+	// panes are those that the coverage describes. They stay on the holder.
+	panes columns.Panes
+	// confirmation is the ledger's, and confirmed what it held.
+	confirmation *confirmation
+	confirmed    *holding
+	// whole and coarse say which steps of the history can be served.
+	whole, coarse bool
+}
+
+// holdings is what an engine has of some summaries at one moment.
+type holdings []holding
+
+func (all holdings) ready() bool {
+	return !slices.ContainsFunc(all, func(h holding) bool { return !h.Ready })
+}
+
+// holdings fails unless this engine holds all the summaries.
+func (c *collector) holdings(ids []summaryID) (holdings, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	all := make(holdings, len(ids))
+	for i, id := range ids {
+		l := c.ledger(id)
+		if l == nil {
+			return nil, errNotHeld
+		}
+		all[i], _ = c.holdingOf(l)
+		all[i].Clock, all[i].panes = c.clock.now().UnixMilli(), l.panes
+		all[i].confirmation, all[i].confirmed = &l.confirmation, l.confirmation.held
+		all[i].Revisions, all[i].Gaps = l.revisions, c.gaps
+	}
+	return all, nil
+}
+
+// holdingOf also returns the share of the history that can be served. The caller holds the lock.
+func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
+	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Landings: c.landingsOf(l), Settled: c.settled}
+	needed, since := l.history(c.through), c.clock.now().Add(-readyLag).UnixMilli()
+	if held := l.coarse.Intersect(pane.Set(needed)); len(held) > 0 {
+		h.Coverage.Coarse = pane.Run{Spans: held, AsOf: c.asOf}
+	}
+	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
+	lacking := pane.Set(needed).Subtract(h.Coverage.Since(since))
+	missing := lacking.Length()
+	h.whole = c.completed > 0 && missing == 0 && (l.copied.IsZero() || c.clock.at(l.copied).UnixMilli() < c.asOf)
+	if h.coarse = h.whole; len(l.coarse) > 0 && c.asOf >= since {
+		// The first pass counts for its sixth of the panes. Between stale coarse panes are gaps with no coarse step.
+		missing -= lacking.Intersect(l.coarse).Length() / 6
+		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), func(s pane.Span) bool { return pane.Grid{pane.CoarseStep}.Floor(s.To) >= s.From })
+	}
+	h.Ready = h.whole || h.coarse && c.follower.Catalog().Partial() == l.summary.Key.Generation
+	if c.completed > 0 {
+		progress = 1 - float64(missing)/float64(max(1, needed.To-needed.From+1))
+	}
+	switch problem := l.lastProblem(); {
+	case c.problem != nil:
+		h.Coverage.Problem = c.problem.Error()
+	case problem != nil && problem.Code == wire.OverBudget:
+		h.Coverage.Problem = problem.Message + "; a larger plan is being made, see terrace status"
+	case problem != nil:
+		h.Coverage.Problem = problem.Message
+	case l.history(c.through).Empty() && l.forgottenBefore+l.summary.Reach > c.through:
+		h.Coverage.Problem = fmt.Sprintf("the raw store has deleted its samples before %s, so a window that reaches back there is read from raw",
+			time.UnixMilli(l.forgottenBefore).UTC().Format(time.RFC3339))
+	case !h.whole:
+		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
+	}
+	return h, progress
+}

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// A pane has every record up to the cursors, and may have later ones. A restore can take back either. So the engine keeps
+// positions that stand for them all, from before a pane is stored until a round has confirmed them with its cut.
+// If the store lacks one, nothing says which panes it was for, and they all go.
+
+// keep adds positions to those that the next round confirms. The caller holds the lock.
+func (c *collector) keep(positions ...objectlog.Position) {
+	for _, p := range positions {
+		if !p.IsZero() && !slices.Contains(c.reflected, p) {
+			c.reflected = append(c.reflected, p)
+		}
+	}
+}
+
+// positions returns those that are kept now.
+func (c *collector) positions() []objectlog.Position {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Clone(c.reflected)
+}
+
+// positionsIn is positions, for panes that were taken in some era. It returns false if those have been dropped since.
+func (c *collector) positionsIn(era uint64) ([]objectlog.Position, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Clone(c.reflected), c.era == era
+}
+
+// confirmPositions has the store confirm the kept positions together with a cut. One or two for each log then stand for them all.
+func (c *collector) confirmPositions(ctx context.Context, cut storeapi.Cut) error {
+	layout, err := c.raw.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	asked := c.positions()
+	if slices.ContainsFunc(asked, func(p objectlog.Position) bool { return p.Store != layout.Store }) {
+		return pull.ErrorOfVerdict(objectlog.OtherStore)
+	}
+	heads, err := pull.Confirm(ctx, c.raw, cut, asked)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reflected = slices.DeleteFunc(c.reflected, func(p objectlog.Position) bool { return slices.Contains(asked, p) })
+	c.keep(heads...)
+	for log := range layout.Logs {
+		c.keep(cut[log])
+	}
+	return nil
+}
+
+// dropPanes makes the engine as one that has started on an empty disk. Only rounds call it.
+func (c *collector) dropPanes(cause error) {
+	c.log.Warn("rebuilding all summaries, since the raw store lacks writes that they may reflect", "err", cause)
+	c.update(func() {
+		c.era++
+		c.eraBegan, c.completed = time.Now(), 0
+	})
+	for _, number := range slices.Sorted(maps.Keys(c.generations)) {
+		c.discard(number)
+	}
+	c.store.Drop(func(uint64) bool { return false })
+	c.puller.Received.Clear()
+	c.update(func() { c.shards, c.reflected, c.restored, c.begun = map[int]*shard{}, nil, nil, false })
+}
+
+// reader returns the store as queries read it. Each read shows the store what this engine has seen of it. If the store
+// has gone back to a snapshot, the very first read then finds the gap.
+func (c *collector) reader() storage.Queryable {
+	return storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		options := storeapi.ReadOptions{
+			Shown:   c.positions(),
+			Observe: func(log int, view storeapi.View) { c.lastReads.Store(log, view.Position) },
+		}
+		for _, seen := range c.lastReads.Range {
+			options.Shown = append(options.Shown, seen.(objectlog.Position))
+		}
+		return c.raw.Queryable(options).Querier(from, to)
+	})
+}

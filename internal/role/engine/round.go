@@ -1,0 +1,195 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// round learns of every write acknowledged before it began, and if it does, advances as_of to that moment.
+// It goes by whatever catalog the engine has, since only the store says which shards there are.
+func (c *collector) round(ctx context.Context) error {
+	var number int
+	var sealEarly int64
+	began := c.clock.now()
+	c.update(func() {
+		c.rounds++
+		c.roundBegan, c.demanded = began.UnixMilli(), false
+		number, sealEarly = c.rounds, c.sealEarly
+	})
+	through := max(began.Add(-sealDelay).UnixMilli(), sealEarly)
+	err := c.follower.Ready()
+	if err != nil {
+		return err
+	}
+	c.adopt(ctx, c.follower.State())
+
+	bounded, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), roundTimeout)
+	defer cancel()
+	sent := c.clock.now()
+	heads, err := c.readHeads(bounded)
+	if err != nil {
+		return err
+	}
+	opinions := c.controllerOpinion()
+	if c.clock.prompt(sent) {
+		opinions = append(opinions, c.clock.opinion(sent, heads[0].Clock))
+	}
+	c.clock.confirmEarly(opinions)
+	c.update(func() { c.noteHeads(heads) })
+	cut := storeapi.CutOf(heads)
+	err = c.confirmPositions(bounded, cut)
+	if err != nil {
+		return err
+	}
+
+	defer c.censusRoom.release()
+	reports, opinions, err := c.askShards(bounded, heads, through, opinions)
+	if pull.IsLost(err) {
+		return err
+	}
+	shift := c.clock.vote(opinions)
+	if shift.Abs() > clockSlack {
+		c.roundSoon()
+		return fmt.Errorf("this engine's clock was %v off the cluster's; correcting for it", -shift.Round(time.Millisecond))
+	}
+	err = cmp.Or(err, c.clock.check())
+	if err != nil {
+		return err
+	}
+
+	absent := census.New(reports...)
+	c.update(func() {
+		c.asOf, c.completed, c.through, c.cut = began.Add(shift).UnixMilli(), number, through, cut
+		c.record(dated{c.asOf, through, absent})
+		c.closeGaps(heads)
+		c.settle()
+		c.confirm()
+		if !c.begun {
+			// What was written before the first cursors is unknown, and may be as new as this.
+			c.begun, c.written = true, max(c.written, c.asOf)
+		}
+	})
+	c.trim(through)
+	return nil
+}
+
+// controllerOpinion returns what a controller's clock makes of this engine's, or nothing if none has answered.
+func (c *collector) controllerOpinion() []time.Duration {
+	before := c.clock.now()
+	theirs, ok := c.follower.Clock()
+	if !ok {
+		return nil
+	}
+	return []time.Duration{c.clock.opinion(before, theirs.UnixMilli())}
+}
+
+// askShards brings each shard's cursor up to its log's head. It adds the aggregators' opinions of the clock to those given.
+func (c *collector) askShards(ctx context.Context, heads []header.Head, through int64, opinions []time.Duration) ([]census.Shard, []time.Duration, error) {
+	var shards []header.Shard
+	for _, head := range heads {
+		shards = append(shards, head.Shards...)
+	}
+	reports, errs := make([]census.Shard, len(shards)), make([]error, len(shards))
+	reportBytes := c.censusRoom.reserve(len(shards))
+	clocks := map[string]time.Duration{}
+	var asked sync.WaitGroup
+	for i, s := range shards {
+		asked.Go(func() {
+			sent := c.clock.now()
+			reply, aggregator, err := c.puller.Changes(ctx, pull.ShardChangesRequest{
+				Shard: s.ID, Region: s.Region, AtLeast: heads[s.ID%len(heads)].Position, After: c.after(s.ID), Stamp: c.stampOf(s.ID),
+				Through: through, ReportBytes: reportBytes,
+			})
+			errs[i] = cmp.Or(err, reply.Sources.Check())
+			if errs[i] != nil {
+				return
+			}
+			reports[i] = census.Shard{Region: s.Region, Report: reply.Sources}
+			opinion, prompt := c.clock.opinion(sent, reply.Clock), c.clock.prompt(sent)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.apply(s, aggregator, reply)
+			if prompt {
+				clocks[aggregator] = opinion
+			}
+		})
+	}
+	allOpinions := func() []time.Duration {
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		return slices.AppendSeq(slices.Clone(opinions), maps.Values(clocks))
+	}
+	// A shard that hangs must not keep a starting engine from answering. Replies after clockSlack have no vote anyway.
+	early := time.AfterFunc(clockSlack, func() { c.clock.confirmEarly(allOpinions()) })
+	asked.Wait()
+	early.Stop()
+	lost := slices.IndexFunc(errs, pull.IsLost)
+	if lost >= 0 {
+		return nil, nil, errs[lost]
+	}
+	return reports, allOpinions(), cmp.Or(errs...)
+}
+
+// after returns the cursor to ask a shard's changes from.
+func (c *collector) after(id int) *objectlog.Position {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if s := c.shards[id]; s != nil {
+		return new(s.cursor)
+	}
+	if c.begun {
+		return &objectlog.Position{} // panes were built without this shard, so all that it ever wrote is a change
+	}
+	return nil
+}
+
+// apply moves a shard's cursor and marks what its changes touch, in one step. The caller holds the lock.
+func (c *collector) apply(listed header.Shard, aggregator string, reply pull.ShardChangesReply) {
+	id := listed.ID
+	if c.shards[id] == nil {
+		c.shards[id] = &shard{}
+	}
+	if former := c.shards[id].aggregator; former != "" && former != aggregator {
+		c.log.Info("a shard has moved", "shard", id, "from", former, "to", aggregator)
+	}
+	c.shards[id].region = listed.Region
+	c.shards[id].move(aggregator, reply)
+	c.keep(reply.Cursor)
+	if len(reply.Changed) == 0 {
+		return
+	}
+	c.written = max(c.written, reply.Changed.Times().Hull().To)
+	for l := range c.ledgers {
+		l.touch(reply.Changed, c.asOf)
+	}
+}
+
+// trim frees the panes that have aged out. It keeps a minute more than coverage offers, for reads under way.
+// It also forgets those that the disk has lost, so that lanes pull them again.
+func (c *collector) trim(through int64) {
+	for l := range c.ledgers {
+		before := l.history(through - time.Minute.Milliseconds()).From
+		c.mu.Lock()
+		l.forget(pane.Span{From: math.MinInt64 / 2, To: before - 1})
+		l.revisions = l.revisions.from(before)
+		for _, lost := range c.store.Lost(l.summary.Key) {
+			l.forget(lost)
+		}
+		c.mu.Unlock()
+		c.store.Trim(l.summary, before)
+	}
+}
