@@ -1,9 +1,8 @@
 # Settings of terrace@agent.service, for a host that is not in a fleet description.
 # The keys are the flags of terrace agent. Other roles take ROLE.yaml in the same way.
-controllers: [http://127.0.0.1:8800]
 raw-url: http://127.0.0.1:8500
 
-# For a cluster on other machines, give the https addresses of their peer ports above, and:
+# For a cluster on other machines, give the https addresses of the raw nodes' peer ports above, and:
 # certs: /etc/terrace/certs
 # peer-listen: :12201
 # region: eu

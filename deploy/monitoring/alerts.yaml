@@ -48,9 +48,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} agents have lost some of what they scraped."}
       - alert: TerraceRawStoreLostWrites
-        expr: count by (job) (increase(terrace_agent_log_replays_total[30m]) > 0)
+        expr: sum by (job) (terrace_store_gaps) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} agents have sent the raw store writes again that it may have lost."}
+        annotations: {summary: "The raw store has {{ $value }} gaps. Answers that reach them warn until they are cleared."}
       - alert: TerraceRawDiskFilling
         expr: predict_linear(terrace_raw_disk_room_bytes[6h], 86400) < 0
         for: 1h

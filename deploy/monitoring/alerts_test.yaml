@@ -17,7 +17,7 @@ tests:
       - {series: 'terrace_write_requests_total{job="terrace", instance="a", code="400"}', values: 0x20 1x99}
       - {series: 'terrace_agent_scrapes_dropped_total{job="terrace", instance="a"}', values: 7x120}
       - {series: 'terrace_agent_scrapes_rejected_total{job="terrace", instance="a"}', values: 0x120}
-      - {series: 'terrace_agent_log_replays_total{job="terrace", instance="a"}', values: 1x120}
+      - {series: 'terrace_store_gaps{job="terrace", instance="r", log="0"}', values: 0x120}
       - {series: 'terrace_raw_disk_room_bytes{job="terrace", instance="r"}', values: 1000000-10x120}
       - {series: 'terrace_query_duration_seconds_bucket{job="terrace", source="summary", le="0.1"}', values: 0+100x120}
       - {series: 'terrace_query_duration_seconds_bucket{job="terrace", source="summary", le="+Inf"}', values: 0+100x120}
@@ -46,7 +46,7 @@ tests:
       - {series: 'terrace_write_requests_total{job="terrace", instance="f", code="400"}', values: 0+1x120}
       - {series: 'terrace_agent_scrapes_dropped_total{job="terrace", instance="f"}', values: 0x110 1x9}
       - {series: 'terrace_agent_scrapes_rejected_total{job="terrace", instance="f"}', values: 0x120}
-      - {series: 'terrace_agent_log_replays_total{job="terrace", instance="f"}', values: 0x110 1x9}
+      - {series: 'terrace_store_gaps{job="terrace", instance="r", log="0"}', values: 0x110 1x9}
       - {series: 'terrace_raw_disk_room_bytes{job="terrace", instance="r"}', values: 1000000-1000x120}
       - {series: 'terrace_query_duration_seconds_bucket{job="terrace", source="summary", le="0.3"}', values: 0+90x120}
       - {series: 'terrace_query_duration_seconds_bucket{job="terrace", source="summary", le="1"}', values: 0+100x120}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -64,6 +65,10 @@ func newMetrics(n *Node) *metrics {
 			node.Gauge("terrace_store_active_series", "Series of this node's logs with a sample in the last hour.", func() float64 { return float64(n.resources.Series()) }),
 			node.Gauge("terrace_store_series_limit", "Active series past which this node refuses new ones.", func() float64 { return float64(n.resources.MaxSeries()) }),
 		},
+	}
+	folder, isFolder := n.env.Bucket.(*bucket.Folder)
+	if isFolder {
+		m.gauges = append(m.gauges, node.Gauge("terrace_raw_disk_room_bytes", "Free space on the disk of the store's folder.", folder.Room))
 	}
 	// A counter that appears with its first event hides that event from rate.
 	m.takes.WithLabelValues("released")

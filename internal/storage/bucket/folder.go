@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
@@ -115,6 +117,16 @@ func (f *Folder) Close() error {
 
 // Exclusive reports whether the folder is locked against other processes.
 func (f *Folder) Exclusive() bool { return f.lock != nil }
+
+// Room returns the bytes that its disk has free, or NaN if the disk does not say.
+func (f *Folder) Room() float64 {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(f.root, &disk)
+	if err != nil {
+		return math.NaN()
+	}
+	return float64(disk.Bavail) * float64(disk.Bsize)
+}
 
 func (f *Folder) path(key string) (string, error) {
 	if !fs.ValidPath(key) || strings.Contains("/"+key, "/.") {
