@@ -99,30 +99,31 @@ func TestCephKeepsThePromisesUnderFaults(t *testing.T) {
 
 func testBucket(t *testing.T, binary string, server *buckettest.Server) {
 	l, location := newLedger(t), server.NewLocation(t)
-	var proxies []*proxy
+	var proxies []*buckettest.Front
 	var flags [][]string
 	for range 4 {
-		p := newProxy(l, server.Endpoint, location)
-		p.percent.Store(1)
+		p := server.NewFront(t, location)
+		p.Mistreat(1)
 		proxies = append(proxies, p)
-		flags = append(flags, []string{"--bucket", p.location, "--logs", "3", "--max-memory", "2GiB"})
+		flags = append(flags, []string{"--bucket", p.Location, "--logs", "3", "--max-memory", "2GiB"})
 	}
 	c := newCluster(t, binary, flags[:3]...)
 	faults := c.processFaults()
 	faults["bad links"] = func(i int, length time.Duration) {
-		proxies[i].percent.Store(60)
+		proxies[i].Mistreat(60)
 		time.Sleep(length)
-		proxies[i].percent.Store(1)
+		proxies[i].Mistreat(1)
 	}
-	faults["stalled links"] = func(i int, length time.Duration) { proxies[i].heldUntil.Store(time.Now().Add(length).UnixMilli()) }
+	faults["stalled links"] = func(i int, length time.Duration) { proxies[i].Hold(length) }
 	names := []string{"pauses", "kills", "stalled links", "stops", "pauses", "kills in a handover", "stalled links", "bad links"}
 	longest := 40 * time.Second
 	if *hurry {
 		longest = 7 * time.Second
 	}
-	startLoad(l, c).endure(proxies[3].location, longest, faults, names, func() {
+	startLoad(l, c).endure(proxies[3].Location, longest, faults, names, func() {
 		for _, p := range proxies {
-			p.percent.Store(0)
+			p.Mistreat(0)
+			t.Logf("a front mistreated %d requests", p.Mistreated())
 		}
 	})
 }

@@ -46,8 +46,8 @@ func TestANodeAtItsSeriesLimitServesAllItsLogsAfterARestart(t *testing.T) {
 func TestACrowdBehindAStalledBucketStaysUnderTheCeiling(t *testing.T) {
 	binary := build(t, shorterTimers)
 	server := buckettest.StartMinIO(t)
-	p := newProxy(newLedger(t), server.Endpoint, server.NewLocation(t))
-	n := newCluster(t, binary, []string{"--bucket", p.location, "--max-memory", "256MiB"}).nodes[0]
+	p := server.NewFront(t, server.NewLocation(t))
+	n := newCluster(t, binary, []string{"--bucket", p.Location, "--max-memory", "256MiB"}).nodes[0]
 	began := time.Now()
 	var clients sync.WaitGroup
 	for host := range 200 {
@@ -65,7 +65,7 @@ func TestACrowdBehindAStalledBucketStaysUnderTheCeiling(t *testing.T) {
 		})
 	}
 	time.Sleep(15 * time.Second)
-	p.heldUntil.Store(time.Now().Add(12 * time.Second).UnixMilli())
+	p.Hold(12 * time.Second)
 	clients.Wait()
 	assert.NoError(t, insist(t, n, scrapeOf(0, 5000, time.Now().UnixMilli())))
 	t.Logf("%d MiB at the peak", n.peak.Load())

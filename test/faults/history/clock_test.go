@@ -9,10 +9,9 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// hoursAhead sets clocks further ahead than the raw store lets a position be. A fault lasts from 15 to 70 seconds,
-// so some steps are never believed and others are.
+// hoursAhead sets clocks further ahead than any sample may be.
 func hoursAhead(whose string, victims func(*world) rig.Nodes) fault {
-	return fault{name: "set the clock of " + whose + " two hours ahead", stepsClock: true, prepare: func(w *world) harm {
+	return fault{name: "set the clock of " + whose + " two hours ahead", altered: true, prepare: func(w *world) harm {
 		nodes := victims(w)
 		return harm{begin: func() { w.signal(nodes, rig.HoursAhead) }, mend: func() { w.signal(nodes, rig.HoursBack) }}
 	}}

@@ -3,6 +3,6 @@
 //
 //	TERRACE_TEST_LONG=1 go test ./test/faults/history -v -timeout 30m -seed 7
 //
-// It needs Linux, root, and the ip and nft commands. It makes its own network and mount namespaces, and changes
+// It needs Linux, root, and the ip, nft and minio commands. It makes its own network and mount namespaces, and changes
 // nothing outside them.
 package history

@@ -17,13 +17,16 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
+// namedHarm is something that can be done to any node.
+type namedHarm struct {
+	name string
+	harm func(*world, *rig.Node) harm
+}
+
 // faults are those that do not depend on the kind of raw store.
 func faults() (all []fault) {
 	for _, role := range []string{"agent", "aggregator", "engine", "controller"} {
-		for _, f := range []struct {
-			name string
-			harm func(*world, *rig.Node) harm
-		}{
+		for _, f := range []namedHarm{
 			{"kill", killed}, {"pause", paused}, {"wipe", wiped}, {"restore", restored}, {"corrupt", corrupted},
 			{"isolate", isolated}, {"deafen", deafened}, {"mute", muted},
 		} {
@@ -31,8 +34,14 @@ func faults() (all []fault) {
 		}
 		all = append(all, clockFault(role), oneHoursAhead(role))
 	}
-	return append(slices.Concat(all, lossFaults(), identityFaults(), regionFaults(), copyFaults()),
+	return append(slices.Concat(all, identityFaults(), regionFaults(), copyFaults()),
 		sharedClock("all controllers"),
+		fault{name: "fill the leader's disk", prepare: func(w *world) harm { return controllersFull(w, w.victim("controller")) }},
+		fault{name: "fill all controllers' disks", prepare: func(w *world) harm { return controllersFull(w, w.all("controller")...) }},
+		fault{name: "a host writes straight to the store", prepare: func(w *world) harm { return straightToStore(w, 0, nil) }},
+		fault{name: "a known host turns straight to the store", prepare: func(w *world) harm { return straightToStore(w, 0, w.one("agent")) }},
+		fault{name: "load a past straight into the store", prepare: func(w *world) harm { return straightToStore(w, 30*time.Minute, nil) }},
+		fault{name: "scrape through an outage", prepare: scrapesThroughOutage},
 		fault{name: "kill all controllers", prepare: func(w *world) harm {
 			h := killedTogether(w, w.all("controller"))
 			h.noController = true
@@ -63,33 +72,16 @@ func faults() (all []fault) {
 	)
 }
 
-var embedded = storeKind{
-	start: (*world).BootEmbeddedStore,
-	faults: append(rollbackFaults("restore raw", rawRestored),
-		[]fault{
-			{name: "restore raw and the catalog", prepare: coreRestored},
-			{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w, w.one("raw"))) }},
-			{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w, w.one("raw"))) }},
-			{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
-			{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w, w.one("raw"))) }},
-			{name: "fill the raw store's disk", prepare: func(w *world) harm { return outage(w, diskFull(w, w.one("raw"))) }},
-			clockFault("raw"), oneHoursAhead("raw"), sharedClock("the store, the controllers and an agent", "raw", "agent"),
-		}...),
-}
-
-func outage(w *world, h harm) harm {
-	h.noRaw, h.during = true, func() { w.awaitUnavailable(w.all("agent")...) }
-	return h
-}
-
 func killed(w *world, n *rig.Node) harm { return killedTogether(w, rig.Nodes{n}) }
 
 func killedTogether(w *world, nodes rig.Nodes) harm {
 	return harm{down: nodes, begin: func() { w.Must(w.Stop(syscall.SIGKILL, nodes...)) }, mend: func() { w.Boot(nodes...) }}
 }
 
-func paused(w *world, n *rig.Node) harm {
-	return harm{down: rig.Nodes{n}, begin: func() { w.Must(n.Pause()) }, mend: func() { w.Must(n.Resume()) }}
+func paused(w *world, n *rig.Node) harm { return pausedTogether(w, rig.Nodes{n}) }
+
+func pausedTogether(w *world, nodes rig.Nodes) harm {
+	return harm{down: nodes, begin: func() { w.signal(nodes, syscall.SIGSTOP) }, mend: func() { w.signal(nodes, syscall.SIGCONT) }}
 }
 
 // withDisk restarts a node at once on a changed disk.
@@ -145,13 +137,13 @@ func muted(w *world, n *rig.Node) harm    { return partitioned(w, n, w.Network.D
 func deafened(w *world, n *rig.Node) harm {
 	h := partitioned(w, n, func(these, others rig.Nodes) error { return w.Network.Bar(others, these) })
 	h.down = nil
-	// Engines call each other only for the summaries that they lack, and controllers over connections that they keep.
+	// Engines call each other only for the summaries that they lack, so no packet need be dropped.
 	h.mend = func() { w.Must(w.Network.Heal()) }
 	return h
 }
 
 func clockFault(role string) fault {
-	return fault{name: "step the clock of " + role, stepsClock: true, prepare: func(w *world) harm {
+	return fault{name: "step the clock of " + role, altered: true, prepare: func(w *world) harm {
 		n, steps := w.victim(role), []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2}
 		first := w.Random.IntN(2)
 		return harm{begin: func() { w.Must(n.Signal(steps[first])) }, mend: func() { w.Must(n.Signal(steps[1-first])) }}
@@ -169,10 +161,11 @@ func controllerReplaced(w *world) harm {
 	old := w.victim("controller")
 	return harm{down: rig.Nodes{old}, begin: func() { w.Must(w.Stop(syscall.SIGKILL, old)) }, mend: func() {
 		w.Forget(old)
-		others, successor := w.all("controller"), w.Make("controller", old.Region)
+		successor := w.Make("controller", old.Region)
 		successor.ID = old.ID
 		w.Boot(successor)
-		for _, n := range others {
+		// The others restart too, so the leader changes again.
+		for _, n := range w.all("controller").Without(successor) {
 			w.Must(w.Stop(syscall.SIGTERM, n))
 			w.Boot(n)
 		}

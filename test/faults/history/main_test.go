@@ -26,7 +26,7 @@ import (
 var (
 	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
-	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Rings get two thirds as many. Each takes up to 5 GiB.")
+	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Partitioned summaries get two thirds as many.")
 	until    = flag.Duration("until", 0, "Begin no fault later than this after a store's first cluster. Each is made once before any is made twice.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
@@ -40,15 +40,9 @@ func TestMain(m *testing.M) {
 		return
 	}
 	// The namespace has no way out, so the modules are fetched first.
-	packages := map[string]string{"../../..": "./cmd/..."}
-	if os.Getenv("TERRACE_TEST_CORTEX") == "1" {
-		packages["../../cortex"] = "tool"
-	}
-	for module, pattern := range packages {
-		if out, err := exec.Command("go", "-C", module, "list", "-deps", pattern).CombinedOutput(); err != nil {
-			fmt.Printf("cannot fetch the modules: %v: %s", err, out)
-			os.Exit(1)
-		}
+	if out, err := exec.Command("go", "-C", "../../..", "list", "-deps", "./cmd/...").CombinedOutput(); err != nil {
+		fmt.Printf("cannot fetch the modules: %v: %s", err, out)
+		os.Exit(1)
 	}
 	if err := rig.Isolate(); err != nil {
 		fmt.Println(err)
@@ -69,9 +63,14 @@ func (e episode) String() string {
 	return e.name
 }
 
-func TestEmbeddedStore(t *testing.T) {
+func TestFolder(t *testing.T) {
 	t.Parallel()
-	checkHistories(t, embedded)
+	checkHistories(t, onFolder)
+}
+
+func TestBucket(t *testing.T) {
+	t.Parallel()
+	checkHistories(t, onBucket)
 }
 
 // Every tier's nodes fail while summaries are split over the engines.
@@ -79,7 +78,7 @@ func TestPartitionedSummaries(t *testing.T) {
 	t.Parallel()
 	kind := storeKind{general: regexp.MustCompile(`engine|aggregator|merger|agent|backlog`), start: func(w *world) {
 		w.Partitioned = true
-		embedded.start(w)
+		onFolder.start(w)
 	}}
 	checkHistories(t, kind)
 }
@@ -103,13 +102,13 @@ func checkHistories(t *testing.T, kind storeKind) {
 		rollouts atomic.Int64
 		running  sync.WaitGroup
 	)
-	n, anyStep := min(*clusters, len(todo.episodes)), slices.ContainsFunc(todo.episodes, func(e episode) bool { return e.stepsClock })
+	n, anyAltered := min(*clusters, len(todo.episodes)), slices.ContainsFunc(todo.episodes, func(e episode) bool { return e.altered })
 	if kind.general != nil {
 		n = min(n, (2**clusters+2)/3) // for fewer faults
 	}
 	for i := range n {
-		// Every other cluster runs the binary as it is shipped, whose clock cannot be stepped.
-		seeds, steps := rand.New(rand.NewPCG(random.Uint64(), 0)), anyStep && i%2 == 0
+		// Every other cluster runs the binary as it is shipped.
+		seeds, altered := rand.New(rand.NewPCG(random.Uint64(), 0)), anyAltered && i%2 == 0
 		// The clusters mostly wait, so they are not held to the limit on parallel tests.
 		running.Go(func() {
 			for turn := 0; ; turn++ {
@@ -118,17 +117,17 @@ func checkHistories(t *testing.T, kind storeKind) {
 					t.Logf("%s memory is short, so one cluster fewer runs", time.Now().Format(time.TimeOnly))
 					return
 				}
-				first, ok := todo.next(steps)
+				first, ok := todo.next(altered)
 				if !ok {
 					return
 				}
 				t.Run(fmt.Sprintf("%d.%d", i, turn), func(t *testing.T) {
-					w := newWorld(t, seeds.Uint64(), kind, steps)
+					w := newWorld(t, seeds.Uint64(), kind, altered)
 					defer func() { rollouts.Add(int64(w.rollouts)) }()
 					w.Live(&total, func() {
 						w.play(first)
 						for played := 1; played < faultsPerCluster && !shortOfMemory(t); played++ {
-							if e, ok := todo.next(steps); ok {
+							if e, ok := todo.next(altered); ok {
 								w.play(e)
 							}
 						}
@@ -175,10 +174,10 @@ func newAgenda(all []fault, chosen *regexp.Regexp, random *rand.Rand) *agenda {
 }
 
 // next takes the first episode that a cluster can play.
-func (a *agenda) next(canStepClock bool) (e episode, ok bool) {
+func (a *agenda) next(altered bool) (e episode, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	i := slices.IndexFunc(a.episodes, func(e episode) bool { return canStepClock || !e.stepsClock })
+	i := slices.IndexFunc(a.episodes, func(e episode) bool { return altered || !e.altered })
 	if i < 0 || *until > 0 && time.Since(a.began) > *until {
 		return e, false
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -40,7 +40,7 @@ type pair struct {
 
 	mu sync.Mutex
 	// sent and acknowledged have the samples of each series, from both replicas.
-	sent, acknowledged [pairSeries][]rawclient.Sample
+	sent, acknowledged [pairSeries][]series.Sample
 }
 
 // newPair starts both replicas with five minutes of history, and plans a query of their counters.
@@ -78,22 +78,22 @@ func (p *pair) start(replica int, from time.Time) {
 }
 
 // send is one queue. It sends all that is due in one request, and tries the agents in turn until one takes it.
-func (p *pair) send(ctx context.Context, replica, series int, from time.Time) {
-	name := labels.FromStrings("__name__", "paired_total", "__replica__", fmt.Sprint(replica), "host", p.host, "series", fmt.Sprint(series))
-	next, turn := from.Truncate(pairInterval).Add(pairInterval).UnixMilli()+int64(replica*secondPhase), replica+series
+func (p *pair) send(ctx context.Context, replica, all int, from time.Time) {
+	name := labels.FromStrings("__name__", "paired_total", "__replica__", fmt.Sprint(replica), "host", p.host, "series", fmt.Sprint(all))
+	next, turn := from.Truncate(pairInterval).Add(pairInterval).UnixMilli()+int64(replica*secondPhase), replica+all
 	// The queues' delays differ, so that each replica is ahead on some series.
-	delay := time.Duration((replica+series)%2) * 1500 * time.Millisecond
+	delay := time.Duration((replica+all)%2) * 1500 * time.Millisecond
 	for await.Sleep(ctx, time.Until(time.UnixMilli(next))+delay) {
-		var samples []rawclient.Sample
+		var samples []series.Sample
 		for ; next <= time.Now().UnixMilli(); next += pairInterval.Milliseconds() {
-			samples = append(samples, rawclient.Sample{T: next, F: float64(next-int64(replica*secondDelay)) / 1000})
+			samples = append(samples, series.Sample{T: next, F: float64(next-int64(replica*secondDelay)) / 1000})
 		}
-		p.note(&p.sent[series], samples)
+		p.note(&p.sent[all], samples)
 		for taken := false; !taken; {
 			agents := *p.agents.Load()
 			turn++
-			if taken = p.w.Write(agents[turn%len(agents)], rawclient.Series{Labels: name, Samples: samples}).Taken(); taken {
-				p.note(&p.acknowledged[series], samples)
+			if taken = p.w.Write(agents[turn%len(agents)], series.Series{Labels: name, Samples: samples}).Taken(); taken {
+				p.note(&p.acknowledged[all], samples)
 			} else if !await.Sleep(ctx, 200*time.Millisecond) {
 				return
 			}
@@ -101,7 +101,7 @@ func (p *pair) send(ctx context.Context, replica, series int, from time.Time) {
 	}
 }
 
-func (p *pair) note(list *[]rawclient.Sample, samples []rawclient.Sample) {
+func (p *pair) note(list *[]series.Sample, samples []series.Sample) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	*list = append(*list, samples...)
@@ -114,9 +114,9 @@ func (p *pair) awaitScrapes() {
 	p.w.Await("the pair's writes are acknowledged", func() error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		for series, samples := range p.acknowledged {
-			if !slices.ContainsFunc(samples, func(s rawclient.Sample) bool { return s.T >= wanted }) {
-				return fmt.Errorf("series %d has had %d of %d samples acknowledged", series, len(samples), len(p.sent[series]))
+		for all, samples := range p.acknowledged {
+			if !slices.ContainsFunc(samples, func(s series.Sample) bool { return s.T >= wanted }) {
+				return fmt.Errorf("series %d has had %d of %d samples acknowledged", all, len(samples), len(p.sent[all]))
 			}
 		}
 		return nil
@@ -133,19 +133,19 @@ func (p *pair) judge() {
 	stored, err := p.w.fromRaw(fmt.Sprintf("paired_total{host=%q}", p.host))
 	p.w.Must(err)
 	require.Len(t, stored, pairSeries, "the replicas must count once")
-	for series := range pairSeries {
-		want := map[string]string{"__name__": "paired_total", "host": p.host, "series": fmt.Sprint(series)}
+	for all := range pairSeries {
+		want := map[string]string{"__name__": "paired_total", "host": p.host, "series": fmt.Sprint(all)}
 		i := slices.IndexFunc(stored, func(s check.Series) bool { return assert.ObjectsAreEqual(want, s.Metric) })
 		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
 		points := stored[i].Values
 		for j, point := range points {
-			require.Contains(t, p.sent[series], rawclient.Sample{T: point.T, F: point.V}, "%v has a sample that was never sent", want)
+			require.Contains(t, p.sent[all], series.Sample{T: point.T, F: point.V}, "%v has a sample that was never sent", want)
 			if j > 0 {
 				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
 				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
 			}
 		}
-		for _, sample := range p.acknowledged[series] {
+		for _, sample := range p.acknowledged[all] {
 			reach := interval
 			if sample.T > points[len(points)-1].T { // Both stopped at once, and the leader may not have sent its last scrape.
 				reach += secondPhase
@@ -163,18 +163,18 @@ func (p *pair) judge() {
 }
 
 // judgeEachReplica checks that the store has every sample of a series that was acknowledged, and none that was never sent.
-func (p *pair) judgeEachReplica(series int) {
-	copies, err := p.w.fromRaw(fmt.Sprintf(`paired_total{host=%q,series="%d",__replica__!=""}`, p.host, series))
+func (p *pair) judgeEachReplica(all int) {
+	copies, err := p.w.fromRaw(fmt.Sprintf(`paired_total{host=%q,series="%d",__replica__!=""}`, p.host, all))
 	p.w.Must(err)
 	require.Len(p.w.T, copies, len(p.ends))
-	var stored []rawclient.Sample
+	var stored []series.Sample
 	for _, c := range copies {
 		for _, point := range c.Values {
-			stored = append(stored, rawclient.Sample{T: point.T, F: point.V})
+			stored = append(stored, series.Sample{T: point.T, F: point.V})
 		}
 	}
-	require.Subset(p.w.T, stored, p.acknowledged[series])
-	require.Subset(p.w.T, p.sent[series], stored)
+	require.Subset(p.w.T, stored, p.acknowledged[all])
+	require.Subset(p.w.T, p.sent[all], stored)
 }
 
 // replicasDie kills each replica in turn, so one of them is the leader. It comes back without the scrapes that it missed.

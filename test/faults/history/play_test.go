@@ -16,8 +16,9 @@ import (
 type fault struct {
 	name string
 	// prepare chooses the victims, before any rollout begins.
-	prepare    func(*world) harm
-	stepsClock bool
+	prepare func(*world) harm
+	// altered says that it needs the build whose clock can be stepped, and whose logs soon cut blocks.
+	altered bool
 }
 
 // harm says how to make a fault and mend it, and what may stop working meanwhile. All else must go on.
@@ -28,12 +29,8 @@ type harm struct {
 	mend   func()
 	// down are the nodes that need not answer clients, and cut are those that need not take part in summaries.
 	down, cut rig.Nodes
-	// restarting are down only for a moment, as the fault is mended.
-	restarting rig.Nodes
 	// noRaw, noWrites, noSummaries and noController name what the whole cluster is without.
 	noRaw, noWrites, noSummaries, noController bool
-	// mayLose says that the raw store may have lost acknowledged samples. Until agents have sent them again, it may be taken for absent.
-	mayLose bool
 	// keepsPlan says that the fault must make no generation.
 	keepsPlan bool
 }
@@ -44,9 +41,16 @@ func call(step func()) {
 	}
 }
 
+func inOrder(steps ...func()) func() {
+	return func() {
+		for _, step := range steps {
+			call(step)
+		}
+	}
+}
+
 // play makes one fault, and keeps it up until all that it should spare has been seen to work.
 func (w *world) play(e episode) {
-	w.lossFrom = time.Time{}
 	h := e.prepare(w)
 	well := w.Nodes.Without(slices.Concat(h.down, h.cut)...)
 	if len(well.Of("engine")) == 0 {
@@ -74,7 +78,7 @@ func (w *world) play(e episode) {
 	began := time.Now()
 	w.faultBegan = began
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
-	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: slices.Concat(h.down, h.restarting).URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
+	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
 	h.begin()
 	if e.rollout && !installFirst {
 		install()
@@ -96,14 +100,11 @@ func (w *world) play(e episode) {
 
 	w.T.Logf("%s mending", time.Now().Format(time.TimeOnly))
 	call(h.mend)
-	if h.mayLose {
-		w.awaitWholeStore(time.Now())
-	}
 	w.AwaitReady(w.Nodes...)
 	mended := time.Now()
 	w.awaitWrites(mended.Add(-15*time.Second), everyHost)
 	over()
-	// An agent on an old disk needs the controller for its first write, so the next fault waits for that.
+	// The next fault waits until an agent that was down has taken a new write.
 	w.awaitWrites(mended, using(h.down...))
 	if h.keepsPlan {
 		assert.LessOrEqual(w.T, w.newestGeneration(w.Nodes), installed, "%s made a generation", e)

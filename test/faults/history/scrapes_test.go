@@ -90,21 +90,9 @@ func scrapesThroughOutage(w *world) harm {
 		restartStore()
 		back := time.Now()
 		w.Must(cluster.AwaitUntil(back.Add(mendWithin), "the scrapes of the outage are stored", func() error { return stored(w.RawQuery, back) }))
-		// Engines refuse raw reads while a loss waits for a destroyed agent, and then warn of it.
-		if h.mayLose {
-			w.awaitWholeStore(back)
-		}
 		w.Must(cluster.AwaitUntil(back.Add(mendWithin), "an engine has the scrapes of the outage", func() error { return stored(w.Engines()[0], back) }))
 	}
 	return h
-}
-
-// storeKilled kills the embedded store, or all of a single ring.
-func storeKilled(w *world) harm {
-	if len(w.Rings) == 0 {
-		return killed(w, w.one("raw"))
-	}
-	return replicasKilled(w.Rings[0], []int{0, 1, 2})
 }
 
 // fromRaw returns the last hour of the series that a selector matches.

@@ -30,12 +30,17 @@ type storeKind struct {
 type world struct {
 	*trial.World
 	// rollouts counts the faults that met a generation that was still staged.
-	rollouts int
-	// agentsDestroyed counts those that went for good, with their disks.
-	agentsDestroyed int
-	faultBegan      time.Time
-	// lossFrom is the moment that the present fault takes the store back to, and wroteStraight when a host last wrote past the agents.
-	lossFrom, wroteStraight time.Time
+	rollouts   int
+	faultBegan time.Time
+	// savedGeneration is the newest in the backup of the present loss, and followed ends that loss in the diary.
+	savedGeneration uint64
+	followed        func()
+}
+
+// earlyCuts has a log cut blocks each minute. No flag sets that, and few clusters live for the usual half hour.
+var earlyCuts = rig.Edit{
+	Package: "github.com/pellucid-freight/terrace/internal/storage/samplelog", File: "log.go",
+	Old: "c.CutEvery, 30*time.Minute)", New: "c.CutEvery, time.Minute)",
 }
 
 var stepped struct {
@@ -44,14 +49,14 @@ var stepped struct {
 	err    error
 }
 
-func newWorld(t *testing.T, seed uint64, kind storeKind, stepsClock bool) *world {
+func newWorld(t *testing.T, seed uint64, kind storeKind, altered bool) *world {
 	tr := trial.New(t, fleet.Model{Seed: seed, Series: 200, Services: 20, Late: 0.01}, *keep)
 	tr.Rivals = true
 	w := &world{World: trial.NewWorld(tr, cluster.Binary(t, "terrace"))}
 	w.Extras = true
-	if stepsClock {
+	if altered {
 		stepped.once.Do(func() {
-			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary))
+			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary), earlyCuts)
 		})
 		w.Must(stepped.err)
 		w.Binary = stepped.binary
@@ -70,7 +75,7 @@ func (w *world) one(role string) *rig.Node { return w.pick(w.all(role)) }
 // another picks a different node of the same role.
 func (w *world) another(n *rig.Node) *rig.Node { return w.pick(w.all(n.Role).Without(n)) }
 
-// victim picks a node of a role: of the controllers the leader, and of the agents one that has a live host.
+// victim picks a node of a role: of the controllers the leader, and of the agents and raw nodes one that has a live host.
 func (w *world) victim(role string) *rig.Node {
 	switch role {
 	case "controller":
@@ -78,6 +83,8 @@ func (w *world) victim(role string) *rig.Node {
 		return w.Nodes.Where(func(n *rig.Node) bool { return n.ID == leader })[0]
 	case "agent":
 		return w.liveHost().Agents()[0]
+	case "raw":
+		return w.ownerOf(w.liveHost())
 	default:
 		return w.one(role)
 	}
@@ -96,7 +103,6 @@ func (w *world) region(name string) rig.Nodes {
 func (w *world) destroy(agent *rig.Node) {
 	w.Must(w.Stop(syscall.SIGKILL, agent))
 	w.Forget(agent)
-	w.agentsDestroyed++
 }
 
 // awaitWrites waits until each live host that passes a test has had a batch acknowledged that it first sent after a time.

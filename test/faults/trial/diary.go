@@ -17,10 +17,8 @@ type Diary struct {
 	mu      sync.Mutex
 	excuses []*Excuse
 	// calmSince is when the last fault was mended and terrace wait had returned.
-	calmSince time.Time
-	// agentsOnly says that no sender has written past the agents so far.
-	agentsOnly  bool
-	doubts      []Doubt
+	calmSince   time.Time
+	losses      []*loss
 	generations map[uint64]*generation
 	restores    []*restore
 	statuses    int
@@ -61,7 +59,7 @@ func (d *Diary) Begin(x Excuse) (mended func()) {
 	}
 }
 
-// CatalogRestored notes that the controllers have gone back to a backup, in which a generation was the newest.
+// CatalogRestored notes that the catalog has gone back to a backup, in which a generation was the newest.
 // The numbers after it will be given out again, so what was noted of them holds only until every engine has followed.
 func (d *Diary) CatalogRestored(newest uint64) (followed func()) {
 	d.mu.Lock()
@@ -85,12 +83,6 @@ func (d *Diary) generationAt(number uint64, at int64) *generation {
 		}
 	}
 	return d.generations[number]
-}
-
-func (d *Diary) setAgentsOnly(only bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.agentsOnly = only
 }
 
 // Calm notes that every planned query must from now on be served from summaries.
@@ -121,8 +113,7 @@ func (d *Diary) Statuses() int {
 	return d.statuses
 }
 
-// NoteStatus takes a status that was asked for at a time, and fails the test if a node is over its budget or its ceiling,
-// or if an agent's writes pass for direct ones.
+// NoteStatus takes a status that was asked for at a time, and fails the test if a node is over its budget or its ceiling.
 func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -145,12 +136,6 @@ func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 		}
 		if tier.Process.Ceiling > 0 && tier.Process.Used > tier.Process.Ceiling {
 			t.Errorf("a node is over its ceiling: %+v", tier)
-		}
-	}
-	for _, p := range status.Problems {
-		if p.Code == "direct_writes" && d.agentsOnly {
-			t.Errorf("%s: all writes went through agents, and yet %s", asked.Format(time.TimeOnly), p.Message)
-			d.agentsOnly = false // Every later status would repeat it.
 		}
 	}
 }

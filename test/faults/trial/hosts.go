@@ -28,8 +28,6 @@ type Host struct {
 	trial *Trial
 	route atomic.Pointer[route]
 	turn  atomic.Int64
-	// optionalUntil is 0 unless the host writes past the agents. Its writes count as acknowledged no sooner, in Unix microseconds.
-	optionalUntil atomic.Int64
 	// leave ends the live writes. It is nil unless they are running.
 	leave atomic.Pointer[func()]
 }
@@ -56,14 +54,9 @@ func (tr *Trial) EnlistUnlabelled(start time.Time, agents ...*rig.Node) *Host {
 	return tr.enlist(fleet.WriterConfig{From: fleet.Unlabelled, Protocol: fleet.Mixed, Start: start}, agents)
 }
 
-// EnlistDirect makes a host that writes straight to a raw store. No agent acknowledges its writes,
-// so answers may reflect them or not until takenIn is called.
-func (tr *Trial) EnlistDirect(start time.Time, store func(hostName string) *rig.Node) (h *Host, takenIn func()) {
-	tr.setAgentsOnly(false)
-	h = tr.enlist(fleet.WriterConfig{Protocol: fleet.V1, Once: true, Start: start}, nil)
-	h.SendTo(store(fleet.HostName(h.Number)))
-	h.optionalUntil.Store(math.MaxInt64 - 1)
-	return h, func() { h.optionalUntil.Store(time.Now().UnixMicro()) }
+// EnlistDirect makes a host that writes straight to a raw node.
+func (tr *Trial) EnlistDirect(start time.Time, raw *rig.Node) *Host {
+	return tr.enlist(fleet.WriterConfig{Protocol: fleet.V1, Once: true, Start: start}, rig.Nodes{raw})
 }
 
 // enlist makes a host with the next number, unless the configuration has one.
@@ -110,13 +103,7 @@ func (tr *Trial) Record() *fleet.Record {
 		record.Until = time.Now().UnixMicro()
 	}
 	for _, h := range tr.Hosts() {
-		own := h.record()
-		for i, batch := range own.Batches {
-			if batch.Acked != 0 {
-				own.Batches[i].Acked = max(batch.Acked, h.optionalUntil.Load())
-			}
-		}
-		record.Hosts = append(record.Hosts, own)
+		record.Hosts = append(record.Hosts, h.record())
 	}
 	return record
 }
@@ -187,7 +174,7 @@ func (h *Host) GoLive() {
 			h.trial.T.Error(err)
 		}
 	})
-	if h.trial.Rivals && h.optionalUntil.Load() == 0 {
+	if h.trial.Rivals {
 		running.Go(func() { h.rival(ctx) })
 	}
 	h.leave.Store(new(func() {

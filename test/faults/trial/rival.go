@@ -3,7 +3,6 @@ package trial
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -11,8 +10,9 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
@@ -39,10 +39,11 @@ func (h *Host) rival(ctx context.Context) {
 	}
 }
 
-// Settled returns the scrapes that a rival may contradict.
+// Settled returns the scrapes that a rival may contradict. Those that the store may have lost are left out until it has them
+// again, since it alone judges conflicts, and takes writes meanwhile.
 func (h *Host) Settled() (first, last int64) {
 	record := h.record()
-	return record.First, min(record.AckedBefore(math.MaxInt64), h.trial.Model.Clock(h.Number).Scrape(time.Now().Add(-settledAfter).UnixMilli()))
+	return record.First, min(record.AckedBefore(h.trial.safeBefore().UnixMicro()), h.trial.Model.Clock(h.Number).Scrape(time.Now().Add(-settledAfter).UnixMilli()))
 }
 
 // Contradict sends an agent another value for a settled scrape, and fails the test if it is taken. It returns an error if the agent did not decide.
@@ -52,15 +53,15 @@ func (h *Host) Contradict(ctx context.Context, agent *rig.Node, scrape int64) er
 		return nil
 	}
 	all := model.Series(scrape, scrape)
-	series := all[slices.IndexFunc(all, func(s fleet.Series) bool { return s.Labels.Get("__name__") == contested })].Labels
-	body := rawclient.Encode([]rawclient.Series{{Labels: series, Samples: []rawclient.Sample{{T: model.Time(scrape), F: -1}}}})
+	batch := all[slices.IndexFunc(all, func(s fleet.Series) bool { return s.Labels.Get("__name__") == contested })].Labels
+	body := remotewrite.Encode([]series.Series{{Labels: batch, Samples: []series.Sample{{T: model.Time(scrape), F: -1}}}})
 	switch reply := post(ctx, agent, versionOne(), body); {
 	case reply.Undecided():
 		return errors.New(reply.Text)
 	case reply.Status == http.StatusBadRequest && strings.Contains(reply.Text, contested) && strings.Contains(reply.Text, "a different value is already stored"):
 		h.Contradicted.Add(1)
 	default:
-		h.trial.T.Errorf("%s: %s answered a second value for %s at %d with %s", time.Now().Format(time.TimeOnly), agent.ID, series, model.Time(scrape), reply)
+		h.trial.T.Errorf("%s: %s answered a second value for %s at %d with %s", time.Now().Format(time.TimeOnly), agent.ID, batch, model.Time(scrape), reply)
 	}
 	return nil
 }

@@ -6,7 +6,6 @@
 package trial
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,24 +58,8 @@ func New(t *testing.T, model fleet.Model, keep string) *Trial {
 	return tr
 }
 
-// Audit is Inspect for a store that must also answer its users.
+// Audit reads back every sample sent so far from the base URL of the raw store's own query API. It fails unless all is right.
 func (tr *Trial) Audit(rawQuery string) (*check.AuditReport, error) {
-	audit, err := tr.Inspect(rawQuery)
-	return audit, cmp.Or(err, tr.AskStore(rawQuery))
-}
-
-// AskStore fails unless each ring answers a user's query.
-func (tr *Trial) AskStore(rawQuery string) error {
-	for ring := range strings.SplitSeq(rawQuery, ";") {
-		if _, err := tr.Ask(ring, load.Instant("count(up)", time.Now())); err != nil {
-			return fmt.Errorf("the raw store refuses a user: %w", err)
-		}
-	}
-	return nil
-}
-
-// Inspect reads back every sample sent so far from the base URL of the raw store's own query API. It fails unless all is right.
-func (tr *Trial) Inspect(rawQuery string) (*check.AuditReport, error) {
 	audit, err := check.Audit(context.WithoutCancel(tr.T.Context()), tr.Record(), rawQuery, 1)
 	if err == nil && !audit.AllRight() {
 		err = fmt.Errorf("the raw store does not hold what was acknowledged:\n%s", audit)

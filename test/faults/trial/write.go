@@ -8,7 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
@@ -55,8 +56,8 @@ func post(ctx context.Context, to *rig.Node, header http.Header, body []byte) Re
 }
 
 // Write sends an agent good samples from outside the hosts' record, once. A refusal for good fails the test.
-func (tr *Trial) Write(agent *rig.Node, series ...rawclient.Series) Reply {
-	return tr.postGood(agent, versionOne(), rawclient.Encode(series))
+func (tr *Trial) Write(agent *rig.Node, series ...series.Series) Reply {
+	return tr.postGood(agent, versionOne(), remotewrite.Encode(series))
 }
 
 // versionOne returns the header of a request in Remote Write 1.0.

@@ -380,17 +380,6 @@ func TestRolloutTimesTheGenerations(t *testing.T) {
 `, checkAll(t, record, DefaultOptions(), answers...).Rollout(installed))
 }
 
-func TestAuditReadsEveryRing(t *testing.T) {
-	full, empty := newPrometheus(t, end), newPrometheus(t, end.Add(-time.Hour))
-	for urls, want := range map[string]bool{empty.url: false, empty.url + ";" + full.url: true} {
-		report, err := Survey(t.Context(), full.writer.Record(), urls)
-		require.NoError(t, err)
-		require.Equal(t, want, report.AllRight(), report)
-	}
-	_, err := Survey(t.Context(), full.writer.Record(), full.url+";"+full.url)
-	require.ErrorContains(t, err, "two rings")
-}
-
 func TestAllRightNeedsAComparedValue(t *testing.T) {
 	p := newPrometheus(t, end)
 	for name, c := range map[string]struct {

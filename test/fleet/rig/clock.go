@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,30 +48,23 @@ func init() {
 // HoursAhead and HoursBack are the real-time signals that step such a clock by two hours.
 const HoursAhead, HoursBack = syscall.Signal(40), syscall.Signal(41)
 
+// Edit replaces some text in one file of a package, for one build.
+type Edit struct{ Package, File, Old, New string }
+
 // BuildWithSteppedClock builds a terrace whose clock goes five minutes ahead at each SIGUSR1, and back at each SIGUSR2.
 // It returns the binary's path in a folder. The working directory must be inside the repository.
-func BuildWithSteppedClock(ctx context.Context, dir string) (string, error) {
-	return BuildStepped(ctx, dir, ".", "github.com/pellucid-freight/terrace/cmd/terrace")
-}
-
-// BuildStepped does the same for any program of the module in a folder. The arguments are those of go build.
-func BuildStepped(ctx context.Context, dir, module string, args ...string) (string, error) {
-	out, err := Command(ctx, "go", "list", "-f", "{{.Dir}}", "time", "os/signal")
-	if err != nil {
-		return "", err
-	}
-	timeDir, signalDir, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
-	source, err := os.ReadFile(filepath.Join(timeDir, "time.go"))
-	if err != nil || !strings.Contains(string(source), clockRead) {
-		return "", errors.Join(err, errors.New("time.Now is not as expected; bring clockRead up to date"))
-	}
+func BuildWithSteppedClock(ctx context.Context, dir string, more ...Edit) (string, error) {
 	replace := map[string]string{}
-	for path, text := range map[string]string{
-		filepath.Join(timeDir, "time.go"):      strings.Replace(string(source), clockRead, clockRead+"\tsec += OffsetSeconds.Load()\n", 1),
-		filepath.Join(timeDir, "offset.go"):    offsetSource,
-		filepath.Join(signalDir, "stepped.go"): signalSource,
-	} {
-		replace[path] = filepath.Join(dir, filepath.Base(path))
+	for i, edit := range append([]Edit{
+		{"time", "time.go", clockRead, clockRead + "\tsec += OffsetSeconds.Load()\n"},
+		{"time", "offset.go", "", offsetSource},
+		{"os/signal", "stepped.go", "", signalSource},
+	}, more...) {
+		path, text, err := edit.apply(ctx)
+		if err != nil {
+			return "", err
+		}
+		replace[path] = filepath.Join(dir, fmt.Sprintf("%d-%s", i, edit.File))
 		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
 			return "", err
 		}
@@ -80,6 +74,20 @@ func BuildStepped(ctx context.Context, dir, module string, args ...string) (stri
 	if err = errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
 		return "", err
 	}
-	_, err = Command(ctx, "go", append([]string{"build", "-C", module, "-overlay", overlay, "-o", binary}, args...)...)
+	_, err = Command(ctx, "go", "build", "-overlay", overlay, "-o", binary, "github.com/pellucid-freight/terrace/cmd/terrace")
 	return binary, err
+}
+
+// apply returns the path and the new text of the file. An edit with no Old makes a new file.
+func (e Edit) apply(ctx context.Context) (path, text string, _ error) {
+	dir, err := Command(ctx, "go", "list", "-f", "{{.Dir}}", e.Package)
+	path = filepath.Join(strings.TrimSpace(string(dir)), e.File)
+	if err != nil || e.Old == "" {
+		return path, e.New, err
+	}
+	source, err := os.ReadFile(path)
+	if err == nil && !strings.Contains(string(source), e.Old) {
+		err = fmt.Errorf("%s no longer has %q; bring the edit up to date", path, e.Old)
+	}
+	return path, strings.Replace(string(source), e.Old, e.New, 1), err
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// DirectWrite is the query string with which the embedded raw store takes samples that pass no agent.
+// DirectWrite is the query string with which a raw node takes samples that pass no agent.
 const DirectWrite = "?direct=true"
 
 // Node is one process of Terrace, through all its restarts.

@@ -22,6 +22,8 @@ type Site struct {
 	// Binary is that of the nodes added from now on. StoreFlags point a node at the raw store.
 	Binary     string
 	StoreFlags []string
+	// MoreFlags, unless nil, is asked at each start of a node.
+	MoreFlags func(*Node) []string
 	// Network is nil unless the process is isolated.
 	Network *Network
 
@@ -68,18 +70,16 @@ func (s *Site) address(n *Node) string {
 
 func (s *Site) args(n *Node) []string {
 	args := []string{n.Role, "--id", n.ID, "--data", string(n.Disk), "--listen", s.address(n) + ":9000", "--region", n.Region}
-	controllers := s.Nodes.Of("controller")
+	if s.MoreFlags != nil {
+		args = append(args, s.MoreFlags(n)...)
+	}
 	switch n.Role {
 	case "raw":
 		return args
 	case "controller":
-		var replicas []string
-		for _, c := range controllers {
-			replicas = append(replicas, c.ID+"=http://"+s.address(c)+":9001")
-		}
-		return slices.Concat(args, s.StoreFlags, []string{"--cluster", strings.Join(replicas, ",")})
+		return slices.Concat(args, s.StoreFlags)
 	default:
-		return slices.Concat(args, s.StoreFlags, []string{"--controllers", strings.Join(controllers.URLs(), ",")})
+		return slices.Concat(args, s.StoreFlags, []string{"--controllers", strings.Join(s.Nodes.Of("controller").URLs(), ",")})
 	}
 }
 

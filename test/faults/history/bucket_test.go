@@ -1,0 +1,212 @@
+//go:build linux
+
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// onBucket is a store of several logs and raw nodes. Its server is never killed, since MinIO can lose objects then.
+var onBucket = storeKind{
+	start: func(w *world) {
+		w.BootBucket()
+		w.AwaitShares()
+	},
+	faults: withBlocksToo(slices.Concat(
+		takeoverFaults(), storeFaults(), backupFaults(),
+		rollbackFaults("restore a backup", backupRestored), rollbackFaults("restore some logs", someLogsRestored),
+		[]fault{
+			{name: "kill all raw nodes", prepare: func(w *world) harm { return outage(w, storeKilled(w)) }},
+			{name: "pause all raw nodes", prepare: func(w *world) harm { return outage(w, pausedTogether(w, w.all("raw"))) }},
+			{name: "stall the bucket", prepare: bucketStalled},
+			{name: "mistreat requests to the bucket", prepare: requestsMistreated},
+			{name: "stop an owner", prepare: ownerStopped},
+			{name: "add a raw node", prepare: rawAdded},
+			{name: "fill an owner's disk", prepare: func(w *world) harm { return diskFull(w, w.victim("raw")) }},
+			{name: "restore an owner's disk", prepare: func(w *world) harm {
+				h := restored(w, w.victim("raw"))
+				h.noRaw = true
+				return h
+			}},
+		})),
+}
+
+// takeoverFaults cost an owner its logs. Most stay up until other nodes serve those.
+func takeoverFaults() (all []fault) {
+	for _, f := range []namedHarm{
+		{"kill", killed}, {"pause", paused}, {"isolate", isolated}, {"deafen", deafened}, {"mute", muted}, {"cut the bucket off from", cutOffFromBucket},
+	} {
+		all = append(all, fault{name: f.name + " an owner", prepare: func(w *world) harm { return w.depose(w.victim("raw"), f.harm) }})
+	}
+	for _, f := range []namedHarm{{"wipe", wiped}, {"corrupt", corrupted}} {
+		all = append(all, fault{name: f.name + " an owner", prepare: func(w *world) harm { return takeover(w, f.harm(w, w.victim("raw"))) }})
+	}
+	for _, f := range []namedHarm{{"kill", killed}, {"pause", paused}} {
+		all = append(all,
+			fault{name: f.name + " the catalog's owner", prepare: func(w *world) harm {
+				logs := w.Logs()
+				return w.depose(w.OwnerOf(logs[len(logs)-1]), f.harm)
+			}},
+			fault{name: f.name + " an owner under a stand-in", prepare: func(w *world) harm {
+				host := w.liveHost()
+				return together(paused(w, host.Agents()[0]), w.depose(w.ownerOf(host), f.harm))
+			}},
+			fault{name: f.name + " an owner under two writers", prepare: func(w *world) harm {
+				host := w.liveHost()
+				return together(twoAgents(w, host, w.Random.IntN(2) == 0), w.depose(w.ownerOf(host), f.harm))
+			}},
+			fault{name: f.name + " the owner of a backlog", prepare: func(w *world) harm {
+				host := w.NewHost(w.one("agent"), time.Now().Add(-30*time.Minute))
+				w.Settle()
+				return together(w.depose(w.ownerOf(host), f.harm), harm{begin: host.GoLive})
+			}},
+		)
+	}
+	return append(all, fault{name: "kill two owners", prepare: func(w *world) harm {
+		victims := w.all("raw").Without(w.one("raw"))
+		return takeover(w, killedTogether(w, victims), victims...)
+	}})
+}
+
+func (w *world) logOf(host *trial.Host) int {
+	layout, err := w.Store.Layout(w.T.Context())
+	w.Must(err)
+	return layout.LogOf(layout.SourceLabels.Of(labels.FromStrings("host", fleet.HostName(host.Number))))
+}
+
+func (w *world) ownerOf(host *trial.Host) *rig.Node { return w.OwnerOf(w.Logs()[w.logOf(host)]) }
+
+func (w *world) depose(owner *rig.Node, how func(*world, *rig.Node) harm) harm {
+	return takeover(w, how(w, owner), owner)
+}
+
+// takeover lets engines refuse until every log has an owner again, which is none of the nodes that are gone.
+// The rest of the harm excuses nothing, and neither does their return.
+func takeover(w *world, h harm, gone ...*rig.Node) harm {
+	var over func()
+	begin := h.begin
+	h.begin = func() {
+		over = w.Begin(trial.Excuse{Fault: "the takeover", AllEnginesRefuse: true})
+		begin()
+	}
+	h.during = func() {
+		w.Await("the logs are taken over", func() error {
+			for _, log := range w.Logs() {
+				if slices.Contains(gone, w.OwnerOf(log)) {
+					return fmt.Errorf("%s still has log %d", log.Owner.ID, log.Log)
+				}
+			}
+			return nil
+		})
+		taken := time.Now()
+		w.T.Logf("%s every log has an owner, after %v", taken.Format(time.TimeOnly), taken.Sub(w.faultBegan).Round(time.Second))
+		w.Must(w.AwaitRounds(w.all("engine"), taken))
+		over()
+	}
+	mend := h.mend
+	h.mend = func() {
+		call(mend)
+		w.AwaitShares()
+	}
+	return h
+}
+
+// together makes a second fault just after a first, and mends it first.
+func together(a, b harm) harm {
+	return harm{
+		down: slices.Concat(a.down, b.down), cut: slices.Concat(a.cut, b.cut),
+		begin:  inOrder(a.begin, b.begin),
+		during: inOrder(b.during, a.during),
+		mend:   inOrder(b.mend, a.mend),
+	}
+}
+
+// cutOffFromBucket holds a node's requests. They reach the bucket when the fault ends, long after a takeover.
+func cutOffFromBucket(w *world, n *rig.Node) harm {
+	return harm{begin: func() { w.Fronts[n].Hold(time.Hour) }, mend: func() { w.Fronts[n].Hold(0) }}
+}
+
+func (w *world) holdBucket(length time.Duration) {
+	for _, front := range w.Fronts {
+		front.Hold(length)
+	}
+}
+
+// bucketStalled must depose nobody, though every owner falls silent.
+func bucketStalled(w *world) harm {
+	w.AwaitShares()
+	epochs := func() (epochs []uint64) {
+		for _, log := range w.Logs() {
+			epochs = append(epochs, log.Epoch)
+		}
+		return epochs
+	}
+	before := epochs()
+	return outage(w, harm{begin: func() { w.holdBucket(time.Hour) }, mend: func() {
+		w.holdBucket(0)
+		w.awaitWrites(time.Now(), everyHost)
+		assert.Equal(w.T, before, epochs(), "a stall of the bucket deposed an owner")
+	}})
+}
+
+// requestsMistreated loses, delays, repeats or cuts short one request in twenty. Queries may be refused, and writes must go on.
+func requestsMistreated(w *world) harm {
+	mistreat := func(percent int64) {
+		for _, front := range w.Fronts {
+			front.Mistreat(percent)
+		}
+	}
+	return harm{
+		noRaw:  true,
+		begin:  func() { mistreat(5) },
+		during: func() { w.awaitWrites(w.faultBegan, everyHost) },
+		mend: func() {
+			mistreat(0)
+			assert.Positive(w.T, w.Fronts[w.all("raw")[0]].Mistreated())
+		},
+	}
+}
+
+// ownerStopped hands its logs over, so no query may fail.
+func ownerStopped(w *world) harm {
+	n := w.victim("raw")
+	return harm{begin: func() { w.Must(w.Stop(syscall.SIGTERM, n)) }, mend: func() {
+		w.Boot(n)
+		w.AwaitShares()
+	}}
+}
+
+// rawAdded gives a share of the logs to a node whose address no other was given, and then stops it.
+func rawAdded(w *world) harm {
+	var n *rig.Node
+	return harm{
+		begin: func() {
+			n = w.MakeRaw()
+			w.Boot(n)
+		},
+		during: w.AwaitShares,
+		mend: func() {
+			w.Must(w.Stop(syscall.SIGTERM, n))
+			w.Await("its logs have other owners", func() error {
+				for _, log := range w.Logs() {
+					if w.OwnerOf(log) == n {
+						return errors.New("it still has some")
+					}
+				}
+				return nil
+			})
+			w.Forget(n)
+		},
+	}
+}

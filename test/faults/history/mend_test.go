@@ -1,0 +1,111 @@
+//go:build linux
+
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// A loss goes through expectLoss, lose, awaitWholeStore and endLoss, in that order.
+
+// mendWithin is how long the raw store may lack what agents hold.
+const mendWithin = 5 * time.Minute
+
+// expectLoss comes before the backup or snapshot that the store will go back to.
+func (w *world) expectLoss() {
+	w.savedGeneration = w.newestGeneration(w.Nodes)
+	w.ExpectLoss()
+}
+
+// lose takes the step by which the store goes back.
+func (w *world) lose(step func()) {
+	w.followed = w.CatalogRestored(w.savedGeneration)
+	step()
+}
+
+// awaitWholeStore waits until the raw store has every acknowledged sample.
+func (w *world) awaitWholeStore(back time.Time) {
+	w.T.Helper()
+	w.Must(cluster.AwaitUntil(back.Add(mendWithin), "the raw store is whole", func() error {
+		_, err := w.Audit(w.RawQuery)
+		if err != nil {
+			time.Sleep(3 * time.Second) // An audit is costly.
+		}
+		return err
+	}))
+	if w.NoteWhole(back) {
+		w.T.Logf("%s the raw store is whole, %v after it was back", time.Now().Format(time.TimeOnly), time.Since(back).Round(time.Second))
+	}
+}
+
+// endLoss does an admin's part once the store is whole: it brings back any plan that was lost, and clears the gaps.
+// Every engine must warn until then, from the store and from summaries, and then no more.
+func (w *world) endLoss() {
+	w.T.Helper()
+	w.AwaitReady(w.all("controller")...)
+	w.Await("a plan is active", func() error {
+		status := w.Status(w.Nodes)
+		if status.LostGeneration != 0 && status.Active == 0 && status.Staged == 0 {
+			return fmt.Errorf("generation %d was lost, and the rollback gave %w", status.LostGeneration, w.Terrace(w.Nodes, "plan", "rollback"))
+		}
+		if status.Active == 0 {
+			return fmt.Errorf("generation %d is staged", status.Staged)
+		}
+		graph := fleetGraph()
+		graph.Source = "summary"
+		return w.allWarn(graph, true)
+	})
+	w.Must(w.allWarn(storeCount(), true))
+
+	gaps := w.Gaps()
+	require.True(w.T, slices.ContainsFunc(gaps, func(gap objectlog.Gap) bool { return gap.Log != objectlog.Catalog }))
+	for _, gap := range gaps {
+		assert.GreaterOrEqual(w.T, gap.Written, w.faultBegan.UnixMilli(), "%+v is older than the loss", gap)
+	}
+	ctx, cancel := context.WithTimeout(w.T.Context(), cluster.Patience)
+	defer cancel()
+	_, err := rig.Command(ctx, w.Binary, "store", "clear-gap", "--all", "--url", w.RawQuery)
+	w.Must(err)
+	w.Settle()
+	w.Await("no engine warns or refuses", func() error {
+		count, graph := storeCount(), fleetGraph()
+		count.Draw, graph.Draw, graph.Source = false, false, "summary"
+		return cmp.Or(w.allWarn(count, false), w.allWarn(graph, false))
+	})
+	w.NoteCleared(gaps)
+	w.followed()
+}
+
+// storeCount is a request for drawing that reads every log.
+func storeCount() load.Request {
+	r := load.Instant("sum(count_over_time(up[1h]))", time.Now())
+	r.Source, r.Draw = "store", true
+	return r
+}
+
+// allWarn fails unless every engine answers a request, with or without the warning of a gap.
+func (w *world) allWarn(r load.Request, want bool) error {
+	for _, engine := range w.Engines() {
+		answer, err := w.Ask(engine, r)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(answer.Warnings, trial.WarnsOfGap) != want {
+			return fmt.Errorf("%s answers %s from %s with the warnings %q", engine, r.Expr, answer.Terrace.Source, answer.Warnings)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package trial
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+)
+
+func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
+	saved := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	gap := objectlog.Gap{ID: "known", To: 1, Written: saved.Add(time.Minute).UnixMilli()}
+	d := Diary{losses: []*loss{{saved: saved, whole: saved.Add(4 * time.Minute), cleared: saved.Add(6 * time.Minute), gaps: []objectlog.Gap{gap}}}}
+	warning := func(gap objectlog.Gap) []string {
+		return []string{header.GapWarnings([]objectlog.Gap{gap}, 0, 1).AsErrors()[0].Error()}
+	}
+	known, unknown := warning(gap), warning(objectlog.Gap{ID: "unknown", To: 1})
+	for name, c := range map[string]struct {
+		minute   int
+		draw     bool
+		verdict  check.Verdict
+		warnings []string
+		broken   string
+	}{
+		"a hole with its warning":          {2, true, check.Wrong, known, ""},
+		"a hole with no warning":           {2, true, check.Wrong, nil, "wrong"},
+		"a hole with another warning":      {2, true, check.Wrong, []string{"a mix of histograms and floats"}, "wrong"},
+		"a hole after the store was whole": {5, true, check.Wrong, known, "wrong"},
+		"a warning until it is cleared":    {5, false, check.Right, known, ""},
+		"a warning after it was cleared":   {7, true, check.Right, known, brokenByFalseGap},
+		"a warning of another gap":         {2, true, check.Right, unknown, brokenByFalseGap},
+		"a rule that was not refused":      {2, false, check.Right, known, brokenByEarlyAnswer},
+	} {
+		at := saved.Add(time.Duration(c.minute) * time.Minute)
+		r := &check.Result{
+			Answer:  &load.Answer{Request: load.Request{Source: "store", Draw: c.draw}, Sent: at.UnixMicro(), Ended: at.UnixMicro(), Status: http.StatusOK},
+			Verdict: c.verdict, Checked: true,
+			Envelope: &check.Envelope{Warnings: c.warnings, Terrace: &check.Terrace{Source: "raw", Via: "store", AsOf: new(float64(at.Unix()))}},
+		}
+		assert.Equal(t, c.broken, d.broken(r, new(fleet.Record)), name)
+	}
+}
