@@ -2,8 +2,6 @@ package faults
 
 import (
 	"fmt"
-	"os"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,11 +10,9 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 // With all nodes on one machine no clock is there to overrule the wrong one.
-// The short step is never believed, and the long one is.
 func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 	long(t)
 	t.Parallel()
@@ -27,13 +23,12 @@ func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, rig.Config{Binary: binary, Queries: []string{cluster.QueryFile(t, "sum(jobs)")}})
 			step := func(signal syscall.Signal) {
-				for _, id := range []string{"raw", "controller-0", "controller-1", "controller-2", "aggregator-0", "engine-0", "agent-0"} {
-					require.NoError(t, c.Node(id).Signal(signal))
+				for _, n := range c.Nodes() {
+					require.NoError(t, n.Signal(signal))
 				}
 			}
 			c.Wait()
 			at, hosts := time.Now().Truncate(15*time.Second), 0
-			// A new host needs a position from the controller, and one from the agent.
 			write := func() {
 				hosts++
 				began := time.Now()
@@ -59,7 +54,7 @@ func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			check()
 
-			t.Log("The positions outlast a restart, and an agent's disk.")
+			t.Log("The samples outlast a restart, and an agent's disk.")
 			require.NoError(t, c.Stop())
 			c.Resume()
 			check()
@@ -69,38 +64,33 @@ func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 	}
 }
 
-// The agent scrapes its host, and writes to the replica on that host, so all three have the wrong time.
-func TestWritesResumeAfterAnAgentAndItsCortexReplicaWereFarAhead(t *testing.T) {
-	if os.Getenv("TERRACE_TEST_CORTEX_CLOCK") != "1" {
-		t.Skip("set TERRACE_TEST_CORTEX_CLOCK=1 to build Cortex a second time, with a clock that can be stepped")
-	}
+// The agent scrapes its host, and writes to the raw node on that host, so all three have the wrong time.
+func TestWritesResumeAfterAnAgentAndItsRawNodeWereFarAhead(t *testing.T) {
+	long(t)
 	t.Parallel()
 	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	cortex, err := rig.BuildStepped(t.Context(), t.TempDir(), "../cortex", "-tags", "slicelabels", "github.com/cortexproject/cortex/cmd/cortex")
 	require.NoError(t, err)
 	for name, atStart := range map[string]bool{"a step": false, "a start": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ring := cortextest.StartBuilt(t, cortex)
-			first, _, _ := strings.Cut(ring.Direct.WriteURL, ",")
-			c := cluster.Start(t, rig.Config{Binary: binary, Args: []string{"--raw-url", ring.Direct.URL, "--raw-write-url", first}})
+			c := cluster.Start(t, rig.Config{Binary: binary})
 			write := func() time.Time {
 				at := time.Now()
 				c.Write(0, cluster.Steady(at, at, "__name__", "jobs", "host", "web"))
 				return at
 			}
 			write()
-			ring.Signal(rig.HoursAhead, 0)
+			require.NoError(t, c.Node("raw").Signal(rig.HoursAhead))
 			if atStart {
 				require.NoError(t, c.Node("agent-0").Kill(c.Context()))
+				require.NoError(t, cluster.Await("the agent listens for signals", func() error { return cluster.Ready(c.Node("agent-0").URL) }))
 			}
 			require.NoError(t, c.Node("agent-0").Signal(rig.HoursAhead))
 			for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
 				at := time.Now().Add(2 * time.Hour)
 				c.Offer(30*time.Second, 0, cluster.Steady(at, at, "__name__", "jobs", "host", "web"))
 			}
-			ring.Signal(rig.HoursBack, 0)
+			require.NoError(t, c.Node("raw").Signal(rig.HoursBack))
 			require.NoError(t, c.Node("agent-0").Signal(rig.HoursBack))
 			time.Sleep(time.Minute)
 			began := time.Now()

@@ -4,145 +4,168 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 const countAll = `sum(count_over_time(c[30m]))`
 
-// wholeOrRefused counts the samples from a source. It fails the test if the answer is not all of them, and returns a refusal.
-func wholeOrRefused(t *testing.T, c *cluster.Cluster, source string, at time.Time, want int) error {
-	t.Helper()
-	r := load.Instant(countAll, at)
-	r.Source = source
-	status, response := c.Try(c.Query[0], r)
-	if status == http.StatusServiceUnavailable {
-		return errors.New(response.Error)
-	}
-	require.Equal(t, http.StatusOK, status, response.Error)
-	require.Len(t, response.Data.Result, 1)
-	require.InDelta(t, want, response.Data.Result[0].Value.V, 0, "from %s", source)
-	require.Empty(t, response.Warnings)
-	return nil
+// ledger is a cluster, and the number of samples that it has acknowledged.
+type ledger struct {
+	*stage
+	// end is the time at which the samples are counted.
+	end     time.Time
+	samples int
 }
 
-// requireMended keeps one agent paused, so that a stand-in answers for it, until the store is back and has been refused
-// for a while. No answer may show the hole, before or after the agent resumes.
-func requireMended(t *testing.T, c *cluster.Cluster, at time.Time, want int) {
-	t.Helper()
-	require.NoError(t, cluster.Await("reads are refused for the loss", func() error {
-		err := wholeOrRefused(t, c, "store", at, want)
-		require.Error(t, err, "the paused agent's samples cannot be back")
-		if !strings.Contains(err.Error(), "may have lost writes") {
-			return err
+func newLedger(t *testing.T, config rig.Config) *ledger {
+	return &ledger{stage: start(t, config, countAll), end: time.Now().Add(-time.Minute).Truncate(time.Minute)}
+}
+
+// write sends each agent five minutes of its own hosts, which end some time before the count.
+func (l *ledger) write(name string, ago time.Duration) {
+	for host := range 4 * len(l.Agents) {
+		series := cluster.Steady(l.end.Add(-ago-5*time.Minute), l.end.Add(-ago), "__name__", "c", "host", fmt.Sprint("h", host), "n", name)
+		l.Write(host%len(l.Agents), series)
+		l.samples += len(series.Samples)
+	}
+}
+
+// count is what an answer says of the samples.
+type count struct{ whole, warned bool }
+
+// count returns a refusal as an error. It fails the test if an answer lacks samples and does not warn of a gap.
+func (l *ledger) count(source string, draw bool) (count, error) {
+	l.t.Helper()
+	r := load.Instant(countAll, l.end)
+	r.Source, r.Draw = source, draw
+	status, response := l.Try(l.Query[0], r)
+	if status == http.StatusServiceUnavailable {
+		return count{}, errors.New(response.Error)
+	}
+	require.Equal(l.t, http.StatusOK, status, response.Error)
+	c := count{
+		whole:  slices.ContainsFunc(response.Data.Result, func(s check.Series) bool { return s.Value.V == float64(l.samples) }),
+		warned: slices.ContainsFunc(response.Warnings, trial.WarnsOfGap),
+	}
+	require.True(l.t, c.whole || c.warned, "%s passed a hole off as whole: %d samples gave %+v", source, l.samples, response)
+	require.True(l.t, c.warned || len(response.Warnings) == 0, response.Warnings)
+	return c, nil
+}
+
+func (l *ledger) await(want count, source string, draw bool) {
+	l.t.Helper()
+	require.NoError(l.t, cluster.Await(fmt.Sprintf("%s gives %+v", source, want), func() error {
+		got, err := l.count(source, draw)
+		if err == nil && got != want {
+			err = fmt.Errorf("it gives %+v", got)
 		}
-		return nil
+		return err
 	}))
+}
+
+func (l *ledger) run(args ...string) {
+	l.t.Helper()
+	_, err := rig.Command(l.Context(), l.Config.Binary, args...)
+	require.NoError(l.t, err)
+}
+
+// requireMended keeps one agent paused, so that a stand-in answers for it, until the store is back and has shown its hole
+// for a while. No answer may pass that off as whole, and the warning lasts until an admin clears it.
+func (l *ledger) requireMended() {
+	l.t.Helper()
+	l.await(count{warned: true}, "store", true)
 	for range 10 {
-		_ = wholeOrRefused(t, c, "summary", at, want) // either will do
-		require.Error(t, wholeOrRefused(t, c, "store", at, want))
+		_, _ = l.count("summary", true) // Any answer that passes count will do.
+		_, err := l.count("store", false)
+		require.ErrorContains(l.t, err, "gap")
 		time.Sleep(200 * time.Millisecond)
 	}
-	require.NoError(t, c.ResumeAll())
-	require.NoError(t, cluster.Await("the store is whole", func() error { return wholeOrRefused(t, c, "store", at, want) }))
-	c.Wait()
-	require.NoError(t, wholeOrRefused(t, c, "summary", at, want))
+	require.NoError(l.t, l.ResumeAll())
+	l.await(count{whole: true, warned: true}, "store", true)
+
+	l.run("store", "clear-gap", "--all", "--url", l.RawQuery)
+	require.NoError(l.t, cluster.Await("the plan is back", func() error {
+		_, err := l.Terrace("plan", "install", l.Config.Queries[0])
+		return err
+	}))
+	l.Wait()
+	l.await(count{whole: true}, "store", false)
+	l.await(count{whole: true}, "summary", false)
 }
 
-// writeHosts sends each agent some minutes of its own hosts, up to a time, and returns the number of samples.
-func writeHosts(c *cluster.Cluster, name string, end time.Time) (samples int) {
-	for host := range 4 * len(c.Agents) {
-		series := cluster.Steady(end.Add(-5*time.Minute), end, "__name__", "c", "host", fmt.Sprint("h", host), "n", name)
-		c.Write(host%len(c.Agents), series)
-		samples += len(series.Samples)
-	}
-	return samples
+// loseSince writes more, pauses an agent, and then takes the step by which the store goes back.
+func (l *ledger) loseSince(name string, lose func()) {
+	l.write(name, 0)
+	l.write(name+" and late", 20*time.Minute)
+	l.Wait()
+	l.await(count{whole: true}, "store", false)
+	l.Pause(l.Agents[1].ID)
+	lose()
+	l.requireMended()
 }
 
-func TestTheEmbeddedStoreIsRestoredFromABackup(t *testing.T) {
+func TestAFolderGoesBackToASnapshot(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, rig.Config{Agents: 2, Queries: []string{cluster.QueryFile(t, countAll)}})
-	at := time.Now().Add(-time.Minute).Truncate(time.Minute)
-	want := writeHosts(c, "before", at)
-	store, backup := c.IDs("raw")[0], filepath.Join(t.TempDir(), "backup")
-	folder := filepath.Join(c.Config.Dir, "data", store)
-	c.Pause(store)
-	require.NoError(t, os.CopyFS(backup, os.DirFS(folder)))
-	require.NoError(t, c.ResumeAll())
-
-	want += writeHosts(c, "after", at) + writeHosts(c, "late", at.Add(-20*time.Minute))
-	c.Wait()
-	require.NoError(t, wholeOrRefused(t, c, "store", at, want))
-	// The backup must be older than a pulse, which comes every second.
-	time.Sleep(3 * time.Second)
-
-	c.Pause(c.Agents[1].ID)
-	c.Pause(store)
-	require.NoError(t, os.RemoveAll(folder))
-	require.NoError(t, os.Rename(backup, folder))
-	require.NoError(t, c.Kill(c.Context(), store))
-	requireMended(t, c, at, want)
+	l := newLedger(t, rig.Config{Agents: 2})
+	l.write("before", 0)
+	raw := l.Nodes().Of("raw")[0]
+	require.NoError(t, raw.Paused(raw.Disk.BackUp))
+	l.loseSince("after", func() { require.NoError(t, raw.Restart(l.Context(), syscall.SIGKILL, raw.Disk.Restore)) })
 }
 
 // A restart that loses nothing must not wait for an agent.
 func TestTheEmbeddedStoreRestartsWhileAnAgentIsAway(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, rig.Config{Agents: 2})
-	at := time.Now().Add(-time.Minute)
-	want := writeHosts(c, "before", at)
-	c.Pause(c.Agents[1].ID)
-	require.NoError(t, c.Kill(c.Context(), c.IDs("raw")[0]))
-	require.NoError(t, cluster.Await("the store is back", func() error { return wholeOrRefused(t, c, "store", at, want) }))
+	l := newLedger(t, rig.Config{Agents: 2})
+	l.write("before", 0)
+	l.Pause(l.Agents[1].ID)
+	l.kill(l.IDs("raw")[0])
+	l.await(count{whole: true}, "store", false)
 }
 
-func TestRingsLosePower(t *testing.T) {
+func TestABucketIsRestoredTwiceUnderItsNodes(t *testing.T) {
 	t.Parallel()
-	rings := cortextest.StartRings(t, 2)
-	c := cluster.Start(t, rig.Config{Agents: 2, Queries: []string{cluster.QueryFile(t, countAll)}, Args: []string{
-		"--raw-url", rings[0].Direct.URL + ";" + rings[1].Direct.URL, "--raw-write-url", rings[0].Direct.WriteURL + ";" + rings[1].Direct.WriteURL,
-	}})
-	at := time.Now().Add(-time.Minute).Truncate(time.Minute)
-	want := writeHosts(c, "synced", at)
-	for _, loss := range []struct {
-		name     string
-		rings    []*cortextest.Cluster
-		replicas []int
-	}{
-		{"two replicas", rings[:1], []int{0, 1}},
-		{"all rings", rings, []int{0, 1, 2}},
-	} {
-		var cuts []func(...int)
-		for _, ring := range loss.rings {
-			cuts = append(cuts, ring.Synced())
-		}
-		want += writeHosts(c, loss.name, at)
-		c.Wait()
-		c.Pause(c.Agents[1].ID)
-		for _, cutPower := range cuts {
-			cutPower(loss.replicas...)
-		}
-		for _, ring := range loss.rings {
-			ring.Restart(loss.replicas...)
-		}
-		requireMended(t, c, at, want)
+	location, backup := buckettest.StartMinIO(t).NewLocation(t), t.TempDir()
+	l := newLedger(t, rig.Config{Agents: 2, Args: []string{"--bucket", location, "--logs", "4", "--raw-nodes", "2"}})
+	l.write("before", 0)
+	l.run("backup", location, backup)
+	for _, name := range []string{"first", "second"} {
+		l.loseSince(name, func() { l.run("restore", "--replace", backup, location) })
 	}
 
-	// The others cover for one replica, so nothing is refused.
-	c.Pause(c.Agents[1].ID)
-	rings[1].Synced()(2)
-	rings[1].Restart(2)
-	for range 20 {
-		require.NoError(t, wholeOrRefused(t, c, "store", at, want))
-		time.Sleep(200 * time.Millisecond)
-	}
+	// A raw node's disk is only a cache, so its loss makes no gap.
+	l.Pause(l.Agents[1].ID)
+	require.NoError(t, l.Wipe(l.Context(), l.IDs("raw")[1]))
+	l.await(count{whole: true}, "store", false)
+}
+
+// No agent has a copy of a direct write, so it stays lost.
+func TestALostDirectWriteIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, rig.Config{})
+	l.write("before", 0)
+	raw := l.Nodes().Of("raw")[0]
+	folder, backup := filepath.Join(string(raw.Disk), store.Folder), t.TempDir()
+	l.run("backup", folder, backup)
+	require.Equal(t, http.StatusNoContent, l.postOnce(raw.WriteURL, cluster.Steady(l.end, l.end, "__name__", "c", "host", "direct")))
+	l.samples++
+
+	require.NoError(t, l.Stop())
+	l.run("restore", "--replace", backup, folder)
+	l.Resume()
+	l.await(count{warned: true}, "store", true)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -137,10 +138,10 @@ func TestHalfAnAnswerIsNeverGiven(t *testing.T) {
 
 	// The other aggregator takes over, and asks the agents themselves.
 	s.Pause("aggregator-0")
-	s.Pause("raw")
 	s.requireSteadyUntil(100, total, newPane())
 
 	// Now nothing can speak for half of the hosts.
+	s.Pause("raw")
 	s.Pause("agent-0")
 	for ctx := s.Context(); ; time.Sleep(time.Second) {
 		status, answer := s.Try(s.Query[0], load.Instant(total, time.Now()))
@@ -153,6 +154,14 @@ func TestHalfAnAnswerIsNeverGiven(t *testing.T) {
 		requireWithin(t, 100, answer.Data.Result[0].Value.V, answer)
 		require.NoError(t, ctx.Err())
 	}
+	// A graph goes on with all of the hosts, and says how old it is.
+	old := s.Ask(load.Range(total, time.Now(), 5*time.Minute, 15*time.Second))
+	require.Contains(t, strings.Join(old.Warnings, "\n"), "out of date")
+	require.Len(t, old.Data.Result, 1)
+	for _, point := range old.Data.Result[0].Values {
+		require.InDelta(t, 100, point.V, 1e-7)
+	}
+
 	require.NoError(t, s.ResumeAll())
 	s.requireValue(100, total, s.now())
 }

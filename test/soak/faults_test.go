@@ -23,9 +23,6 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// blockSpan is the width of the raw store's smallest blocks, which start at its multiples.
-const blockSpan = 2 * time.Hour
-
 // spared says that a node is never ended, since a restart would hide its leaks. It may still be paused.
 func spared(id string) bool { return strings.HasSuffix(id, "-0") || id == "agent-1" }
 
@@ -102,8 +99,8 @@ func (s *soak) backUp() error {
 	return nil
 }
 
-// restartRaw ends the raw store at random, at each block boundary, and while it writes blocks.
-func (s *soak) restartRaw(ctx context.Context, headFull time.Time) {
+// restartRaw ends the raw store at random, and while it writes blocks.
+func (s *soak) restartRaw(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, s.rawRestartsEnd())
 	defer cancel()
 	raw := s.nodes.Of("raw")[0]
@@ -112,17 +109,12 @@ func (s *soak) restartRaw(ctx context.Context, headFull time.Time) {
 	}
 	var others sync.WaitGroup
 	defer others.Wait()
-	others.Go(func() {
-		for await.Sleep(ctx, time.Until(time.Now().Add(time.Second).Truncate(blockSpan).Add(blockSpan-200*time.Millisecond))) {
-			assert.NoError(s.T, end("at a block boundary kill", syscall.SIGKILL))
-		}
-	})
-	// The head moves to blocks once it is full, or sooner if a restart has read old samples from the log into it.
-	for _, from := range []time.Time{s.began, headFull} {
+	for _, from := range []time.Time{s.began, s.began.Add(*duration / 8), s.began.Add(*duration / 5)} {
 		others.Go(func() {
 			for pause := time.Until(from); await.Sleep(ctx, pause); pause = 5 * time.Millisecond {
-				if unfinished, _ := filepath.Glob(filepath.Join(string(raw.Disk), "tsdb", "*.tmp-for-creation")); len(unfinished) > 0 && cluster.Ready(raw.URL) == nil {
-					assert.NoError(s.T, end("in a compaction kill", syscall.SIGKILL))
+				unfinished, _ := filepath.Glob(filepath.Join(string(raw.Disk), "scratch", "*"))
+				if len(unfinished) > 0 && cluster.Ready(raw.URL) == nil {
+					assert.NoError(s.T, end("in a cut kill", syscall.SIGKILL))
 					return
 				}
 			}

@@ -5,25 +5,23 @@ package soak
 import (
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 const (
-	// headSpan is how much the raw store's head holds before its oldest hours move to a block.
-	headSpan = 3 * time.Hour
+	// ownPast is how much the first hosts have sent by the end of the first quarter.
+	ownPast = 3 * time.Hour
 	// plannedPast is more than any summary keeps, so that engines drop a pane for each that they add.
 	plannedPast = 26 * time.Hour
-	// claimLife is how long after a host moves its old agent lets it go, and its new one copies its past.
-	claimLife = 15 * time.Minute
+	// fetchWithin is how long after a host moves its new agent may take to copy its past.
+	fetchWithin = 15 * time.Minute
 	// forebears are enough hosts to have every service and region.
 	forebears = 4
 )
@@ -40,11 +38,11 @@ type host struct {
 	brought int64
 }
 
-// enlist makes a host whose first sample is at start, and that belongs to an agent. For now it sends to some node.
-func (s *soak) enlist(start time.Time, agent int, to *rig.Node) *host {
+// enlist makes a host whose first sample is at start, and that belongs to an agent.
+func (s *soak) enlist(start time.Time, agent int) *host {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := &host{Host: s.Enlist(start, to), agent: agent, left: map[int]int64{}}
+	h := &host{Host: s.Enlist(start, s.agent(agent)), agent: agent, left: map[int]int64{}}
 	s.hosts = append(s.hosts, h)
 	return h
 }
@@ -59,32 +57,11 @@ func (s *soak) load(until time.Time, hosts ...*host) error {
 	return g.Wait()
 }
 
-// fillHead loads the hosts' last hours into the raw store before any cluster uses it, and returns when its head will be full.
-// A cluster's first marker would make them late samples, and the head would then not move to a block for two hours.
-func (s *soak) fillHead() (full time.Time) {
-	number, err := port.Free()
-	require.NoError(s.T, err)
-	base := "http://" + port.Address(number)
-	store := &rig.Node{ID: "raw", WriteURL: base + "/api/v1/write" + rig.DirectWrite}
-	raw := cluster.Spawn(s.T, "raw", "--data", string(rig.Config{Dir: s.Dir}.Disk("raw")), "--listen", port.Address(number))
-	defer func() { require.NoError(s.T, raw.Stop(syscall.SIGTERM)) }()
-	require.NoError(s.T, cluster.Await("the raw store is ready", func() error { return cluster.Ready(base) }))
-
-	full = time.Now().Add(*duration / 4).Round(time.Second)
-	start := full.Add(-headSpan)
-	for i := range agents * hostsPerAgent {
-		s.enlist(start, i%agents, store)
-	}
-	for t := start.Add(30 * time.Minute); t.Before(time.Now()); t = t.Add(30 * time.Minute) {
-		require.NoError(s.T, s.load(t, s.hosts...))
-	}
-	return full
-}
-
-// startHosts turns the hosts to their agents, and has a few others send the day before them.
+// startHosts has the hosts send their last hours and go live, and a few others send the day before them.
 func (s *soak) startHosts() {
-	for _, h := range s.hosts {
-		h.SendTo(s.agent(h.agent))
+	start := time.Now().Add(-ownPast + *duration/4)
+	for i := range agents * hostsPerAgent {
+		s.enlist(start, i%agents)
 	}
 	require.NoError(s.T, s.load(time.Now(), s.hosts...))
 	live := slices.Clone(s.hosts)
@@ -92,10 +69,9 @@ func (s *soak) startHosts() {
 		h.GoLive()
 	}
 	for i := range forebears {
-		s.enlist(time.Now().Add(-plannedPast), i, s.agent(i))
+		s.enlist(time.Now().Add(-plannedPast), i)
 	}
-	require.NoError(s.T, s.load(time.Now().Add(-headSpan+*duration/4), s.hosts[len(live):]...))
-	// Summaries know of a source only once an agent has taken a write for it.
+	require.NoError(s.T, s.load(start, s.hosts[len(live):]...))
 	require.NoError(s.T, s.AwaitRetries(time.Now()))
 }
 
@@ -118,7 +94,7 @@ func (s *soak) retire(h *host) int {
 func (s *soak) replaceHost(random *rand.Rand) error {
 	old := pick(random, s.liveHosts()...)
 	agent, backlog := s.retire(old), pick(random, 0, 0, 5*time.Minute, 20*time.Minute, time.Hour, 3*time.Hour, 7*time.Hour)
-	h := s.enlist(time.Now().Add(-backlog), agent, s.agent(agent))
+	h := s.enlist(time.Now().Add(-backlog), agent)
 	s.note("host replaced", "%d by %d on agent-%d, with a backlog of %v", old.Number, h.Number, agent, backlog)
 	h.GoLive()
 	if a, b := pick(random, s.liveHosts()...), pick(random, s.liveHosts()...); random.IntN(4) == 0 && a.agent != b.agent {
@@ -150,7 +126,7 @@ func (s *soak) sendLate(random *rand.Rand) error {
 	}
 	agent, age := random.IntN(agents), between(random, time.Hour, pick(random, 6*time.Hour, 24*time.Hour, 49*time.Hour))
 	start := time.Now().Add(-age)
-	h := s.enlist(start, agent, s.agent(agent))
+	h := s.enlist(start, agent)
 	s.note("old samples", "host %d on agent-%d, from %v ago", h.Number, agent, age)
 	return s.load(start.Add(between(random, 10*time.Minute, 50*time.Minute)), h)
 }
@@ -164,7 +140,7 @@ func (s *soak) duties() (samples, lag map[string]float64) {
 	for _, h := range s.hosts {
 		id, sent := s.Agents[h.agent].ID, float64(h.Writer.Stats().Samples)
 		samples["raw"] += sent
-		if samples[id] += sent; time.Since(h.moved) < claimLife {
+		if samples[id] += sent; time.Since(h.moved) < fetchWithin {
 			samples[id] -= float64(h.brought)
 		}
 		for agent, then := range h.left {

@@ -93,10 +93,6 @@ func (s *soak) measure(n rig.Process) map[string]float64 {
 	}
 	// Files come and go during the walk.
 	_ = filepath.WalkDir(string(s.Config.Disk(n.ID)), func(path string, _ fs.DirEntry, _ error) error {
-		// A controller that joins anew keeps the last data that it gave up, under one of three names.
-		if slices.Contains([]string{"etcd.replaced", "etcd.removed", "etcd.damaged"}, filepath.Base(path)) {
-			return fs.SkipDir
-		}
 		var stat syscall.Stat_t
 		if syscall.Lstat(path, &stat) == nil {
 			values["disk"] += float64(stat.Blocks * 512)

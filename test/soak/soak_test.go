@@ -60,8 +60,10 @@ func TestSoak(t *testing.T) {
 	}
 	s := &soak{Trial: trial.New(t, fleet.Model{Seed: *seed, Series: 600, Services: 20, Late: 0.1, Even: true}, *keep), events: map[string]int{}}
 	t.Logf("seed %d; disks, logs and readings are in %s", *seed, s.Dir)
-	headFull := s.fillHead()
-	s.Cluster = cluster.Start(t, rig.Config{Dir: s.Dir, Agents: agents, Aggregators: aggregators, Engines: engines, Args: budgets})
+	// The raw store is ended only in the first third, and must be cutting blocks by then.
+	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir(), rig.CutEvery(*duration/20))
+	require.NoError(t, err)
+	s.Cluster = cluster.Start(t, rig.Config{Binary: binary, Dir: s.Dir, Agents: agents, Aggregators: aggregators, Engines: engines, Args: budgets})
 	s.nodes = s.Nodes()
 	s.Balance(s.nodes.Of("engine"))
 	s.startHosts()
@@ -88,7 +90,7 @@ func TestSoak(t *testing.T) {
 	troubles.Go(func() { s.repeat(troubled, "late data", time.Minute, s.sendLate) })
 	troubles.Go(func() { s.repeat(troubled, "rollouts", *rolloutEvery, s.rollOut) })
 	troubles.Go(func() { s.repeat(troubled, "faults", 15*time.Second, s.faults()) })
-	troubles.Go(func() { s.restartRaw(troubled, headFull) })
+	troubles.Go(func() { s.restartRaw(troubled) })
 	troubles.Wait()
 	verdicts := judge(readings, *duration)
 	t.Logf("levels:\n%s", table(verdicts))

@@ -196,7 +196,9 @@ func lostAfterRefill(w *world, host *trial.Host, store rollback) harm {
 	w.Must(agent.Wipe(w.T.Context()))
 	w.AwaitReady(agent)
 	w.awaitWrites(time.Now(), using(agent))
-	w.Settle() // It learns of its idle sources in a round.
+	// It fetches only what it is asked for, and a new generation asks for everything.
+	w.Install(w.Nodes)
+	w.Settle()
 	w.Await(agent.ID+" is refilled", func() error {
 		metrics, err := cluster.Get(agent.URL + "/metrics")
 		if lines := refilled.FindAll(metrics, -1); len(lines) < 2 {

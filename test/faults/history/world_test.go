@@ -37,12 +37,6 @@ type world struct {
 	followed        func()
 }
 
-// earlyCuts has a log cut blocks each minute. No flag sets that, and few clusters live for the usual half hour.
-var earlyCuts = rig.Edit{
-	Package: "github.com/pellucid-freight/terrace/internal/storage/samplelog", File: "log.go",
-	Old: "c.CutEvery, 30*time.Minute)", New: "c.CutEvery, time.Minute)",
-}
-
 var stepped struct {
 	once   sync.Once
 	binary string
@@ -56,7 +50,7 @@ func newWorld(t *testing.T, seed uint64, kind storeKind, altered bool) *world {
 	w.Extras = true
 	if altered {
 		stepped.once.Do(func() {
-			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary), earlyCuts)
+			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary), rig.CutEvery(time.Minute))
 		})
 		w.Must(stepped.err)
 		w.Binary = stepped.binary

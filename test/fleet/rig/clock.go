@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Linux has no namespace for the wall clock. So the clock faults use a build of terrace in which time.Now adds an
@@ -50,6 +51,12 @@ const HoursAhead, HoursBack = syscall.Signal(40), syscall.Signal(41)
 
 // Edit replaces some text in one file of a package, for one build.
 type Edit struct{ Package, File, Old, New string }
+
+// CutEvery has logs cut blocks sooner than each half hour. No flag sets that.
+func CutEvery(interval time.Duration) Edit {
+	const samplelog = "github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	return Edit{samplelog, "log.go", "c.CutEvery, 30*time.Minute)", fmt.Sprintf("c.CutEvery, %d)", interval)}
+}
 
 // BuildWithSteppedClock builds a terrace whose clock goes five minutes ahead at each SIGUSR1, and back at each SIGUSR2.
 // It returns the binary's path in a folder. The working directory must be inside the repository.
