@@ -79,7 +79,7 @@ func TestAnAgentReadsOnlyTheSourcesThatItHasWritten(t *testing.T) {
 		require.NoError(t, err)
 		assert.Len(t, found, 1)
 		assert.Contains(t, found, "own")
-		for _, named := range [][]plan.Source{nil, {"host=secret"}, {"host=own", "host=secret"}, {"host=unknown"}, {plan.EverySource}} {
+		for _, named := range [][]plan.Source{nil, {"host=secret"}, {"host=own", "host=secret"}, {"host=unknown"}, {"*"}} {
 			_, err = read(t.Context(), a.Queryable(storeapi.ReadOptions{Sources: named}), everything)
 			requireCode(t, wire.Denied, err)
 			_, err = a.Headers(t.Context(), 0, storeapi.HeadersRequest{Sources: named})
