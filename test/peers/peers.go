@@ -79,7 +79,7 @@ func cached(p Program, pins []byte, source func() (module string, err error)) (s
 	building := fmt.Sprintf("%s.%s", binary, rand.Text())
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", building)
 	if p == Cortex {
-		// A library of Cortex's finds its own files by their paths, and panics if those were trimmed.
+		// Cortex must not be built with -trimpath, whatever GOFLAGS says.
 		build.Args = append(build.Args, "-tags", "slicelabels", "-trimpath=false")
 	}
 	main, _, _ := strings.Cut(string(p), "@")

@@ -1,4 +1,4 @@
-// Package headlog reads and mends the two logs of a closed TSDB, for imports, for the embedded store and for Cortex.
+// Package headlog reads the two logs of a closed TSDB, for imports.
 package headlog
 
 import (

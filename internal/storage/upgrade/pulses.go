@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
 )
 
@@ -25,6 +26,9 @@ const (
 	retentionSlack = 48 * time.Hour
 )
 
+// ringOf counts from 0, as the catalog does.
+func ringOf(stamp series.Sample) int { return max(0, int(int64(stamp.F)>>ringShift)-1) }
+
 // checkWhole returns a flaw for each part of the store that the catalog knows of, and the input lacks.
 func checkWhole(ctx context.Context, catalog oldCatalog, input *blockimport.Plan, from Folders) (flaws []flaw, _ error) {
 	pulses, err := input.NewestMarkers(ctx, pulseWriter)
@@ -37,14 +41,14 @@ func checkWhole(ctx context.Context, catalog oldCatalog, input *blockimport.Plan
 	}
 	for _, ring := range slices.Sorted(maps.Keys(catalog.Rings)) {
 		acknowledged := catalog.Rings[ring].Pulse
-		copies := 0
-		for folder, pulse := range pulses {
-			if pulse.T >= acknowledged && max(0, int(int64(stamps[folder].F)>>ringShift)-1) == ring {
-				copies++
-			}
-		}
 		if acknowledged == 0 {
 			continue
+		}
+		copies := 0
+		for folder, pulse := range pulses {
+			if pulse.T >= acknowledged && ringOf(stamps[folder]) == ring {
+				copies++
+			}
 		}
 		if len(from.Cortex) == 0 && copies == 0 {
 			problem := fmt.Sprintf("the earlier store's folder lacks a write of %s, so it is an old copy, or not the cluster's store", timeText(acknowledged))

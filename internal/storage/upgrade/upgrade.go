@@ -81,10 +81,14 @@ func (u Upgrade) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return u.runWith(ctx, catalog, flaws)
+}
+
+func (u Upgrade) runWith(ctx context.Context, catalog oldCatalog, flaws []flaw) error {
 	gaps, open := catalog.losses()
 	flaws = append(flaws, open...)
 	// Reading the store's logs can take minutes.
-	err = u.refuse(flaws)
+	err := u.refuse(flaws)
 	if err != nil {
 		return err
 	}

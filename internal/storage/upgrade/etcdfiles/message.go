@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/pellucid-freight/terrace/internal/platform/protofield"
 )
 
 // message is the fields of a protocol buffer, in order. A field that is absent reads as zero.
@@ -19,23 +21,15 @@ type field struct {
 type parser struct{ err error }
 
 func (p *parser) parse(data []byte) (m message) {
-	for len(data) > 0 {
-		tag, kind, size := protowire.ConsumeField(data)
-		if size < 0 {
-			p.err = cmp.Or(p.err, protowire.ParseError(size))
-			return nil
-		}
-		_, _, tagSize := protowire.ConsumeTag(data)
-		f := field{tag: tag}
-		if kind == protowire.VarintType {
-			f.number, _ = protowire.ConsumeVarint(data[tagSize:])
-		}
-		if kind == protowire.BytesType {
-			f.bytes, _ = protowire.ConsumeBytes(data[tagSize:])
+	fields := protofield.Read(data)
+	for fields.Next() {
+		f := field{tag: fields.Number, number: fields.Value}
+		if fields.Type == protowire.BytesType {
+			f = field{tag: fields.Number, bytes: fields.Bytes}
 		}
 		m = append(m, f)
-		data = data[size:]
 	}
+	p.err = cmp.Or(p.err, fields.Err())
 	return m
 }
 
