@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 )
 
 func TestLedgerKeepsTheAsOfOfEachInterval(t *testing.T) {
-	l := &ledger{summary: &plan.Summary{Grid: pane.Grid{10}, Reach: 15, History: 1000}}
+	l := &ledger{summary: &plan.Summary{Grid: pane.Grid{10}, Reach: 15, History: 1000}, forgottenBefore: math.MinInt64}
 	l.begin(pane.Span{From: 1, To: 100}).land()
 
 	l.touch(pane.OfAll(pane.Span{From: 25, To: 25}), 500)
