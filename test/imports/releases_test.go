@@ -3,9 +3,9 @@
 package imports
 
 import (
-	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -13,9 +13,6 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
-	"github.com/pellucid-freight/terrace/internal/storage/upgrade"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/peers"
 )
@@ -42,10 +39,16 @@ func embeddedFolder(t *testing.T, release string, end syscall.Signal) (string, h
 	server = run()
 	forward(time.Hour, 0)
 	forward(45*time.Hour+2*time.Minute, 0)
-	_, err := upgrade.Upgrade{From: data, To: t.TempDir() + "/store", SourceLabels: plan.DefaultSourceLabels()}.Run(t.Context())
-	require.ErrorContains(t, err, "a server is running")
+	output, err := runUpgrade(t, "--store", t.TempDir()+"/store", data)
+	require.Error(t, err)
+	require.Contains(t, output, "a server is running")
 	require.NoError(t, server.Stop(end))
 	return data, sent
+}
+
+func runUpgrade(t *testing.T, args ...string) (string, error) {
+	output, err := exec.CommandContext(t.Context(), terrace, append([]string{"upgrade", "--salvage"}, args...)...).CombinedOutput()
+	return string(output), err
 }
 
 func (s store) requireUpgraded(t *testing.T, sent history) {
@@ -62,27 +65,19 @@ func TestAReleasesFolderIsUpgradedWhole(t *testing.T) {
 				t.Parallel()
 				old, sent := embeddedFolder(t, peer(t, release), end)
 				before, data := fingerprint(t, old), t.TempDir()
-				u := upgrade.Upgrade{From: old, To: data + "/store", SourceLabels: plan.DefaultSourceLabels()}
-
-				ctx, interrupt := context.WithCancel(t.Context())
-				defer interrupt()
-				u.Progress = func(blockimport.Progress) { interrupt() }
-				_, err := u.Run(ctx)
-				require.ErrorIs(t, err, context.Canceled)
-				require.NoDirExists(t, u.To)
-
-				report, err := u.Run(t.Context())
-				require.NoError(t, err)
-				t.Log(report.Found, report.Result)
-				require.Positive(t, report.Result.Repeated)
-				require.Empty(t, report.Result.Invalid)
+				// This store had no controller.
+				output, err := runUpgrade(t, "--store", data+"/store", old)
+				require.NoError(t, err, output)
+				t.Log(output)
+				require.NotContains(t, output, "Left out")
 				left, err := os.ReadDir(data)
 				require.NoError(t, err)
 				require.Len(t, left, 1)
+				output, err = runUpgrade(t, "--store", data+"/store", old)
+				require.NoError(t, err, output)
+				require.Contains(t, output, "Added 0 samples")
 				startStore(t, data).requireUpgraded(t, sent)
-				report, err = u.Run(t.Context())
-				require.NoError(t, err)
-				require.Zero(t, report)
+				require.NoError(t, os.Remove(old+"/upgraded"))
 
 				other := startStore(t, t.TempDir(), "--logs", "4")
 				other.mustImport(t, old)

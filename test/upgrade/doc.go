@@ -1,8 +1,8 @@
-// Package upgrade stops a cluster of each release under load, and starts it on the present source.
-// Its answers and writes are judged as by the history checker.
+// Package upgrade runs a cluster of each release, stops it, and starts it on the present source.
+// Some tests compare all that the two show. Others do so under load, and judge answers and writes as the history checker does.
 //
-//	TERRACE_TEST_LONG=1 go test ./test/upgrade -v
+//	TERRACE_TEST_LONG=1 go test ./test/upgrade -v -parallel 8
 //
-// Each cluster needs 2 cores to itself, or it refuses queries as overloaded: give -parallel on a small machine.
+// Each cluster needs 2 cores to itself, or it refuses queries as overloaded.
 // It needs Linux, and the repository's git history, from which it builds the releases once.
 package upgrade

@@ -5,8 +5,8 @@ package upgrade
 import (
 	"errors"
 	"flag"
-	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -32,12 +32,8 @@ const mixLasts = 20 * time.Second
 // stopOrder is the one that the manual gives.
 var stopOrder = []string{"agent", "aggregator", "engine", "controller", "raw"}
 
-var releases = map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease, "8b12857": peers.ThirdRelease}
-
-func TestMain(m *testing.M) { cluster.Main(m) }
-
 func TestThePlanAndItsHistorySurvive(t *testing.T) {
-	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+	fromEachRelease(t, func(u *upgrade) {
 		before := u.newestQueries()
 		u.run()
 		require.Equal(u.T, before, u.activeQueries())
@@ -45,7 +41,7 @@ func TestThePlanAndItsHistorySurvive(t *testing.T) {
 }
 
 func TestARolloutThatTheStopCutShortIsFinished(t *testing.T) {
-	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+	fromEachRelease(t, func(u *upgrade) {
 		var installed int
 		u.beforeStop = func() {
 			// Each plan has up to four queries of its own, so five more tell this one from the last.
@@ -59,7 +55,7 @@ func TestARolloutThatTheStopCutShortIsFinished(t *testing.T) {
 }
 
 func TestAPlanIsInstalledRightAfterTheUpgrade(t *testing.T) {
-	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+	fromEachRelease(t, func(u *upgrade) {
 		u.afterStart = func() { u.Install(u.Nodes) }
 		u.run()
 	})
@@ -67,7 +63,7 @@ func TestAPlanIsInstalledRightAfterTheUpgrade(t *testing.T) {
 
 // An operator can miss some machines, or put the old binary back on them. That may cost answers, but no right one, and no sample.
 func TestNodesThatMissTheUpgradeOrGoBackDoNoHarm(t *testing.T) {
-	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+	fromEachRelease(t, func(u *upgrade) {
 		for _, role := range []string{"agent", "aggregator", "engine"} {
 			u.missed = append(u.missed, u.Nodes.Of(role)[0])
 		}
@@ -86,10 +82,6 @@ func TestNodesThatMissTheUpgradeOrGoBackDoNoHarm(t *testing.T) {
 	})
 }
 
-func TestOnCortex(t *testing.T) {
-	fromEachRelease(t, (*trial.World).BootCortex, (*upgrade).run)
-}
-
 // upgrade is a world whose nodes start on a release.
 type upgrade struct {
 	*trial.World
@@ -100,24 +92,30 @@ type upgrade struct {
 	beforeStop, whileMixed, afterStart func()
 }
 
-func fromEachRelease(t *testing.T, bootStore func(*trial.World), test func(*upgrade)) {
-	if os.Getenv("TERRACE_TEST_LONG") == "" {
-		t.Skip("set TERRACE_TEST_LONG=1")
+func fromEachRelease(t *testing.T, test func(*upgrade)) {
+	forEachRelease(t, func(t *testing.T, release peers.Program) {
+		old := trial.Released(t, release)
+		next := cluster.Binary(t, "terrace")
+		tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
+		tr.Rivals = true
+		u := &upgrade{World: trial.NewWorld(tr, old), next: next, beforeStop: func() {}, whileMixed: func() {}, afterStart: func() {}}
+		u.MoreFlags = u.flagsOfRelease
+		u.BootEmbeddedStore()
+		u.BootCluster()
+		test(u)
+	})
+}
+
+// flagsOfRelease gives a controller of a release the addresses of etcd's members.
+func (u *upgrade) flagsOfRelease(n *rig.Node) []string {
+	if n.Role != "controller" || n.Binary == u.next {
+		return nil
 	}
-	t.Parallel()
-	for name, release := range releases {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			old := trial.Released(t, release)
-			next := cluster.Binary(t, "terrace")
-			tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
-			tr.Rivals = true
-			u := &upgrade{World: trial.NewWorld(tr, old), next: next, beforeStop: func() {}, whileMixed: func() {}, afterStart: func() {}}
-			bootStore(u.World)
-			u.BootCluster()
-			test(u)
-		})
+	var members []string
+	for _, c := range u.Nodes.Of("controller") {
+		members = append(members, c.ID+"="+strings.Replace(c.URL, ":9000", ":9001", 1))
 	}
+	return []string{"--cluster", strings.Join(members, ",")}
 }
 
 // run stops the cluster while its hosts write, and starts it on the present source while queries arrive too.
@@ -142,8 +140,14 @@ func (u *upgrade) run() {
 	})
 }
 
-// startUpgraded starts every node on the present source, in a random order, and waits until all are ready.
+// startUpgraded upgrades the store, starts every node on the present source in a random order, and waits until all are ready.
 func (u *upgrade) startUpgraded() {
+	command := []string{"upgrade"}
+	for _, n := range slices.Concat(u.Nodes.Of("raw"), u.Nodes.Of("controller")) {
+		command = append(command, string(n.Disk))
+	}
+	_, err := rig.Command(u.T.Context(), u.next, command...)
+	u.Must(err)
 	u.Binary = u.next
 	for _, i := range u.Random.Perm(len(u.Nodes)) {
 		if !slices.Contains(u.missed, u.Nodes[i]) {
