@@ -223,7 +223,7 @@ func TestALossIsMendedBeforeTheUpgradeOrWarnedOfAfterIt(t *testing.T) {
 	s.start()
 	s.await("the loss is a lasting one", func() error {
 		status, err := rig.Command(t.Context(), s.config.Binary, "status", "--json", "--url", s.running.Query[0])
-		if err == nil && !strings.Contains(string(status), "LASTING") {
+		if err == nil && !strings.Contains(string(status), "raw_loss_lasting") {
 			return fmt.Errorf("%s", status)
 		}
 		return err

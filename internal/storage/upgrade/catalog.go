@@ -139,7 +139,7 @@ func decodeRecord(value []byte, into any) error {
 }
 
 // letAgentsMend is the remedy for what the earlier release's agents may still have.
-const letAgentsMend = "run the earlier release, with all its agents, until terrace status lists no raw_loss that is open or overdue"
+const letAgentsMend = "run the earlier release, with all its agents, for a minute and until terrace status lists no raw_loss"
 
 // losses returns a gap for each loss that was for good, and a flaw for each that agents could still mend.
 func (c oldCatalog) losses() (lasting []gap, open []flaw) {
