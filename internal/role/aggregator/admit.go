@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
@@ -12,39 +13,55 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// contributors returns those of the shards' current rosters. They are the caller's own.
-func (a *Aggregator) contributors(ctx context.Context, shards []int) ([]*contributor, error) {
-	if err := a.follower.FetchRosters(ctx, shards); err != nil {
-		return nil, err
-	}
-	var all []*contributor
-	for _, id := range shards {
-		roster, err := a.follower.Roster(ctx, id, 0)
+// shares returns a shard's view at the log's head, and the share of each contributor that has samples which an agent would still keep.
+func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error) {
+	s, err := onShard(ctx, id, a.visit, func(s *shard) (*shard, error) {
+		head, err := a.store.Head(ctx, s.history.log)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, newView(roster, view{}, a.recent).contributors...)
+		return s, s.advance(ctx, head.Position)
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	return all, nil
+	since := a.now().UnixMilli() - plan.AgentsKeep
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var shares []share
+	for _, c := range s.roster.contributors {
+		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
+		if len(recent) > 0 {
+			shares = append(shares, share{agent: c.agent, cut: c.cut, sources: neededOf(recent)})
+		}
+	}
+	return s, shares, nil
 }
 
 // prepare lets each agent that answers veto a plan. One that does not is asked when it returns,
 // and stood in for if it has no room.
 func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareRequest) (wire.Empty, error) {
-	contributors, err := a.contributors(ctx, request.Shards)
-	if err != nil {
-		return wire.Empty{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
-	defer cancel()
-	return wire.Empty{}, each(ctx, len(contributors), func(ctx context.Context, i int) error {
-		if owner := contributors[i].owner; owner != nil {
-			if _, err := pull.AgentPrepare.Call(ctx, a.agents, peerOf(owner.Member), request.PrepareRequest); wire.Is(err, wire.OverBudget) {
-				return wire.Errorf(wire.OverBudget, "agent %s: %v", owner.Name, err)
-			}
+	return wire.Empty{}, each(ctx, len(request.Shards), func(ctx context.Context, i int) error {
+		_, shares, err := a.shares(ctx, request.Shards[i])
+		if err != nil {
+			return err
 		}
-		return nil
+		shares = slices.CompactFunc(shares, func(a, b share) bool { return a.agent == b.agent })
+		ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
+		defer cancel()
+		return each(ctx, len(shares), func(ctx context.Context, i int) error { return a.veto(ctx, shares[i].agent, request.PrepareRequest) })
 	})
+}
+
+func (a *Aggregator) veto(ctx context.Context, asked *agent, request pull.PrepareRequest) error {
+	if asked == nil {
+		return nil
+	}
+	_, err := pull.AgentPrepare.Call(ctx, a.agents, asked.peer(), request)
+	if wire.Is(err, wire.OverBudget) {
+		return wire.Errorf(wire.OverBudget, "agent %s: %v", asked.id, err)
+	}
+	return nil
 }
 
 // measure merges the sizes of the contributors that can be measured in time, and counts the rest. One that is
@@ -65,18 +82,18 @@ func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureReque
 }
 
 func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary) (pull.MeasureReply, error) {
-	contributors, err := a.contributors(ctx, []int{shard})
+	s, shares, err := a.shares(ctx, shard)
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
 	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measurePatience}
-	err = each(ctx, len(contributors), func(ctx context.Context, i int) error {
-		sizes, err := a.measureOne(ctx, contributors[i], agents, summaries)
+	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
+		sizes, err := s.measureOne(ctx, shares[i], agents, summaries)
 		if err == nil && len(sizes) != len(summaries) {
 			err = fmt.Errorf("it gave %d sizes for %d summaries", len(sizes), len(summaries))
 		}
 		if err != nil {
-			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", contributors[i].sources[0].Source, err)})
+			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", shares[i].sources[0].Source, err)})
 		} else {
 			total.Add(pull.MeasureReply{Sizes: sizes})
 		}
@@ -87,22 +104,23 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 
 const vetoTimeout = 4 * time.Second
 
-func (a *Aggregator) measureOne(ctx context.Context, c *contributor, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
+func (s *shard) measureOne(ctx context.Context, sh share, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
+	sources := pull.SourcesOf(sh.sources)
 	standIn := func(ctx context.Context) ([]summary.Size, error) {
-		return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.now())
+		return s.standIns.measure(ctx, s.scope(sh.cut, sources), summaries, s.now())
 	}
-	if c.owner == nil {
+	if sh.agent == nil {
 		return standIn(ctx)
 	}
-	turn, err := a.scheduler.Calls.Enter(ctx, schedule.Work{})
+	turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
 	if err != nil {
 		return nil, err
 	}
 	// An agent that is slow or silent gives up its turn, so a few cannot keep the rest from being asked.
 	defer turn.Leave()
 	defer time.AfterFunc(time.Second/2, turn.Leave).Stop()
-	sizes, v := firstOf(ctx, agents, c.owner.quiet, func(ctx context.Context) ([]summary.Size, error) {
-		reply, err := pull.AgentMeasure.Call(ctx, a.agents, peerOf(c.owner.Member), pull.MeasureRequest{Summaries: summaries, Sources: c.sourceNames()})
+	sizes, v := firstOf(ctx, agents, &sh.agent.quiet, func(ctx context.Context) ([]summary.Size, error) {
+		reply, err := pull.AgentMeasure.Call(ctx, s.agents, sh.agent.peer(), pull.MeasureRequest{Summaries: summaries, Sources: sources})
 		return reply.Sizes, err
 	}, standIn)
 	if !v.answered() {

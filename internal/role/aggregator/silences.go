@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -25,7 +26,7 @@ const (
 	lookUpEvery = time.Minute
 	// lookUpWait is how long a round waits for a look-up that it has begun, and lookUpTimeout how long one batch may take.
 	lookUpWait, lookUpTimeout = 500 * time.Millisecond, time.Minute
-	lookUpBatch               = 64
+	lookUpBatch               = 32
 	// silentAhead is how long before it counts as silent a source is reported so. Raw answers are newer than the last round.
 	silentAhead = 60_000
 	// remembered is how long after it falls silent a metric is sure to be in a round's progress.
@@ -63,52 +64,61 @@ type heard struct {
 	// unread is the time from which it may have samples that the rest does not reflect. pressing means that this is likely.
 	unread   int64
 	pressing bool
-	// searched is set once its last day has been taken as unread.
-	searched bool
-	// known is set after its first round.
-	known bool
 }
 
-// sighting is what a round learned of some sources.
+// sighting is what a round learned of one source.
 type sighting struct {
-	sources []plan.Source
-	// progress has that of the live ones, and maybe of others.
-	progress []pane.Progress
-	// changed has the times of all that was written to any of them since the last round.
+	source   plan.Source
+	progress pane.Progress
+	// changed has the times of all that was written to it since the last round.
 	changed pane.Spans
-	// unheardWriter means that one of their writers stopped before the first round. Others may keep them live.
-	unheardWriter bool
+	// inherited means that it had samples before the first round, and metrics are all that it has had.
+	inherited bool
+	metrics   pane.Metrics
+	// removed means that its agent is gone for good.
+	removed bool
 }
 
-// note takes in a round. Its sightings have all the shard's sources, and removed those of agents that are gone for good.
-func (s *silences) note(sightings []sighting, removed map[plan.Source]bool, now int64) {
+// note takes in a round. Its sightings have all the shard's sources that may be live or silent.
+func (s *silences) note(sightings []sighting, now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := make(map[plan.Source]*heard, len(s.sources))
+	next := make(map[plan.Source]*heard, len(sightings))
 	for _, seen := range sightings {
-		progress := make(map[plan.Source]pane.Progress, len(seen.progress))
-		for _, p := range seen.progress {
-			progress[plan.Source(p.Source)] = p
-		}
-		for _, source := range seen.sources {
-			h := s.sources[source]
-			if h == nil {
-				h = &heard{silent: map[pane.Metric]int64{}, unread: nothingUnread}
+		h := s.sources[seen.source]
+		if h == nil {
+			h = &heard{silent: map[pane.Metric]int64{}, unread: nothingUnread}
+			if seen.hasUnseenEnd(now) {
+				h.reread(now-census.SilentFor, true)
 			}
-			h.removed = removed[source]
-			h.note(progress[source], seen, now)
-			next[source] = h
 		}
+		h.note(seen, now)
+		next[seen.source] = h
 	}
 	s.sources, s.now = next, now
 }
 
-func (h *heard) note(p pane.Progress, seen sighting, now int64) {
+// hasUnseenEnd reports whether some metric of the source may have stopped before the first round.
+func (seen sighting) hasUnseenEnd(now int64) bool {
+	if !seen.inherited {
+		return false
+	}
+	live := pane.MetricsOf(replica.BeatName)
+	for _, lag := range seen.progress.Lags {
+		if silentFrom(lag) > now {
+			live = append(live, lag.Metrics...)
+		}
+	}
+	slices.Sort(live)
+	return len(seen.metrics) == 0 || !hasAll(live, seen.metrics)
+}
+
+func (h *heard) note(seen sighting, now int64) {
 	var until int64
-	for _, lag := range p.Lags {
+	for _, lag := range seen.progress.Lags {
 		until = max(until, silentFrom(lag))
 	}
-	h.noteMetrics(p.Lags, now)
+	h.noteMetrics(seen.progress.Lags, now)
 	switch {
 	case until > now:
 	case h.live && until < h.until:
@@ -117,13 +127,8 @@ func (h *heard) note(p pane.Progress, seen sighting, now int64) {
 	case !h.live:
 		h.suspect(seen.changed, now)
 	}
-	h.live, h.until = until > now, until
-	h.newest = max(h.newest, samples.Newest(p))
-	if !h.searched && (seen.unheardWriter || !h.live && !h.known) {
-		h.searched = true
-		h.reread(now-census.SilentFor, true)
-	}
-	h.known = true
+	h.live, h.until, h.removed = until > now, until, seen.removed
+	h.newest = max(h.newest, samples.Newest(seen.progress))
 }
 
 func silentFrom(lag pane.Lag) int64 { return lag.Spans.Hull().To + 1 }
@@ -180,8 +185,7 @@ func (h *heard) ended(ending evaluate.Ending, now int64) {
 	}
 }
 
-// suspect takes in writes that may be those of a source that is not live. If they are recent and its own, they can
-// only be staleness markers.
+// suspect takes in writes to a source that is not live. If they are recent, they can only be staleness markers.
 func (h *heard) suspect(changed pane.Spans, now int64) {
 	changed = changed.Intersect(pane.Spans{{From: max(h.newest-census.BehindFor, now-census.SilentFor), To: math.MaxInt64}})
 	if len(changed) == 0 {

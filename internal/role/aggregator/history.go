@@ -1,0 +1,237 @@
+package aggregator
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+const (
+	// storeTimeout bounds a small call to the raw store.
+	storeTimeout = 10 * time.Second
+	// mostUnconfirmed is how many positions of stand-ins a reply carries. More are first confirmed, and so become one.
+	mostUnconfirmed = 4
+)
+
+// history is the one history of a log in which all of a shard's state lies. It is safe for concurrent use.
+//
+// Every record that the shard's roster, panes or memos reflect is at or before the head, or one of the unconfirmed positions.
+// Each call to the log shows all of those, and one call is under way at a time. So each head contains the one before.
+type history struct {
+	store *storeapi.Client
+	log   int
+
+	mu          sync.Mutex
+	head        confirmed
+	unconfirmed []objectlog.Position
+	// lost is set once the log has disowned one of those. The shard is then of no more use.
+	lost error
+	// waiting are the questions for the next call, and calling is set while a goroutine makes calls.
+	waiting []*question
+	calling bool
+}
+
+// confirmed is a head of the log.
+type confirmed struct {
+	position objectlog.Position
+	// number counts the heads before it in this history, and so orders them.
+	number          int
+	forgottenBefore int64
+}
+
+// question is one caller's part of a call.
+type question struct {
+	request storeapi.ConfirmRequest
+	done    chan struct{}
+	// These are set before done is closed.
+	usable []bool
+	err    error
+}
+
+// begin starts the history. It is called once, before any other method.
+func (h *history) begin(at objectlog.Position) confirmed {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.head = confirmed{position: at, forgottenBefore: math.MinInt64}
+	return h.head
+}
+
+func (h *history) newest() confirmed {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.head
+}
+
+// endsAt reports whether nothing after a position is reflected.
+func (h *history) endsAt(position objectlog.Position) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.head.position == position && len(h.unconfirmed) == 0 && h.lost == nil
+}
+
+// reflect takes in a position that something has been read at. It must be called before what was read is used.
+func (h *history) reflect(position objectlog.Position) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if position != h.head.position && !slices.Contains(h.unconfirmed, position) {
+		h.unconfirmed = append(h.unconfirmed, position)
+	}
+}
+
+// positions returns some that stand for all that has been reflected so far.
+func (h *history) positions() []objectlog.Position {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return append([]objectlog.Position{h.head.position}, h.unconfirmed...)
+}
+
+// fewPositions is positions for a reply.
+func (h *history) fewPositions(ctx context.Context) ([]objectlog.Position, error) {
+	if len(h.positions()) > 1+mostUnconfirmed {
+		err := h.include(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return h.positions(), h.err()
+}
+
+// err is nil until the history is lost.
+func (h *history) err() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.lost
+}
+
+// check returns the error of a call that rested only on the history's own positions, and notes if they are lost.
+// The result is never one that pull.IsLost, which would tell a caller that its positions are.
+func (h *history) check(err error) error {
+	if !pull.IsLost(err) {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lost = wire.Errorf(wire.Unavailable, "the raw store has lost records that this aggregator had read, so it starts the shard again (%v)", err)
+	return h.lost
+}
+
+// include returns once the head contains some positions of a caller. If the log lacks one of them, the error pull.IsLost.
+func (h *history) include(ctx context.Context, positions ...objectlog.Position) error {
+	_, err := h.ask(ctx, storeapi.ConfirmRequest{Positions: positions})
+	return err
+}
+
+// usable reports whether each of an agent's copies has every record up to a cut, and none that the log lacks.
+// The head then contains those that do. The cut is one of the history's own positions.
+func (h *history) usable(ctx context.Context, cut objectlog.Position, copies []storeapi.Copy) ([]bool, error) {
+	return h.ask(ctx, storeapi.ConfirmRequest{Cut: cut, Copies: copies})
+}
+
+func (h *history) ask(ctx context.Context, request storeapi.ConfirmRequest) ([]bool, error) {
+	q := &question{request: request, done: make(chan struct{})}
+	h.mu.Lock()
+	h.waiting = append(h.waiting, q)
+	if !h.calling {
+		h.calling = true
+		go h.call()
+	}
+	h.mu.Unlock()
+	select {
+	case <-q.done:
+		return q.usable, q.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// call answers questions until none is left. Those that come during one call share the next.
+func (h *history) call() {
+	for {
+		request, own, questions := h.nextCall()
+		if len(questions) == 0 {
+			return
+		}
+		reply, err := h.confirm(request, own)
+		verdicts, usable := reply.Verdicts[min(own, len(reply.Verdicts)):], reply.Usable
+		for _, q := range questions {
+			q.err = err
+			if err == nil {
+				q.err = firstLoss(verdicts[:len(q.request.Positions)])
+				q.usable = usable[:len(q.request.Copies)]
+				verdicts, usable = verdicts[len(q.request.Positions):], usable[len(q.request.Copies):]
+			}
+			close(q.done)
+		}
+	}
+}
+
+// nextCall takes the waiting questions that fit in one request. Its first positions are the history's own.
+func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, questions []*question) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	request.Cut = h.head.position
+	request.Positions = append([]objectlog.Position{h.head.position}, h.unconfirmed[:min(len(h.unconfirmed), storeapi.MaxListed/2)]...)
+	own = len(request.Positions)
+	var later []*question
+	for _, q := range h.waiting {
+		otherCut := len(request.Copies) > 0 && len(q.request.Copies) > 0 && q.request.Cut != request.Cut
+		listed := len(request.Copies) + len(q.request.Copies) + len(request.Positions) + len(q.request.Positions)
+		if otherCut || len(questions) > 0 && listed > storeapi.MaxListed {
+			later = append(later, q)
+			continue
+		}
+		if len(q.request.Copies) > 0 {
+			request.Cut = q.request.Cut
+		}
+		request.Positions = append(request.Positions, q.request.Positions...)
+		request.Copies = append(request.Copies, q.request.Copies...)
+		questions = append(questions, q)
+	}
+	h.waiting, h.calling = later, len(questions) > 0
+	return request, own, questions
+}
+
+// confirm makes one call, and moves the head if the log contains the history's own positions.
+func (h *history) confirm(request storeapi.ConfirmRequest, own int) (reply storeapi.ConfirmReply, _ error) {
+	err := h.err()
+	if err != nil {
+		return reply, err
+	}
+	// Whoever asked first, rounds wait for it.
+	ctx, cancel := context.WithTimeout(schedule.With(context.Background(), schedule.Urgent), storeTimeout)
+	defer cancel()
+	reply, err = h.store.Confirm(ctx, h.log, request)
+	if err != nil {
+		return reply, h.check(err)
+	}
+	if len(reply.Verdicts) != len(request.Positions) || len(reply.Usable) != len(request.Copies) {
+		return reply, wire.Errorf(wire.Invalid, "the raw store did not judge each position once")
+	}
+	err = firstLoss(reply.Verdicts[:own])
+	if err != nil {
+		return reply, h.check(err)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.head = confirmed{reply.Head, h.head.number + 1, reply.ForgottenBefore}
+	h.unconfirmed = h.unconfirmed[own-1:]
+	return reply, nil
+}
+
+func firstLoss(verdicts []objectlog.Verdict) error {
+	for _, verdict := range verdicts {
+		err := pull.ErrorOfVerdict(verdict)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,328 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// sources_behind goes by series, and headers know only metrics. So after a source's headers have moved, its agent is
+// asked when its series are next due. No cursor or pane depends on the answer.
+
+const (
+	// progressTimeout bounds a call for progress. It goes on after a stand-in has answered, to learn that the agent is back.
+	progressTimeout = 30 * time.Second
+	// An agent that is asked nothing else is called every probeEvery, or every restingProbeEvery once it has been silent for restAfter.
+	probeEvery, restingProbeEvery, restAfter = 4 * time.Second, 5 * time.Minute, time.Minute
+	// progressLasts is how many milliseconds after its last write, and its last sample, a source may still have progress.
+	progressLasts = 15 * 60_000
+)
+
+// pace is what rounds know of when a source's series are due.
+type pace struct {
+	// moved means that it has records which progress does not reflect.
+	moved bool
+	// progress is nil once the source has ended, or has long been silent.
+	progress *pane.Progress
+	// written has the times of its samples since the last census.
+	written pane.Spans
+	// backlog is nil unless it gets late samples past the agent that is asked.
+	backlog *backlog
+}
+
+func (src *source) noteWrite(writer *agent, h header.Header) {
+	times := h.Written.Times()
+	src.moved, src.written = true, src.written.Union(times)
+	if writer == nil || writer != src.asked {
+		src.noteBacklog(writer, times, h.Position.Time)
+	}
+}
+
+// errand is what a census asks of one agent, or of the store alone, and what comes of it.
+type errand struct {
+	agent   *agent
+	request pull.ProgressRequest
+	sources []*source
+	// ofBacklogs are the sources in the request's Shared.
+	ofBacklogs []*source
+
+	// reply is nil unless the agent answered.
+	reply *pull.ProgressReply
+	// found has the progress of the sources, from the agent or from the store.
+	found []pane.Progress
+}
+
+// takeCensus brings the progress of all sources up to the roster's cut.
+func (s *shard) takeCensus(ctx context.Context) error {
+	ctx = schedule.With(ctx, schedule.Urgent)
+	err := s.counting.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.counting.Leave()
+	turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
+	if err != nil {
+		return err
+	}
+	defer turn.Leave()
+
+	now := s.now().UnixMilli()
+	errands, cut := s.errands(now)
+	agents := &crowd{patience: progressPatience}
+	s.probe(ctx, agents)
+	err = each(ctx, len(errands), func(ctx context.Context, i int) error { return s.run(ctx, agents, errands[i]) })
+	var fresh map[*source]*pane.Progress
+	if err == nil {
+		fresh = s.noteReplies(errands)
+		err = s.addBacklogs(ctx, cut, fresh, now)
+	}
+	if err != nil {
+		s.postpone(errands)
+		return err
+	}
+	s.silences.note(s.noteProgress(fresh, now), now)
+	s.silences.lookUp(ctx)
+	return nil
+}
+
+// errands returns those for the sources that have moved, or that another agent might now answer for.
+func (s *shard) errands(now int64) (errands []*errand, cut objectlog.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	open := map[*agent]*errand{}
+	errandOf := func(a *agent) *errand {
+		e := open[a]
+		if e == nil || len(e.sources) == contributorSources || len(e.ofBacklogs) == contributorSources {
+			e = &errand{agent: a, request: pull.ProgressRequest{Cut: s.roster.cut}}
+			open[a], errands = e, append(errands, e)
+		}
+		return e
+	}
+	for _, src := range s.roster.sources {
+		moved := src.moved
+		src.moved = false
+		if max(src.newest.Time, src.span.To) < now-progressLasts {
+			continue
+		}
+		candidate := src.candidate()
+		if moved || candidate != src.asked {
+			e := errandOf(candidate)
+			e.sources = append(e.sources, src)
+			for _, writer := range src.backlog.takeWriters(candidate) {
+				other := errandOf(writer)
+				other.ofBacklogs = append(other.ofBacklogs, src)
+				other.request.Shared = append(other.request.Shared, src.name)
+			}
+		}
+	}
+	for _, e := range errands {
+		e.request.Sources = neededOf(e.sources)
+		if e.agent != nil {
+			e.request.Agent, e.agent.called = e.agent.id, time.Now()
+		}
+	}
+	return errands, s.roster.cut
+}
+
+// postpone leaves errands to the next census.
+func (s *shard) postpone(errands []*errand) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range errands {
+		for _, src := range e.sources {
+			src.moved = true
+		}
+	}
+}
+
+// probe calls the agents that have had nothing to say lately, without waiting for them. That tells which are silent, or back.
+func (s *shard) probe(ctx context.Context, agents *crowd) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.hintedAgents() {
+		every := probeEvery
+		if a.quiet.lasted(restAfter) {
+			every = restingProbeEvery
+		}
+		if time.Since(a.called) >= every {
+			a.called = time.Now()
+			go s.run(context.WithoutCancel(ctx), agents, &errand{agent: a, request: pull.ProgressRequest{Agent: a.id}}) //nolint:errcheck // With no sources it cannot fail.
+		}
+	}
+}
+
+// run asks an errand's agent, and the store for what the agent does not give.
+func (s *shard) run(ctx context.Context, agents *crowd, e *errand) (err error) {
+	sources := pull.SourcesOf(e.request.Sources)
+	if e.agent == nil {
+		e.found, err = s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())
+		return err
+	}
+	type outcome struct {
+		reply *pull.ProgressReply
+		found []pane.Progress
+	}
+	var answered atomic.Bool
+	first, v := firstOf(ctx, agents, &e.agent.quiet, func(ctx context.Context) (outcome, error) {
+		reply, err := s.askProgress(ctx, e)
+		answered.Store(err == nil)
+		return outcome{&reply, reply.Progress}, err
+	}, func(ctx context.Context) (outcome, error) {
+		if !answered.Load() && e.agent.quiet.begin() {
+			s.log.Info("standing in", "agent", e.agent.id)
+		}
+		found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())
+		return outcome{found: found}, err
+	})
+	if !v.answered() {
+		return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", e.agent.id, v.agent, v.standIn)
+	}
+	e.reply, e.found = first.reply, first.found
+	if e.reply == nil {
+		return nil
+	}
+	declined := setOf(e.reply.Declined)
+	sources = slices.DeleteFunc(slices.Clone(sources), func(name plan.Source) bool { return !declined[name] })
+	found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())
+	e.found = slices.Concat(e.found, found)
+	return err
+}
+
+func (s *shard) askProgress(ctx context.Context, e *errand) (pull.ProgressReply, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), progressTimeout)
+	defer cancel()
+	reply, err := pull.AgentProgress.Call(ctx, s.agents, e.agent.peer(), e.request)
+	if err != nil {
+		return reply, err
+	}
+	e.agent.quiet.end()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e.agent.memory, e.agent.budget, e.agent.process = reply.Memory, reply.Budget, reply.Process
+	return reply, nil
+}
+
+// noteReplies moves sources to and from the agents that have answered. It returns each source's progress, which may be nil.
+// What an agent says of a source that it was not asked about is ignored.
+func (s *shard) noteReplies(errands []*errand) map[*source]*pane.Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fresh, changed := map[*source]*pane.Progress{}, false
+	for _, e := range errands {
+		found := bySource(e.found)
+		for _, src := range e.sources {
+			fresh[src] = found[src.name]
+		}
+		if e.reply == nil {
+			continue
+		}
+		declined := setOf(e.reply.Declined)
+		for _, src := range e.sources {
+			if declined[src.name] {
+				changed = src.decline(e.agent) || changed
+			} else {
+				changed = src.accept(e.agent) || changed
+			}
+		}
+		backlogs := bySource(e.reply.Backlogs)
+		for _, src := range e.ofBacklogs {
+			src.backlog.noteReport(e.agent, backlogs[src.name])
+		}
+	}
+	if changed {
+		s.roster.regroup()
+	}
+	return fresh
+}
+
+// noteProgress ends a census, and returns what it has learned of each source that may count as behind or silent.
+func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (sightings []sighting) {
+	catalog := s.follower.Catalog()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, src := range s.roster.sources {
+		progress, refreshed := fresh[src]
+		if refreshed {
+			src.progress = progress
+		}
+		if max(src.newest.Time, src.span.To) < now-progressLasts {
+			src.progress, src.backlog = nil, nil
+		}
+		seen := sighting{source: src.name, inherited: src.inherited, metrics: src.metrics, removed: src.isRemoved(catalog)}
+		if !src.moved {
+			seen.changed, src.written = src.written, nil
+		}
+		if src.progress != nil {
+			seen.progress = *src.progress
+		}
+		if src.progress != nil || src.span.To > now-census.SilentFor {
+			sightings = append(sightings, seen)
+		}
+	}
+	return sightings
+}
+
+// census returns the sources that are behind at some time up to through, and those that are silent.
+func (s *shard) census(through int64) census.Report {
+	s.mu.Lock()
+	var overdue []pane.Progress
+	for _, src := range s.roster.sources {
+		if src.progress != nil {
+			overdue = append(overdue, pane.Through([]pane.Progress{*src.progress}, through)...)
+		}
+	}
+	s.mu.Unlock()
+	return census.Report{Overdue: census.NewOverdue(overdue), Silent: s.silences.count()}
+}
+
+// activeAgents returns those that are asked for a source with samples in the last day. The caller holds the lock.
+func (s *shard) activeAgents() []*agent {
+	since := s.now().UnixMilli() - census.SilentFor
+	var agents []*agent
+	for _, c := range s.roster.contributors {
+		// An agent's contributors are neighbours.
+		if c.agent != nil && c.span.To > since && (len(agents) == 0 || agents[len(agents)-1] != c.agent) {
+			agents = append(agents, c.agent)
+		}
+	}
+	return agents
+}
+
+// hintedAgents returns the active agents, and the silent ones that have written lately. The caller holds the lock.
+func (s *shard) hintedAgents() []*agent {
+	since := s.now().UnixMilli() - progressLasts
+	agents := s.activeAgents()
+	for a := range maps.Values(s.roster.agents) {
+		if a.isSilent() && a.wrote > since {
+			agents = append(agents, a)
+		}
+	}
+	return agents
+}
+
+func bySource(all []pane.Progress) map[plan.Source]*pane.Progress {
+	found := make(map[plan.Source]*pane.Progress, len(all))
+	for _, p := range all {
+		found[plan.Source(p.Source)] = &p
+	}
+	return found
+}
+
+func setOf(sources []plan.Source) map[plan.Source]bool {
+	set := make(map[plan.Source]bool, len(sources))
+	for _, name := range sources {
+		set[name] = true
+	}
+	return set
+}

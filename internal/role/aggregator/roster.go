@@ -1,0 +1,267 @@
+package aggregator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// contributorSources is the most sources of one contributor. It keeps each call within storeapi.MaxListed.
+const contributorSources = 4096
+
+// roster is a shard's part of the log's table of sources, cut into contributors. The shard's lock guards it and all that it holds.
+type roster struct {
+	// cut is the position up to which it has every header.
+	cut objectlog.Position
+	// sources are in the order in which they came. Each is in exactly one of contributors, once regroup has run.
+	sources      []*source
+	byName       map[plan.Source]*source
+	agents       map[address]*agent
+	contributors []*contributor
+	// forgottenBefore is the time before which the log has deleted its samples.
+	forgottenBefore int64
+	pool            *pull.Pool
+}
+
+// extent covers the times and metrics of some samples. The zero value covers none.
+type extent struct {
+	known   bool
+	span    pane.Span
+	metrics pane.Metrics
+}
+
+func (e *extent) add(span pane.Span, metrics pane.Metrics) {
+	if !e.known {
+		*e = extent{true, span, metrics}
+		return
+	}
+	e.span = pane.Span{From: min(e.span.From, span.From), To: max(e.span.To, span.To)}
+	e.metrics = unionOf(e.metrics, metrics)
+}
+
+// unionOf is pane.Metrics.Union without its limit. It returns a if that has all of b.
+func unionOf(a, b pane.Metrics) pane.Metrics {
+	if len(a) == 0 || len(b) == 0 {
+		return nil
+	}
+	if slices.Equal(a, b) || hasAll(a, b) {
+		return a
+	}
+	both := slices.Concat(a, b)
+	slices.Sort(both)
+	return slices.Clone(slices.Compact(both))
+}
+
+func hasAll(set, of pane.Metrics) bool {
+	return !slices.ContainsFunc(of, func(metric pane.Metric) bool {
+		_, found := slices.BinarySearch(set, metric)
+		return !found
+	})
+}
+
+// source is one row of the table.
+type source struct {
+	name   plan.Source
+	newest objectlog.Position
+	extent
+	hints []hint
+	// asked is the agent that is asked for its panes, or nil if a stand-in evaluates it.
+	asked *agent
+	// contributor is nil until regroup has run.
+	contributor *contributor
+	// inherited means that it had records before the roster was read, so rounds have not seen all its writes.
+	inherited bool
+	pace
+}
+
+// contributor is the sources for which one agent is asked, or none. Its sources never change: regroup replaces it.
+type contributor struct {
+	agent *agent
+	// sources are in the roster's order.
+	sources []*source
+	// cut is the roster's for as long as that has the contributor. Its extent, cache and editions have every change up to there.
+	cut objectlog.Position
+	extent
+	cache *pull.Cache
+	// editions are what the stand-in's memos go by.
+	editions samples.Editions
+	// written is when a round last found a write.
+	written time.Time
+}
+
+func newRoster(cut objectlog.Position, rows []header.Source, pool *pull.Pool) *roster {
+	r := &roster{cut: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, pool: pool}
+	for _, row := range rows {
+		if len(row.Spans) == 0 {
+			continue
+		}
+		src := r.add(row.Source, row.Spans.Hull(), row.Metrics)
+		src.newest, src.inherited, src.moved = row.Newest, true, true
+		for _, writer := range row.Hints[:min(len(row.Hints), mostHints)] {
+			src.hints = append(src.hints, hint{agent: r.agentOf(writer)})
+		}
+		if len(src.hints) > 0 {
+			src.asked = src.hints[0].agent
+		}
+		if len(row.Hints) == 1 {
+			src.asked.wrote = max(src.asked.wrote, row.Newest.Time)
+		}
+	}
+	r.regroup()
+	return r
+}
+
+// add lists a new source. Neighbours mostly have the same metrics, and then share their set.
+func (r *roster) add(name plan.Source, span pane.Span, metrics pane.Metrics) *source {
+	if n := len(r.sources); n > 0 && slices.Equal(r.sources[n-1].metrics, metrics) {
+		metrics = r.sources[n-1].metrics
+	}
+	src := &source{name: name, extent: extent{true, span, metrics}}
+	r.sources, r.byName[name] = append(r.sources, src), src
+	return src
+}
+
+// apply moves the roster to a later head, given the headers up to there. It invalidates all that the contributors have cached of them.
+func (r *roster) apply(head confirmed, headers []header.Header) {
+	before := len(r.sources)
+	changes := map[*contributor][]pane.Change{}
+	for _, h := range headers {
+		src := r.note(h)
+		if src != nil && src.contributor != nil {
+			changes[src.contributor] = append(changes[src.contributor], h.Changes()...)
+			for _, change := range h.Written {
+				src.contributor.add(change.Spans.Hull(), change.Metrics)
+			}
+		}
+	}
+	for c, changed := range changes {
+		c.invalidate(pane.Changes{}.Merge(changed...))
+	}
+	r.cut = head.position
+	for _, c := range r.contributors {
+		c.cut = r.cut
+	}
+	grown := len(r.sources) > before
+	shrunk := r.forget(head.forgottenBefore)
+	if grown || shrunk {
+		r.regroup()
+	}
+}
+
+// note takes in one header. It returns nil for a repeat of samples that retention has since deleted.
+func (r *roster) note(h header.Header) *source {
+	src := r.byName[h.Source]
+	isNew := src == nil
+	if isNew && len(h.Written) == 0 {
+		return nil
+	}
+	if isNew {
+		src = r.add(h.Source, h.Written[0].Spans.Hull(), h.Written[0].Metrics)
+	}
+	src.newest = h.Position
+	for _, change := range h.Written {
+		src.add(change.Spans.Hull(), change.Metrics)
+	}
+	var writer *agent
+	if h.Writer.Address != "" {
+		writer = r.agentOf(h.Writer)
+		writer.wrote = h.Position.Time
+		src.noteWriter(writer, h.Written)
+	}
+	if isNew {
+		src.asked = writer
+	}
+	src.noteWrite(writer, h)
+	return src
+}
+
+// forget drops the sources whose samples are all deleted, and reports whether there were any.
+// The log drops them too, and may put one that comes back in another shard.
+func (r *roster) forget(before int64) bool {
+	if before == r.forgottenBefore {
+		return false
+	}
+	r.forgottenBefore = before
+	count := len(r.sources)
+	r.sources = slices.DeleteFunc(r.sources, func(src *source) bool { return src.span.To < before })
+	maps.DeleteFunc(r.byName, func(_ plan.Source, src *source) bool { return src.span.To < before })
+	hinted := map[*agent]bool{}
+	for _, src := range r.sources {
+		for _, h := range src.hints {
+			hinted[h.agent] = true
+		}
+	}
+	maps.DeleteFunc(r.agents, func(_ address, a *agent) bool { return !hinted[a] })
+	return len(r.sources) < count
+}
+
+// regroup cuts the sources into contributors. It keeps those that have not changed, and with them their panes and memos.
+func (r *roster) regroup() {
+	var agents []*agent
+	groups := map[*agent][]*source{}
+	for _, src := range r.sources {
+		if groups[src.asked] == nil {
+			agents = append(agents, src.asked)
+		}
+		groups[src.asked] = append(groups[src.asked], src)
+	}
+	r.contributors = nil
+	for _, a := range agents {
+		for sources := range slices.Chunk(groups[a], contributorSources) {
+			c := sources[0].contributor
+			if c == nil || c.agent != a || !slices.Equal(c.sources, sources) {
+				c = r.newContributor(a, sources)
+			}
+			r.contributors = append(r.contributors, c)
+		}
+	}
+}
+
+func (r *roster) newContributor(a *agent, sources []*source) *contributor {
+	c := &contributor{agent: a, sources: slices.Clone(sources), cut: r.cut, cache: r.pool.NewCache()}
+	for _, src := range sources {
+		src.contributor = c
+		c.add(src.span, src.metrics)
+	}
+	return c
+}
+
+// invalidate forgets all that depends on changed samples.
+func (c *contributor) invalidate(changed pane.Changes) {
+	if len(changed) > 0 {
+		c.written = time.Now()
+		c.editions.Touch(changed)
+		c.cache.Invalidate(changed)
+	}
+}
+
+// covered returns changes that stand for every sample of the shard.
+func (r *roster) covered() pane.Changes {
+	changes := make([]pane.Change, len(r.contributors))
+	for i, c := range r.contributors {
+		spans := make([]pane.Span, len(c.sources))
+		for j, src := range c.sources {
+			spans[j] = src.span
+		}
+		changes[i] = pane.Change{Spans: pane.Set(spans...), Metrics: c.metrics}
+	}
+	return pane.Changes{}.Merge(changes...)
+}
+
+// neededOf returns some sources as an agent is asked for them, in order of their names.
+func neededOf(sources []*source) []pull.Needed {
+	needed := make([]pull.Needed, len(sources))
+	for i, src := range sources {
+		needed[i] = pull.Needed{Source: src.name, Newest: src.newest}
+	}
+	slices.SortFunc(needed, func(a, b pull.Needed) int { return cmp.Compare(a.Source, b.Source) })
+	return needed
+}

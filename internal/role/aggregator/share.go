@@ -1,0 +1,119 @@
+package aggregator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// share is what one call asks of a contributor, as the roster had it at one cut.
+type share struct {
+	// agent is nil if only a stand-in can answer.
+	agent   *agent
+	cut     objectlog.Position
+	edition samples.Edition
+	// sources are those with samples that the wants may depend on, and wants the indexes of the bundles that may.
+	sources []pull.Needed
+	wants   []int
+}
+
+// shareOf returns a contributor's share of wants, over the sources in only, or over all if that is empty.
+// It goes by whole bundles: an agent may show a write that no round has read, which a blank pane of the same bundle would lack.
+func (s *shard) shareOf(c *contributor, p *plan.Plan, wants []pull.Want, only map[plan.Source]bool) share {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sh := share{agent: c.agent, cut: c.cut, edition: c.editions.Current()}
+	var times pane.Spans
+	for _, bundle := range pull.Bundles(p, wants) {
+		if !slices.ContainsFunc(pull.Pick(wants, bundle), func(want pull.Want) bool { return c.meets(p, want) }) {
+			continue
+		}
+		sh.wants = append(sh.wants, bundle...)
+		for _, i := range bundle {
+			times = times.Union(pane.Spans{dependsOn(p, wants[i])})
+		}
+	}
+	var sources []*source
+	for _, src := range c.sources {
+		if (len(only) == 0 || only[src.name]) && !times.Hull().Intersect(src.span).Empty() {
+			sources = append(sources, src)
+		}
+	}
+	sh.sources = neededOf(sources)
+	return sh
+}
+
+// dependsOn returns the times of the samples that a want's panes are made of.
+func dependsOn(p *plan.Plan, want pull.Want) pane.Span {
+	return pane.Span{From: want.Span.From - p.Summary(want.Key).Reach, To: want.Span.To}
+}
+
+func (e extent) meets(p *plan.Plan, want pull.Want) bool {
+	return !dependsOn(p, want).Intersect(e.span).Empty() && e.metrics.Meets(pane.MetricsOf(p.Summary(want.Key).Metrics...))
+}
+
+func (sh share) isEmpty() bool { return len(sh.sources) == 0 || len(sh.wants) == 0 }
+
+// fetch gets the share's wants, and answers all others with blank panes.
+func (sh share) fetch(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
+	results := pull.Blank(wants)
+	if sh.isEmpty() {
+		return results
+	}
+	for i, result := range fetch(ctx, p, pull.Pick(wants, sh.wants)) {
+		results[sh.wants[i]] = result
+	}
+	return results
+}
+
+func (sh share) request(p *plan.Plan, wants []pull.Want) pull.PanesRequest {
+	return pull.PanesRequest{Agent: sh.agent.id, PlanID: p.ID, Cut: sh.cut, Sources: sh.sources, Wants: wants}
+}
+
+// take returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cut.
+func (s *shard) take(ctx context.Context, sh share, wants []pull.Want, reply pull.PanesReply, err error) []pull.Result {
+	declined := reply.Declined
+	if err == nil && len(declined) == 0 {
+		declined, err = s.unusable(ctx, sh, reply.Copies)
+	}
+	if err == nil && len(declined) > 0 {
+		s.declined(sh.agent, declined)
+		err = wire.Errorf(wire.NotReady, "its copy of %.200q is not that of the raw store", declined[0])
+	}
+	if err != nil {
+		// Whatever the cause, even an agent with no room for the plan, a stand-in can do the work.
+		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s: %v", sh.agent.id, err))
+	}
+	return pull.Results(wants, reply, nil)
+}
+
+// unusable returns the sources of a share whose copies cannot be taken.
+func (s *shard) unusable(ctx context.Context, sh share, copies []storeapi.Copy) (sources []plan.Source, _ error) {
+	describes := func(c storeapi.Copy, needed pull.Needed) bool { return c.Source == needed.Source }
+	if !slices.EqualFunc(copies, sh.sources, describes) {
+		return nil, wire.Errorf(wire.Invalid, "it did not describe its copy of each source")
+	}
+	var doubtful []storeapi.Copy
+	for i, c := range copies {
+		if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {
+			doubtful = append(doubtful, c)
+		}
+	}
+	if len(doubtful) == 0 {
+		return nil, nil
+	}
+	usable, err := s.history.usable(ctx, sh.cut, doubtful)
+	for i, ok := range usable {
+		if !ok {
+			sources = append(sources, doubtful[i].Source)
+		}
+	}
+	return sources, err
+}
