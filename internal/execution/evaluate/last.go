@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	written "github.com/pellucid-freight/terrace/internal/model/series"
@@ -24,8 +23,6 @@ type MetricEnding struct {
 	Newest int64
 	// Unended is the last sample of the series that no staleness marker ends, or 0.
 	Unended int64
-	// Recorded says that its name is a ruler's.
-	Recorded bool
 }
 
 // Open reports whether some series was still live at the metric's last sample, and has not been ended.
@@ -46,7 +43,6 @@ func Endings(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 		name := ls.Get(model.MetricNameLabel)
 		ending := endings[source][pane.MetricOf(name)]
 		ending.Newest = max(ending.Newest, last.T)
-		ending.Recorded = dialect.IsRecorded(name)
 		if !samples.IsStale(last) {
 			ending.Unended = max(ending.Unended, last.T)
 		}

@@ -11,6 +11,7 @@ import (
 type Measurement struct {
 	mu      sync.Mutex
 	sizes   []summary.SizeMerger
+	budget  int64
 	leftOut int
 	why     string
 }
@@ -27,14 +28,18 @@ func (m *Measurement) Add(reply MeasureReply) {
 	for i, size := range reply.Sizes {
 		m.sizes[i].Add(size)
 	}
+	m.budget = LeastBudget(m.budget, reply.AgentBudget)
 	m.leftOut, m.why = m.leftOut+reply.LeftOut, min(cmp.Or(m.why, reply.Why), cmp.Or(reply.Why, m.why))
 }
+
+// LeastBudget returns the less of two budgets, of which 0 stands for unknown.
+func LeastBudget(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // Reply returns the sum of the replies, which does not depend on their order.
 func (m *Measurement) Reply() MeasureReply {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	reply := MeasureReply{Sizes: make([]summary.Size, len(m.sizes)), LeftOut: m.leftOut, Why: m.why}
+	reply := MeasureReply{Sizes: make([]summary.Size, len(m.sizes)), AgentBudget: m.budget, LeftOut: m.leftOut, Why: m.why}
 	for i := range m.sizes {
 		reply.Sizes[i] = m.sizes[i].Size()
 	}

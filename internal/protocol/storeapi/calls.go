@@ -142,6 +142,8 @@ type ConfirmReply struct {
 	// Head contains the cut, each contained position and each usable copy, and so stands for them all.
 	// It is no proof of freshness: the log may have later records.
 	Head objectlog.Position
+	// ForgottenBefore is header.Head's, at Head or later. It is 0 for the catalog's log.
+	ForgottenBefore int64
 }
 
 // HeadersRequest asks for the headers of the records after one position, up to another. Both must be in the log.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -88,14 +87,14 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	}
 	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measurePatience}
 	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
-		sizes, err := s.measureOne(ctx, shares[i], agents, summaries)
-		if err == nil && len(sizes) != len(summaries) {
-			err = fmt.Errorf("it gave %d sizes for %d summaries", len(sizes), len(summaries))
+		reply, err := s.measureOne(ctx, shares[i], agents, summaries)
+		if err == nil && len(reply.Sizes) != len(summaries) {
+			err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(summaries))
 		}
 		if err != nil {
 			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", shares[i].sources[0].Source, err)})
 		} else {
-			total.Add(pull.MeasureReply{Sizes: sizes})
+			total.Add(pull.MeasureReply{Sizes: reply.Sizes, AgentBudget: reply.AgentBudget})
 		}
 		return nil
 	})
@@ -104,27 +103,27 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 
 const vetoTimeout = 4 * time.Second
 
-func (s *shard) measureOne(ctx context.Context, sh share, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
+func (s *shard) measureOne(ctx context.Context, sh share, agents *crowd, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	sources := pull.SourcesOf(sh.sources)
-	standIn := func(ctx context.Context) ([]summary.Size, error) {
-		return s.standIns.measure(ctx, s.scope(sh.cut, sources), summaries, s.now())
+	standIn := func(ctx context.Context) (pull.MeasureReply, error) {
+		sizes, err := s.standIns.measure(ctx, s.scope(sh.cut, sources), summaries, s.now())
+		return pull.MeasureReply{Sizes: sizes}, err
 	}
 	if sh.agent == nil {
 		return standIn(ctx)
 	}
 	turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
 	if err != nil {
-		return nil, err
+		return pull.MeasureReply{}, err
 	}
 	// An agent that is slow or silent gives up its turn, so a few cannot keep the rest from being asked.
 	defer turn.Leave()
 	defer time.AfterFunc(time.Second/2, turn.Leave).Stop()
-	sizes, v := firstOf(ctx, agents, &sh.agent.quiet, func(ctx context.Context) ([]summary.Size, error) {
-		reply, err := pull.AgentMeasure.Call(ctx, s.agents, sh.agent.peer(), pull.MeasureRequest{Summaries: summaries, Sources: sources})
-		return reply.Sizes, err
+	reply, v := firstOf(ctx, agents, &sh.agent.quiet, func(ctx context.Context) (pull.MeasureReply, error) {
+		return pull.AgentMeasure.Call(ctx, s.agents, sh.agent.peer(), pull.MeasureRequest{Summaries: summaries, Sources: sources})
 	}, standIn)
 	if !v.answered() {
-		return nil, fmt.Errorf("neither the agent (%w) nor a stand-in (%w) measured it", v.agent, v.standIn)
+		return reply, fmt.Errorf("neither the agent (%w) nor a stand-in (%w) measured it", v.agent, v.standIn)
 	}
-	return sizes, nil
+	return reply, nil
 }

@@ -98,6 +98,9 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 	reply.Usable, err = confirmCopies(ctx, log, request)
 	applied := log.objects.Applied()
 	reply.Head, reply.Gaps = applied.Position, applied.Gaps
+	if log.samples != nil {
+		reply.ForgottenBefore = log.samples.ForgottenBefore()
+	}
 	reply.Clock = time.Now().UnixMilli()
 	return reply, err
 }

@@ -60,6 +60,9 @@ func (l *Log) Head(ctx context.Context) (header.Head, error) {
 	return s.Head(), nil
 }
 
+// ForgottenBefore returns the time before which retention has deleted the samples, or math.MinInt64.
+func (l *Log) ForgottenBefore() int64 { return l.current().Forgotten }
+
 // snapshot reads the position before the state, and the gaps after it. So it never claims a record that it lacks,
 // and never shows a record without the gaps before it.
 func (l *Log) snapshot() *Snapshot {
