@@ -1,119 +1,128 @@
 package agent
 
 import (
-	"context"
+	"errors"
 	"slices"
-	"sync"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// ownCopy is an agent's copy of its sources' samples, with what says how far it can be trusted.
-// The writer adds to it, the keeper refills and trims it, and panes are evaluated from it.
-type ownCopy struct {
-	// local is set before recovery, and never changes.
-	local *local
-	// chores wakes the keeper.
-	chores await.Signal
+// roomShare is the part of the memory ceiling that the holdings may take, and that the active series may too.
+const roomShare = 4
 
-	mu       sync.Mutex
-	sequence sequence
-	holdings holdings
-	arrivals arrivals
-	witness  witness
-	// unsynced is about how many samples were added since the last checkpoint.
-	unsynced int
-}
+var errNoRoom = errors.New("the agent's sources or its active series take a quarter of its memory ceiling; " +
+	"keep ids out of labels, send to more agents, or raise --max-memory")
 
-// check takes out the samples that conflict with held ones, and notes the sources for which it cannot tell.
-// It also takes out those that the raw store must not get, and returns the times of the samples that are left.
-func (o *ownCopy) check(b *batch, raw upstream) pane.Spans {
-	// The holdings come first: a refill that ends after the check has not informed it.
-	spans := clusters(b.series)
-	o.mu.Lock()
-	for _, source := range b.sources {
-		if o.holdings.touch(source); !o.holdings.has(source, spans...) {
-			b.unchecked = append(b.unchecked, source)
+func (a *Agent) room() int64 { return a.opts.Account.Usage().Ceiling / roomShare }
+
+// addWritten adds to the copy the series of a write whose sources have receipts, with the beats that the logs gave them.
+// confirms is called for each receipt, under mu. The caller holds changing.
+func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) {
+	kept = slices.DeleteFunc(slices.Concat(kept, replica.Beats(kept)), isEmpty)
+	sources, tallies := tallyBySource(a.layout.SourceLabels, kept)
+
+	held := make(map[plan.Source]*holding, len(receipts))
+	a.mu.Lock()
+	for _, receipt := range receipts {
+		confirmed := confirms(receipt)
+		h := a.holdings.hold(receipt.Source)
+		if h == nil {
+			a.warnOfCrowding(tallies[receipt.Source].samples)
+			continue
+		}
+		held[receipt.Source] = h
+		spans := tallies[receipt.Source].spans()
+		h.written[0] += tallies[receipt.Source].samples
+		a.holdings.note(h, receipt.Position, spans, confirmed)
+		a.holdings.Retention.witness(spans.Hull().To)
+	}
+	a.mu.Unlock()
+
+	batch := kept[:0]
+	for i, s := range kept {
+		if held[sources[i]] != nil {
+			batch = append(batch, s)
 		}
 	}
-	b.epochs = o.holdings.epochs(b.sources, spans)
-	o.mu.Unlock()
-	var conflicts []rawclient.Refusal
-	err := o.local.use(func(store Samples) (err error) {
-		if !b.again { // Those are its own samples, though they may have been made canonical since.
-			conflicts, err = store.Check(b.series)
-		}
-		return err
-	})
-	if err != nil {
-		conflicts, b.unchecked = nil, b.sources
-	}
-	conflicts = append(conflicts, raw.screen(b, conflicts)...)
-	if b.drop(conflicts); len(conflicts) > 0 {
-		return clusters(b.series)
-	}
-	return spans
-}
+	leftOut := a.addSamples(batch)
+	_, lacking := tallyBySource(a.layout.SourceLabels, leftOut)
 
-// overtaken covers those of a batch's samples since a time that are older than a held one of their series.
-func (o *ownCopy) overtaken(b *batch, since int64) pane.Spans {
-	var span pane.Span
-	err := o.local.use(func(store Samples) (err error) {
-		span, err = store.Overtaken(b.series, since)
-		return err
-	})
-	if err != nil {
-		return clusters(b.series)
-	}
-	return pane.Set(span)
-}
-
-// isResend reports whether all the batch's samples of a span were marked before, and so need no marker now.
-// That the sample store has them is not enough: a refill also copies batches that never got their marker.
-func (o *ownCopy) isResend(ctx context.Context, b *batch, span pane.Span) bool {
-	if span.From > o.holdings.wall.now()-oldAge {
-		return false
-	}
-	o.mu.Lock()
-	unsure := slices.ContainsFunc(b.sources, func(source plan.Source) bool {
-		return !o.holdings.has(source, span) || len(o.holdings.Sources[source].Copied.Intersect(pane.Set(span))) > 0
-	})
-	o.mu.Unlock()
-	if unsure {
-		return false
-	}
-	sent := occupied(within(b.series, span))
-	// For a load of new history, the first series settles it.
-	for _, some := range [][]rawclient.Series{sent[:1], sent[1:]} {
-		var held []rawclient.Held
-		err := o.local.use(func(store Samples) (err error) {
-			held, err = rawclient.Compare(ctx, store, some, span, false)
-			return err
-		})
-		if err != nil || slices.ContainsFunc(held, func(h rawclient.Held) bool { return len(h.Absent) > 0 }) {
-			return false
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, receipt := range receipts {
+		h := held[receipt.Source]
+		if h != nil {
+			h.follow(receipt)
+			h.lose(lacking[receipt.Source].spans())
 		}
 	}
-	return true
 }
 
-// store adds samples that the raw store holds. If it cannot, their times are refilled later.
-func (o *ownCopy) store(series []rawclient.Series) {
-	n := countSamples(series)
-	if n == 0 {
-		return
+// addSamples adds to the sample store, and returns the series that it could not take. The caller holds changing.
+func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series) {
+	for i := range batch {
+		batch[i].Samples = asRead(batch[i].Samples)
 	}
-	err := o.local.use(func(store Samples) error { return store.Add(occupied(series)) })
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	err := a.local.use(func(store Samples) error {
+		room := a.room()
+		if room == 0 {
+			return store.Add(batch)
+		}
+		crowded := store.Crowded(batch, room)
+		if len(crowded) == 0 {
+			return store.Add(batch)
+		}
+		fitting := slices.Clone(batch)
+		for _, i := range crowded {
+			leftOut = append(leftOut, batch[i])
+			fitting[i].Samples = nil
+		}
+		a.warnOfCrowding(countSamples(leftOut))
+		return store.Add(fitting)
+	})
 	if err != nil {
-		o.holdings.lose(clusters(series))
-		o.holdings.lack(clusters(series))
+		a.metrics.uncopied.Add(float64(countSamples(batch) - countSamples(leftOut)))
+		return batch
 	}
-	if o.unsynced += n; err != nil || o.unsynced >= checkpointSamples {
-		o.chores.Send()
+	return leftOut
+}
+
+func (a *Agent) warnOfCrowding(samples int) {
+	a.metrics.uncopied.Add(float64(samples))
+	a.crowding.Do(func() {
+		a.opts.Log.Warn("some samples are in the raw store alone, and stand-ins summarise them", "err", errNoRoom)
+	})
+}
+
+// asRead returns samples as a read of the raw store shows them. It does not change those given.
+//
+// A histogram has no empty buckets there, and of its reset hint only whether it is a gauge.
+func asRead(samples []series.Sample) []series.Sample {
+	owned := false
+	for i, s := range samples {
+		if s.H == nil {
+			continue
+		}
+		hinted := s.H.CounterResetHint == histogram.CounterReset || s.H.CounterResetHint == histogram.NotCounterReset
+		if !hinted && native.IsNormal(s.H) {
+			continue
+		}
+		if !owned {
+			samples, owned = slices.Clone(samples), true
+		}
+		h := s.H.Copy()
+		if hinted {
+			h.CounterResetHint = histogram.UnknownCounterReset
+		}
+		_ = native.Normalize(h) // The store has taken it.
+		samples[i].H = h
 	}
+	return samples
 }

@@ -11,12 +11,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // Disk is all that an agent keeps across a restart: a flat folder of files, and a sample store.
-// It is used concurrently, but never for one file.
+// It is used concurrently.
 type Disk interface {
 	// List returns the names of the files, sorted.
 	List() ([]string, error)
@@ -24,15 +24,11 @@ type Disk interface {
 	Read(name string) ([]byte, error)
 	// Append adds to a file, which it creates if need be. After an error, any prefix of data may be there.
 	Append(name string, data []byte) error
-	// Create makes an empty file durable, which takes no space.
-	Create(name string) error
-	// Sync makes an appended file and its name durable.
+	// Sync makes an appended file and its name durable. It fails with fs.ErrNotExist if there is no such file.
 	Sync(name string) error
 	// Replace writes a whole file, atomically and durably.
 	Replace(name string, data []byte) error
 	Remove(name string) error
-	// Origin tells the disk from its copies. See durable.OriginOf.
-	Origin() (durable.Origin, error)
 
 	// OpenSamples fails with samples.ErrCorrupt if the store is damaged.
 	OpenSamples(plan.SourceLabels) (Samples, error)
@@ -43,17 +39,13 @@ type Disk interface {
 // Samples is an agent's own copy of its sources' samples. See samples.Store.
 type Samples interface {
 	storage.Queryable
-	Check([]rawclient.Series) ([]rawclient.Refusal, error)
-	Types([]rawclient.Series) (map[int]samples.Types, error)
-	Excess(batch []rawclient.Series, before int64, most int) (map[int][]int64, error)
-	Overtaken(batch []rawclient.Series, since int64) (pane.Span, error)
-	Add([]rawclient.Series) error
+	Add([]series.Series) error
+	// Crowded returns the indexes of the new series that cannot be remembered within so many bytes.
+	Crowded(batch []series.Series, room int64) []int
 	Progress([]plan.Source) []pane.Progress
 	Backlogs(sources []plan.Source, now int64) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64
-	// MayHaveCopies reports whether any series of a replica may have samples from a time on.
-	MayHaveCopies(from int64) bool
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error
@@ -108,14 +100,6 @@ func (f Folder) Append(name string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// Create implements Disk.
-func (f Folder) Create(name string) error {
-	if err := os.WriteFile(f.path(name), nil, 0o600); err != nil {
-		return err
-	}
-	return f.Sync(".")
-}
-
 // Sync implements Disk.
 func (f Folder) Sync(name string) error { return durable.Sync(f.path(name)) }
 
@@ -126,9 +110,6 @@ func (f Folder) Replace(name string, data []byte) error {
 
 // Remove implements Disk.
 func (f Folder) Remove(name string) error { return os.RemoveAll(f.path(name)) }
-
-// Origin implements Disk.
-func (f Folder) Origin() (durable.Origin, error) { return durable.OriginOf(f.Path) }
 
 // OpenSamples implements Disk.
 func (f Folder) OpenSamples(sourceLabels plan.SourceLabels) (Samples, error) {

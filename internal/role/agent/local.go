@@ -24,8 +24,15 @@ type local struct {
 	store Samples
 	// damaged is set from the first sign of damage until the store has been replaced.
 	damaged atomic.Bool
-	// mend tells the keeper of damage.
-	mend await.Signal
+	// found is sent when damage is.
+	found await.Signal
+}
+
+// newLocal has no store until the first replace.
+func newLocal(found await.Signal) *local {
+	l := &local{users: semaphore.NewWeighted(allUsers), found: found}
+	l.damaged.Store(true)
+	return l
 }
 
 // use runs f with the store. It never waits: while the store is damaged or being replaced, it fails.
@@ -41,7 +48,7 @@ func (l *local) use(f func(Samples) error) error {
 	// An evaluation turns errors into text, so the store itself is asked.
 	if errors.Is(err, samples.ErrCorrupt) || errors.Is(l.store.Err(), samples.ErrCorrupt) {
 		l.damaged.Store(true)
-		l.mend.Send()
+		l.found.Send()
 		return errWiping
 	}
 	return err

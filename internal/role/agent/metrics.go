@@ -6,10 +6,9 @@ import (
 )
 
 type metrics struct {
-	stored, refused, refilled prometheus.Counter
-	resent                    prometheus.Counter
-	failedWrites, inDoubt     prometheus.Counter
-	catchUps, wipes, replays  prometheus.Counter
+	stored, refused, uncopied prometheus.Counter
+	refilled, resent          prometheus.Counter
+	failedWrites, wipes       prometheus.Counter
 	commitSeconds             prometheus.Histogram
 }
 
@@ -26,37 +25,36 @@ func newMetrics(a *Agent) metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(read()) })
 	}
 	gauge("summary_reserved_bytes", "Summary memory reserved by the prepared generations.", a.plans.reserved)
-	gauge("sources_refilling", "Sources whose history is still being copied from the raw store.", func() int64 {
-		if a.isRecovered() {
-			return int64(len(a.gaps()))
+	sources := func(test func(*holding) bool) func() int64 {
+		return func() int64 {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return a.holdings.count(test)
 		}
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		return int64(len(a.holdings.missing()))
-	})
+	}
+	gauge("sources_refilling", "Sources with history that was asked for, and is still being copied from the raw store.",
+		sources(func(h *holding) bool { return len(h.wanted) > 0 }))
+	gauge("sources_mending", "Sources with samples that the raw store may have lost, and that are still being checked or sent again.",
+		sources(func(h *holding) bool { return !h.isSound() }))
 	storeBytes := func() (memory, disk int64) {
-		if a.isRecovered() {
-			_ = a.local.use(func(store Samples) error { // a store that is being replaced has none
-				memory, disk = store.Bytes()
-				return nil
-			})
-		}
+		_ = a.local.use(func(store Samples) error { // a store that is being replaced has none
+			memory, disk = store.Bytes()
+			return nil
+		})
 		return memory, disk
 	}
 	gauge("sample_store_memory_bytes", "Memory held by the agent's own samples.", func() int64 { memory, _ := storeBytes(); return memory })
 	gauge("sample_store_disk_bytes", "Disk taken by the agent's own samples.", func() int64 { _, disk := storeBytes(); return disk })
 	return metrics{
 		stored:       counter("samples_stored_total", "Written samples that the raw store took."),
-		refused:      counter("samples_refused_total", "Samples refused for good, for a conflict or by the raw store."),
+		refused:      counter("samples_refused_total", "Samples that the raw store refused."),
+		uncopied: counter("samples_uncopied_total", "Samples that the raw store has, and for which the agent had no room."),
 		refilled:     counter("samples_refilled_total", "Samples copied from the raw store."),
 		failedWrites: counter("writes_failed_total", "Writes that were not acknowledged, and should be sent again."),
-		inDoubt:      counter("batches_in_doubt_total", "Batches that the raw store did not decide at the first attempt."),
-		catchUps:     counter("catch_ups_total", "Times that the raw store had markers that the disk did not know."),
 		wipes:        counter("sample_store_wipes_total", "Times that the sample store was found damaged and deleted."),
-		replays:      counter("log_replays_total", "Times that samples were sent again to a raw store that may have lost them."),
 		resent:       counter("samples_resent_total", "Samples sent again to a raw store that may have lost them."),
 		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "commit_duration_seconds", Help: "Time to take a batch from the queue to its acknowledgement.",
+			Name: prefix + "commit_duration_seconds", Help: "Time from a decoded write to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
 		}),
 	}

@@ -12,17 +12,14 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Every file of an agent is a header and then frames. docs/formats/agent-disk.md describes them.
 const (
 	magic       = "TRAG"
-	version     = 2
-	header      = magic + string(rune(version))
+	version     = 3
+	fileHeader  = magic + string(rune(version))
 	frameHeader = 8
-	// firstHeader is that of version 1, which lacks only optional fields.
-	firstHeader = magic + "\x01"
 )
 
 var errDamaged = errors.New("damaged")
@@ -42,12 +39,9 @@ func appendFrame[T any](file []byte, value T) ([]byte, error) {
 }
 
 // readFrames returns the values of a file. With errDamaged it returns those before the damage.
-// A file of a later version counts as damaged: all that it held can be had again.
+// A file of another version counts as damaged: the raw store has all that it held.
 func readFrames[T any](file []byte) ([]T, error) {
-	rest, ok := bytes.CutPrefix(file, []byte(header))
-	if !ok {
-		rest, ok = bytes.CutPrefix(file, []byte(firstHeader))
-	}
+	rest, ok := bytes.CutPrefix(file, []byte(fileHeader))
 	if !ok {
 		return nil, errDamaged
 	}
@@ -58,8 +52,12 @@ func readFrames[T any](file []byte) ([]T, error) {
 		}
 		size, sum := int64(binary.LittleEndian.Uint32(rest)), binary.LittleEndian.Uint32(rest[4:])
 		rest = rest[frameHeader:]
+		if size > int64(len(rest)) || durable.Checksum(rest[:size]) != sum {
+			return values, errDamaged
+		}
 		var value T
-		if size > int64(len(rest)) || durable.Checksum(rest[:size]) != sum || wire.Decoder.Unmarshal(rest[:size], &value) != nil {
+		err := wire.Decoder.Unmarshal(rest[:size], &value)
+		if err != nil {
 			return values, errDamaged
 		}
 		values, rest = append(values, value), rest[size:]
@@ -68,7 +66,7 @@ func readFrames[T any](file []byte) ([]T, error) {
 }
 
 // seal returns a file that holds one value, and unseal reads it.
-func seal[T any](value T) ([]byte, error) { return appendFrame([]byte(header), value) }
+func seal[T any](value T) ([]byte, error) { return appendFrame([]byte(fileHeader), value) }
 
 func unseal[T any](file []byte) (value T, err error) {
 	values, err := readFrames[T](file)
@@ -78,17 +76,3 @@ func unseal[T any](file []byte) (value T, err error) {
 	return values[0], nil
 }
 
-// record is one frame of the log. A batch has an opening record, perhaps one that leaves it unconfirmed
-// and more with fresh markers, and a deciding one.
-type record struct {
-	Batch uint64 `cbor:"1,keyasint"`
-	Opens bool   `cbor:"2,keyasint,omitempty"`
-	// Series is the body of a Remote Write request.
-	Series []byte `cbor:"3,keyasint,omitempty"`
-	// Markers are logged before they are sent, so that the disk knows every marker of its own.
-	Markers  []rawclient.Marker  `cbor:"4,keyasint,omitempty"`
-	Decides  bool                `cbor:"5,keyasint,omitempty"`
-	Refusals []rawclient.Refusal `cbor:"6,keyasint,omitempty"`
-	// Unconfirmed says that the batch's senders were told to retry.
-	Unconfirmed bool `cbor:"7,keyasint,omitempty"`
-}

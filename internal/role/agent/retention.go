@@ -12,94 +12,160 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
-	// sampleBytes is about what the sample store takes for a sample, with its share of the labels.
-	sampleBytes = 5
+	hour = int64(time.Hour / time.Millisecond)
+	// retentionMargin allows for clocks that differ, and for what an election of replicas reads before a window.
+	retentionMargin = hour
+	// mendable is how long after a write the agent can still send its samples again.
+	mendable = plan.AgentsKeep + retentionMargin
 	// rateSpan is the time over which the samples that a plan reads are counted.
 	rateSpan = int64(5 * time.Minute / time.Millisecond)
 )
 
-// older is the history that only some metrics are kept for. The zero value is none.
-type older struct {
-	// Metrics are sorted, and kept up to Age.
-	Metrics []string
-	Age     int64
-	// Before is the time before which a holding speaks of those metrics alone.
-	Before int64
+// retention says how far back the holdings count. The zero value has deleted nothing.
+type retention struct {
+	// Keep is what the plans call for. It is saved, because plans are not.
+	Keep plan.Keep
+	// Samples may have been deleted before From, and all but those of Metrics before Thinned. 0 means never.
+	From, Thinned int64
+	Metrics       []string
+	// Witnessed is a time that has come, since the raw store took a sample of it.
+	Witnessed int64
+
+	// witnessedAt is a moment of the monotonic clock by which it had.
+	witnessedAt time.Time
+	// afforded is the oldest time that the disk budget has room for, or 0. It is found anew after a restart or for another plan.
+	afforded int64
 }
 
-// covers reports whether all of some metrics are kept. No metrics stand for all.
-func (o older) covers(metrics []string) bool {
-	return len(metrics) > 0 && !slices.ContainsFunc(metrics, func(name string) bool { return !slices.Contains(o.Metrics, name) })
+// covers reports whether the holdings count for some metrics from a time on. No metrics stand for all.
+func (r *retention) covers(metrics []string, from int64) bool {
+	return (r.From == 0 || from >= r.From) && (r.Thinned == 0 || from >= r.Thinned || hasAll(r.Metrics, metrics))
 }
 
-func (h *holdings) kept() plan.Keep {
-	return plan.Keep{All: h.Retention, Metrics: h.Older.Metrics, Longest: max(h.Retention, h.Older.Age)}
+func hasAll(kept, metrics []string) bool {
+	return len(metrics) > 0 && !slices.ContainsFunc(metrics, func(name string) bool { return !slices.Contains(kept, name) })
 }
 
-// keep changes what is kept. Whatever it now wants and may have deleted is struck from the holdings, and so refilled.
-func (h *holdings) keep(k plan.Keep) {
-	if was := h.kept(); was.All != k.All || was.Longest != max(k.All, k.Longest) || !slices.Equal(was.Metrics, k.Metrics) {
-		h.afforded = 0
+// witness takes in the time of a sample that the raw store took, and returns the latest that is known to have come.
+func (r *retention) witness(t int64) int64 {
+	now := time.Now()
+	if !r.witnessedAt.IsZero() {
+		r.Witnessed += now.Sub(r.witnessedAt).Milliseconds()
 	}
-	if len(h.Older.Metrics) > 0 && !h.Older.covers(k.Metrics) {
-		h.lose(pane.Set(pane.Span{From: -rawclient.EndOfTime, To: h.Older.Before - 1}))
-		h.Older.Before = 0
-	}
-	h.Retention, h.Older.Metrics, h.Older.Age = k.All, k.Metrics, k.Longest
-	h.moveOlder()
+	r.Witnessed, r.witnessedAt = max(r.Witnessed, t), now
+	return r.Witnessed
 }
 
-// moveOlder brings Older.Before up to the clock. It moves back for a plan that needs more of all metrics,
-// and when a clock that was ahead is set right.
-func (h *holdings) moveOlder() {
-	if len(h.Older.Metrics) == 0 {
-		return
+// setKeep reports whether that changes anything. The change takes effect at the next checkpoint.
+func (r *retention) setKeep(k plan.Keep) bool {
+	if r.Keep.All == k.All && r.Keep.Longest == k.Longest && slices.Equal(r.Keep.Metrics, k.Metrics) {
+		return false
 	}
-	if before := h.whole().From; before < h.Older.Before-retentionMargin/2 {
-		h.lose(pane.Set(pane.Span{From: before, To: h.Older.Before - 1}))
-		h.Older.Before = before
-	} else {
-		h.Older.Before = max(h.Older.Before, before)
-	}
+	r.Keep, r.afforded = k, 0
+	return true
 }
 
-// afford gives up the oldest days if the history that plans call for has outgrown the disk budget. Stand-ins answer for those.
-// The next checkpoint deletes them, since samples go only after the note that gives them up. What may be owed to the raw store is not charged.
-func (a *Agent) afford(store Samples, owed int64) {
-	if a.opts.DiskBudget == 0 {
-		return
+// expiry is what may be deleted: all before one time, and all but some metrics before another.
+type expiry struct {
+	before, thinBefore int64
+	metrics            []string
+	// pinned is the time from which samples are kept for mending, whatever the disk budget.
+	pinned int64
+}
+
+// expire brings the retention up to the clock, and returns what the holdings no longer count on.
+func (h *holdings) expire(wall int64) expiry {
+	r := &h.Retention
+	// Deleting cannot be undone, so the wall clock's word is not enough.
+	witnessed := r.witness(0)
+	now := min(wall, witnessed+retentionMargin/2)
+	whole := min(now-mendable, max(now-r.Keep.All-retentionMargin, r.afforded))
+	from := min(whole, max(now-r.Keep.Longest-retentionMargin, r.afforded))
+	thinned := int64(0)
+	if from < whole && len(r.Keep.Metrics) > 0 {
+		thinned = whole
 	}
-	from := store.Fitting(owed, a.opts.DiskBudget)
+
+	// Whatever is wanted again may have been deleted.
+	if r.From != 0 && from < r.From {
+		h.lose(pane.Span{From: -endOfTime, To: r.From - 1})
+	}
+	if r.Thinned != 0 && !hasAll(r.Metrics, r.Keep.Metrics) {
+		h.lose(pane.Span{From: -endOfTime, To: r.Thinned - 1})
+	} else if r.Thinned != 0 && whole < r.Thinned {
+		h.lose(pane.Span{From: whole, To: r.Thinned - 1})
+	}
+	r.From, r.Thinned, r.Metrics = from, thinned, r.Keep.Metrics
+
+	pinned := h.oldestMendable(now)
+	e := expiry{before: min(from, pinned), pinned: pinned}
+	if thinned != 0 {
+		e.thinBefore, e.metrics = min(thinned, pinned), r.Metrics
+	}
+	for _, held := range h.Sources {
+		held.trim(e.before - hour) // The sample store deletes whole hours.
+	}
+	maps.DeleteFunc(h.Sources, func(_ plan.Source, held *holding) bool { return held.isIdle(now - mendable) })
+	h.measure()
+	return e
+}
+
+// oldestMendable returns the time of the oldest sample that is owed, or that a recent write may have had.
+func (h *holdings) oldestMendable(now int64) int64 {
+	oldest := now - mendable
+	for _, held := range h.Sources {
+		for _, e := range held.Journal {
+			if len(e.Spans) > 0 && e.Position.Time >= now-mendable {
+				oldest = min(oldest, max(e.Spans[0].From, e.Position.Time-mendable))
+			}
+		}
+		if len(held.Owed) > 0 {
+			oldest = min(oldest, held.Owed[0].From)
+		}
+	}
+	return oldest
+}
+
+// trim deletes what has expired. If the history that plans call for has outgrown the disk budget, it has the next
+// checkpoint give up the oldest hours. Stand-ins answer for those.
+func (a *Agent) trim(store Samples, e expiry) error {
+	err := store.Trim(e.before)
+	if err == nil && len(e.metrics) > 0 {
+		err = store.Thin(e.thinBefore, e.metrics)
+	}
+	if err != nil || a.opts.DiskBudget == 0 {
+		return err
+	}
+	from := store.Fitting(e.pinned, a.opts.DiskBudget)
 	a.mu.Lock()
-	first, more := a.holdings.afforded == 0, from > a.holdings.wanted().From
-	if more {
-		a.holdings.afforded = from
+	defer a.mu.Unlock()
+	r := &a.holdings.Retention
+	if from == 0 || from <= max(r.From, r.afforded) {
+		return nil
 	}
-	a.mu.Unlock()
-	if more && first {
+	if r.afforded == 0 {
 		a.opts.Log.Warn("the history that the plan calls for has outgrown --disk, so panes that reach further back are evaluated from the raw store; "+
 			"raise it, or shorten the longest queries", "kept_from", time.UnixMilli(from).UTC())
 	}
-	if more {
-		a.checkpointSoon()
-	}
+	r.afforded = from
+	a.checkpointer.Send()
+	return nil
 }
 
 // checkDisk refuses a plan whose history would outgrow the disk budget, at the rate that its metrics are written now.
 // The two days that an agent keeps anyway are not charged. Nor is a plan refused for what the agent already keeps.
 func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 	k := plan.KeepFor(p)
-	if k.Longest <= plan.AgentsKeep || a.opts.DiskBudget == 0 || !a.isRecovered() {
+	if k.Longest <= plan.AgentsKeep || a.opts.DiskBudget == 0 || !a.isOpen() {
 		return nil
 	}
 	a.mu.Lock()
-	sources, all, older := slices.Collect(maps.Keys(a.holdings.Sources)), a.holdings.Retention, a.holdings.Older
+	sources, kept := slices.Collect(maps.Keys(a.holdings.Sources)), a.holdings.Retention.Keep
 	a.mu.Unlock()
-	if len(sources) == 0 || k.Longest <= all || k.All <= all && k.Longest <= older.Age && older.covers(k.Metrics) {
+	if len(sources) == 0 || k.Longest <= kept.All || k.All <= kept.All && k.Longest <= kept.Longest && hasAll(kept.Metrics, k.Metrics) {
 		return nil
 	}
 	var bytes int64
@@ -112,18 +178,18 @@ func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 			if part.length == 0 {
 				continue
 			}
-			now := a.wall.now()
-			count, err := evaluate.Count(ctx, store, a.sourceLabels, sources, pane.Span{From: now - rateSpan + 1, To: now}, math.MaxInt, plan.MatchMetrics(part.metrics)...)
+			now := a.now()
+			count, err := evaluate.Count(ctx, store, a.layout.SourceLabels, sources, pane.Span{From: now - rateSpan + 1, To: now}, math.MaxInt, plan.MatchMetrics(part.metrics)...)
 			if err != nil {
 				return err
 			}
-			bytes += int64(count) * sampleBytes * part.length / rateSpan
+			bytes += int64(count) * plan.KeptSampleBytes * part.length / rateSpan
 		}
 		return nil
 	})
 	if err == nil && bytes > a.opts.DiskBudget {
 		return wire.Errorf(wire.OverBudget, "the plan needs about %s of disk for %.0f days of the metrics that its long queries read, on an agent whose budget is %s; "+
-			"shorten those queries' windows or history, or raise the agent's --disk", size(bytes), math.Ceil(float64(k.Longest)/float64(24*time.Hour.Milliseconds())), size(a.opts.DiskBudget))
+			"shorten those queries' windows or history, or raise the agent's --disk", size(bytes), math.Ceil(float64(k.Longest)/float64(24*hour)), size(a.opts.DiskBudget))
 	}
 	return err
 }

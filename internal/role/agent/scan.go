@@ -2,85 +2,99 @@ package agent
 
 import (
 	"context"
-	"errors"
-	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// oldAge parts live samples from those that are late or sent again, and so worth a closer look.
-const oldAge = int64(time.Minute / time.Millisecond)
+// portionBytes bounds the samples that a fetch or a mend holds in memory.
+const portionBytes = 1 << 20
 
-// errEnough ends a scan early without failing it.
-var errEnough = errors.New("enough")
+var anyMetric = labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".*")
 
-// scan visits each series that a selector matches. Its samples may reach beyond the hints.
-func scan(ctx context.Context, store storage.Queryable, selectors [][]*labels.Matcher, hints storage.SelectHints, visit func(storage.Series) error) error {
-	q, err := store.Querier(hints.Start, hints.End)
+// eachSeries visits each series that has samples in a span and satisfies the matchers, one in memory at a time.
+// Its samples may reach beyond the span.
+func eachSeries(ctx context.Context, store storage.Queryable, span pane.Span, visit func(storage.Series) error, matchers ...*labels.Matcher) error {
+	q, err := store.Querier(span.From, span.To)
 	if err != nil {
 		return err
 	}
 	defer q.Close()
-	for _, matchers := range selectors {
-		set := q.Select(ctx, false, &hints, matchers...)
-		for set.Next() {
-			if err := visit(set.At()); errors.Is(err, errEnough) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
-		if err := set.Err(); err != nil {
+	snapshot, onDisk := q.(*samples.Snapshot)
+	if onDisk {
+		return snapshot.Each(ctx, matchers, visit)
+	}
+	if len(matchers) == 0 {
+		matchers = []*labels.Matcher{anyMetric}
+	}
+	set := q.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, matchers...)
+	for set.Next() {
+		err := visit(set.At())
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return set.Err()
 }
 
-// portions gathers series, and passes them on whenever they take some bytes. It cuts a series that takes more.
+// portions gathers series, and passes them on whenever they take portionBytes. It cuts a series that takes more.
 type portions struct {
-	most int
-	take func([]rawclient.Series) error
+	take func([]series.Series) error
 
-	pending []rawclient.Series
+	pending []series.Series
 	size    int
 	it      chunkenc.Iterator
 }
 
-// add takes those of a series' samples that lie in a span, and returns their times.
-func (p *portions) add(series storage.Series, span pane.Span) (times pane.Spans, _ error) {
-	p.it = series.Iterator(p.it)
-	open := false
-	for kind := p.it.Seek(span.From); kind != chunkenc.ValNone && p.it.AtT() <= span.To; kind = p.it.Next() {
-		s := rawclient.SampleAt(p.it, kind)
-		if !open {
-			p.pending, open = append(p.pending, rawclient.Series{Labels: series.Labels().Copy()}), true
-			p.size += rawclient.Bytes(p.pending[len(p.pending)-1])
+// add takes those of a series' samples that lie in some spans.
+func (p *portions) add(from storage.Series, spans pane.Spans) error {
+	hull, begun := spans.Hull(), false
+	p.it = from.Iterator(p.it)
+	for kind := p.it.Seek(hull.From); kind != chunkenc.ValNone && p.it.AtT() <= hull.To; kind = p.it.Next() {
+		if !spans.Has(p.it.AtT()) {
+			continue
 		}
-		if times == nil {
-			times = pane.Spans{{From: s.T}}
+		if !begun {
+			p.pending, begun = append(p.pending, series.Series{Labels: from.Labels().Copy()}), true
+			p.size += p.pending[len(p.pending)-1].Overhead()
 		}
+		sample := sampleAt(p.it, kind)
 		last := &p.pending[len(p.pending)-1]
-		last.Samples, times[0].To = append(last.Samples, s), s.T
-		if p.size += s.Bytes(); p.size >= p.most {
-			if err := p.flush(); err != nil {
-				return nil, err
-			}
-			open = false
+		last.Samples = append(last.Samples, sample)
+		p.size += sample.Bytes()
+		if p.size < portionBytes {
+			continue
 		}
+		err := p.flush()
+		if err != nil {
+			return err
+		}
+		begun = false
 	}
-	return times, p.it.Err()
+	return p.it.Err()
 }
 
 func (p *portions) flush() error {
 	pending := p.pending
-	if p.pending, p.size = nil, 0; len(pending) == 0 {
+	p.pending, p.size = nil, 0
+	if len(pending) == 0 {
 		return nil
 	}
 	return p.take(pending)
+}
+
+// sampleAt returns the sample that an iterator has just moved to.
+func sampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) (s series.Sample) {
+	if kind == chunkenc.ValFloat {
+		s.T, s.F = it.At()
+	} else {
+		s.T, s.H = it.AtFloatHistogram(nil)
+	}
+	return s
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"os/signal"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -20,7 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent/scraper"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (
@@ -71,49 +74,62 @@ func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *nod
 	return nil
 }
 
-// scrapedSourceLabel is the label that names the agent in what it scrapes. An agent that has never reached a controller
-// scrapes all the same, and takes it to be the default.
-func (a *Agent) scrapedSourceLabel() string {
-	if a.isRecovered() {
-		return a.sourceLabels[0]
+// scrapedSource is the label that names the agent in what it scrapes. An agent that has never reached its store
+// scrapes all the same, and takes the label's name to be the default.
+func (a *Agent) scrapedSource() labels.Label {
+	sourceLabels := plan.DefaultSourceLabels()
+	if a.isOpen() {
+		sourceLabels = a.layout.SourceLabels
+	} else if saved := a.savedSourceLabels(); len(saved) > 0 {
+		sourceLabels = saved
 	}
-	// Recovery needs the raw store, and scrapes go on without it.
-	file, _ := a.opts.Disk.Read(stateFile)
-	if s, err := unseal[state](file); err == nil && len(s.SourceLabels) > 0 {
-		return s.SourceLabels[0]
-	}
-	return plan.DefaultSourceLabels()[0]
+	return labels.Label{Name: sourceLabels[0], Value: a.opts.ID}
 }
 
-// scrapedSource is the label that withOwnSource adds. Until recovery a clone does not know that it is one.
-func (a *Agent) scrapedSource() labels.Label {
-	source := labels.Label{Name: a.scrapedSourceLabel(), Value: a.opts.ID}
-	if a.isRecovered() {
-		source.Value = a.ownSource()
+// savedSourceLabels reads the state of any version, since all have the source labels in the same form.
+func (a *Agent) savedSourceLabels() plan.SourceLabels {
+	file, _ := a.opts.Disk.Read(stateFile)
+	if len(file) < len(fileHeader) {
+		return nil
 	}
-	return source
+	saved, _ := unseal[state](slices.Concat([]byte(fileHeader), file[len(fileHeader):]))
+	return saved.SourceLabels
 }
 
 // writeScraped is Write for the agent's own scrapes.
-func (a *Agent) writeScraped(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
-	if err := a.awaitRecovery(ctx); err != nil {
+func (a *Agent) writeScraped(ctx context.Context, scraped []series.Series) ([]series.Refusal, error) {
+	err := a.awaitOpen(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return a.Write(ctx, a.withOwnSource(series))
+	return a.Write(ctx, a.withOwnSource(scraped))
 }
 
-// newestScraped implements scraper.Options.Newest from the agent's own copy, which recovery brings level with its log.
-func (a *Agent) newestScraped(ctx context.Context, series []rawclient.Series) ([]int64, error) {
-	if err := a.awaitRecovery(ctx); err != nil {
+// newestScraped implements scraper.Options.Newest from the agent's own copy.
+func (a *Agent) newestScraped(ctx context.Context, scraped []series.Series) ([]int64, error) {
+	err := a.awaitOpen(ctx)
+	if err != nil {
 		return nil, err
 	}
-	newest, span := make([]int64, len(series)), pane.Span{From: rawclient.Hull(series).From, To: rawclient.EndOfTime}
-	err := a.local.use(func(store Samples) error {
-		held, err := rawclient.Compare(ctx, store, a.withOwnSource(series), span, true)
-		for i, h := range held {
-			newest[i] = h.Newest
-		}
-		return err
+	newest, places := make([]int64, len(scraped)), map[string]int{}
+	for i, s := range a.asStored(a.withOwnSource(scraped)) {
+		newest[i] = math.MinInt64
+		places[string(s.Labels.Bytes(nil))] = i
+	}
+	var it chunkenc.Iterator
+	var key []byte
+	err = a.local.use(func(store Samples) error {
+		return eachSeries(ctx, store, pane.Span{From: series.Hull(scraped).From, To: endOfTime}, func(s storage.Series) error {
+			key = s.Labels().Bytes(key)
+			place, wanted := places[string(key)]
+			if !wanted {
+				return nil
+			}
+			for it = s.Iterator(it); it.Next() != chunkenc.ValNone; {
+				newest[place] = it.AtT()
+			}
+			return it.Err()
+		})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the newest samples of scraped series: %w", err)
@@ -123,14 +139,14 @@ func (a *Agent) newestScraped(ctx context.Context, series []rawclient.Series) ([
 
 // withOwnSource names the source of scraped series. Every host may have a target called localhost:9100,
 // so only the first source label names another source here. A series without it is the agent's own.
-func (a *Agent) withOwnSource(series []rawclient.Series) []rawclient.Series {
-	series = slices.Clone(series)
-	name, builder := a.scrapedSourceLabel(), labels.NewBuilder(labels.EmptyLabels())
-	for i, s := range series {
-		if !isEmpty(s) && s.Labels.Get(name) == "" {
+func (a *Agent) withOwnSource(scraped []series.Series) []series.Series {
+	scraped = slices.Clone(scraped)
+	own, builder := a.scrapedSource(), labels.NewBuilder(labels.EmptyLabels())
+	for i, s := range scraped {
+		if !isEmpty(s) && s.Labels.Get(own.Name) == "" {
 			builder.Reset(s.Labels)
-			series[i].Labels = builder.Set(name, a.ownSource()).Labels()
+			scraped[i].Labels = builder.Set(own.Name, own.Value).Labels()
 		}
 	}
-	return series
+	return scraped
 }

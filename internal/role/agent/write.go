@@ -2,205 +2,201 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/steady"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-var errUnclaimed = errors.New("the agent must confirm its claims at the controller; retry")
+// timePerSample lengthens callTimeout for a large write.
+const timePerSample = 20 * time.Microsecond
 
-// writer takes one batch at a time from senders to the raw store. One goroutine runs all its methods.
-//
-// It keeps three invariants:
-//
-//   - A sample is acknowledged only after the raw store has it, and then a marker that covers its time. So a reader
-//     that cannot reach the agent still learns of the write.
-//   - The log has a batch and its markers before the raw store hears of either. So after a crash the agent can finish
-//     the batch, and a marker that the disk does not know proves that the disk is old.
-//   - A position is published only once the agent's own copy has its samples. So panes at that position lack none.
-//
-// The steps for a batch are:
-//
-//  1. gather merges the requests that are waiting.
-//  2. ownCopy.check takes out the samples that conflict with earlier ones, and vet makes sure that the raw store can tell the rest.
-//  3. reserve takes a turn if other agents write the same sources. A batch that would have to wait for one goes back to its senders.
-//     open issues markers, and syncs them to the log with the samples.
-//  4. forward stores the samples, and then the markers. If that fails the senders are told to retry,
-//     and settle keeps on until the store has decided, or shows that it takes all but this batch. No other batch starts meanwhile.
-//  5. apply adds to the agent's copy what the store kept, and publishes the position.
-type writer struct {
-	writerEnv
-	// batches is the number of the last batch.
-	batches uint64
-	// clockAhead means that positions go by the samples' times. See clock.
-	clockAhead bool
-	steady     steady.Clock
-	// foundWhole is when the gate last let a batch pass, by ring.
-	foundWhole map[int]time.Time
-}
-
-// writerEnv is all that a writer needs from outside.
-type writerEnv struct {
-	member       string
-	sourceLabels plan.SourceLabels
-
-	intake *intake
-	log    *writeLog
-	raw    upstream
-	own    *ownCopy
-	// store is what raw wraps.
-	store rawclient.Store
-	// gate may be nil.
-	gate      Gate
-	ownership *ownership
-	claims    *claims
-	// claim returns once the controller has confirmed a claim on each source.
-	claim func(ctx context.Context, sources []plan.Source, newest int64) error
-	// ahead says that a reader knows of a later position than the agent.
-	ahead await.Signal
-
-	wall    wall
-	logger  *slog.Logger
-	metrics metrics
-}
-
-// run commits batches until ctx ends.
-func (w *writer) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case r := <-w.intake.first():
-			w.commit(ctx, w.gather(r))
-		case <-w.ahead:
-			w.catchUp(ctx)
-		case <-ctx.Done():
-		}
-	}
-}
-
-// gather makes a batch of a request and those that are waiting behind it. Sharing a batch must not change a request's
-// outcome, so the first that could is left for the next one.
-func (w *writer) gather(r *request) *batch {
-	b := new(batch)
-	for size := 0; ; {
-		w.raw.canonicalize(r.series)
-		size += rawclient.Bytes(r.series...)
-		switch {
-		case len(w.claims.touch(r.sources, r.newest)) > 0:
-			r.done <- outcome{err: errUnclaimed}
-		case len(b.requests) > 0 && (r.again || r.apart || size > rawclient.RequestBytes || b.contradicts(r)):
-			w.intake.next <- r
-			return b
-		default:
-			b.add(r)
-		}
-		if size >= rawclient.RequestBytes || b.again || r.apart && len(b.requests) > 0 {
-			return b
-		}
-		select {
-		case r = <-w.intake.queue:
-		default:
-			return b
-		}
-	}
-}
-
-// commit takes a batch through the log, the raw store and the sample store, and answers its requests.
-// If the raw store does not decide at once they fail, and commit goes on until it has, or ctx ends.
-func (w *writer) commit(ctx context.Context, b *batch) {
-	if len(b.requests) == 0 {
-		return
-	}
-	start := time.Now()
-	spans := w.own.check(b, w.raw)
-	if b.body = remotewrite.Encode(b.series); w.raw.repeats(b) {
-		b.reply(nil)
-		return
-	}
-	if err := w.vet(ctx, b); err != nil {
-		b.reply(err)
-		return
-	}
-	b.onlyOwn = len(b.spans) == 0
-	for _, span := range spans {
-		if !w.own.isResend(ctx, b, span) {
-			b.spans = append(b.spans, span)
-		}
-	}
-	reserving, cancel := w.intake.attempt(ctx, timeoutFor(b.weight()))
-	err := w.raw.reserve(reserving, b)
-	if cancel(); err == nil {
-		err = w.open(b)
-	}
+// Write stores series, which are distinct and whose samples rise. Without an error, every sample but those refused is
+// durable in the raw store and on the agent's disk. With one, any of them may or may not be stored.
+func (a *Agent) Write(ctx context.Context, sent []series.Series) ([]series.Refusal, error) {
+	began := time.Now()
+	refusals, err := a.write(ctx, sent)
 	if err != nil {
-		w.raw.release(ctx, b)
-		b.reply(err)
-		return
+		a.metrics.failedWrites.Inc()
+		return nil, err
 	}
-	err = w.forward(ctx, b)
-	if w.raw.release(ctx, b); err != nil {
-		w.metrics.inDoubt.Inc()
-		// Without this record, a restart takes the batch for one that may have been acknowledged.
-		if b.unconfirmed = !b.again; b.unconfirmed {
-			_ = w.log.append(record{Batch: b.number, Unconfirmed: true})
-		}
-		b.reply(fmt.Errorf("the raw store did not confirm the write; retry: %v", err)) //nolint:errorlint // its code would pass for a decision
-		if w.settle(ctx, b) != nil {
-			return
-		}
+	refused := 0
+	for _, refusal := range refusals {
+		refused += len(refusal.Times)
 	}
-	w.apply(b)
-	w.raw.committed(b)
-	b.reply(b.failure)
-	w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	a.metrics.refused.Add(float64(refused))
+	a.metrics.stored.Add(float64(max(countSamples(sent)-refused, 0)))
+	a.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+	return refusals, nil
 }
 
-// open numbers a batch, issues its markers and syncs it to the log. From then on it is owed to the raw store.
-func (w *writer) open(b *batch) error {
-	w.batches++
-	b.number = w.batches
-	if b.body == nil {
-		b.body = remotewrite.Encode(b.series)
+func (a *Agent) write(ctx context.Context, sent []series.Series) ([]series.Refusal, error) {
+	err := a.awaitOpen(ctx)
+	if err != nil {
+		return nil, err
 	}
-	err := w.logMarkers(b, record{Opens: true, Series: b.body})
+	stored := a.asStored(sent)
+	overlong := a.overlongSources(stored)
+	stored = without(stored, overlong)
+
+	defer a.appends.begin()()
+	reply, appendErr := a.append(ctx, stored, false)
+	// Some logs may have answered though others did not. Their records are kept, so that they need not be fetched.
+	err = a.keep(stored, reply)
+	switch {
+	case wire.Is(appendErr, wire.TooLarge):
+		return nil, remotewrite.TooLarge(appendErr)
+	case appendErr != nil:
+		return nil, fmt.Errorf("the raw store did not confirm the write; retry: %w", appendErr)
+	case err != nil:
+		return nil, err
+	}
+	return append(reply.Refusals, overlong...), nil
+}
+
+// asStored returns the series under the labels that they are stored with.
+func (a *Agent) asStored(sent []series.Series) []series.Series {
+	scheme := replica.Scheme{Replica: a.opts.Replicas.Replica, Target: a.opts.Replicas.Group, Source: a.layout.SourceLabels}
+	if !slices.ContainsFunc(sent, func(s series.Series) bool { return slices.ContainsFunc(scheme.Replica, s.Labels.Has) }) {
+		return sent
+	}
+	stored := slices.Clone(sent) // A refusal must name a series as it was sent.
+	for i := range stored {
+		stored[i].Labels = scheme.Stored(stored[i].Labels)
+	}
+	return stored
+}
+
+// overlongSources refuses the series whose source's name is too long for the lists that have it.
+func (a *Agent) overlongSources(all []series.Series) (refusals []series.Refusal) {
+	for i, s := range all {
+		if s.Labels.ByteSize() < plan.MaxSourceBytes || isEmpty(s) {
+			continue // A source is shorter than the labels that hold it.
+		}
+		source := a.layout.SourceLabels.Of(s.Labels)
+		if len(source) > plan.MaxSourceBytes {
+			name, _ := source.Label()
+			cause := fmt.Sprintf("the label %s names its source, and may have at most %d bytes; shorten it", name, plan.MaxSourceBytes)
+			refusals = append(refusals, series.Refusal{Series: i, Times: series.Times(s.Samples), Cause: cause, Kind: series.KindInvalid})
+		}
+	}
+	return refusals
+}
+
+// appended is the logs' answer to a write, with the positions that they were shown.
+type appended struct {
+	storeapi.Appended
+	shown storeapi.Cut
+}
+
+// append sends series to their logs. With an error it still returns what some of them answered.
+func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (appended, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(countSamples(all))*timePerSample)
+	defer cancel()
+	a.mu.Lock()
+	shown := maps.Clone(a.holdings.newest)
+	a.mu.Unlock()
+	reply, err := a.opts.Store.Append(ctx, storeapi.Write{Writer: a.writer, Series: all, Mending: mending, Newest: shown})
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for log := range reply.Verdicts {
+		a.holdings.doubt(log)
+		a.watchers[log].Send()
+	}
+	for log, watcher := range a.watchers {
+		// The watchers find out for Ready whether the store is down, or up again.
+		if (err != nil) != (a.logFailures[log] != nil) && !mending {
+			watcher.Send()
+		}
+	}
+	return appended{Appended: reply, shown: shown}, err
+}
+
+// confirms reports whether a receipt is known to lie in one history with the other entries of its log.
+// The caller holds mu.
+func (a *Agent) confirms(reply appended, receipt header.Receipt) bool {
+	log := receipt.Position.Log
+	confirmed := a.holdings.advance(log, reply.shown[log], receipt.Position)
+	if !confirmed {
+		a.watchers[log].Send()
+	}
+	return confirmed
+}
+
+// keep adds to the copy what the logs took of a write, and returns once that is on the disk.
+func (a *Agent) keep(sent []series.Series, reply appended) error {
+	if len(reply.Receipts) == 0 {
+		return nil
+	}
+	kept := without(sent, reply.Refusals)
+	record := walRecord{Series: reply.Encoded, Receipts: reply.Receipts}
+	if len(reply.Refusals) > 0 {
+		record.Series = [][]byte{remotewrite.Encode(kept)}
+	}
+
+	a.changing.MustEnter()
+	a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirms(reply, receipt) })
+	sync, err := a.wal.append(record)
+	due := a.wal.isLarge()
+	a.changing.Leave()
+	if err == nil {
+		err = sync()
+	}
 	if err != nil {
 		err = fmt.Errorf("the agent cannot write to its disk; free some space, and retry: %w", err)
-		w.own.chores.Send()
 	}
-	w.intake.setDiskFailure(err)
+	a.mu.Lock()
+	a.diskFailure = err
+	a.mu.Unlock()
+	if err != nil || due {
+		a.checkpointer.Send()
+	}
 	return err
 }
 
-// apply adds what the raw store kept to the sample store, and only then publishes the batch's position.
-func (w *writer) apply(b *batch) {
-	if err := w.log.append(record{Batch: b.number, Decides: true, Refusals: b.refusals, Unconfirmed: b.unconfirmed}); err != nil {
-		w.logger.Warn("could not log the raw store's decision; a restart would forward the batch again", "err", err)
+// appends tracks the writes that a log may have taken, and that the copy does not have yet.
+type appends struct {
+	mu      sync.Mutex
+	pending map[chan struct{}]bool
+}
+
+func (p *appends) begin() (end func()) {
+	done := make(chan struct{})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pending == nil {
+		p.pending = map[chan struct{}]bool{}
 	}
-	kept := without(b.series, b.refusals)
-	if !b.again {
-		w.metrics.stored.Add(float64(countSamples(kept)))
-		w.own.store(kept)
+	p.pending[done] = true
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.pending, done)
+		close(done)
 	}
-	w.raw.noteRefusals(b.refusals)
-	w.claims.announced(b.sources, changedBy(b.markers))
-	times, changes := clusters(kept), b.changes(w.wall.now())
-	w.own.mu.Lock()
-	defer w.own.mu.Unlock()
-	if b.doubted {
-		w.own.holdings.loseRefused(w.sourceLabels, b.series, b.refusals, w.raw.fences())
-		w.own.chores.Send()
+}
+
+// await returns once the writes that began before the call have ended, or after some time.
+func (p *appends) await(ctx context.Context, patience time.Duration) {
+	p.mu.Lock()
+	earlier := slices.Collect(maps.Keys(p.pending))
+	p.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, done := range earlier {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
 	}
-	if b.again {
-		w.own.arrivals.addResent(times, b.overtaken, b.markers)
-	} else {
-		w.own.arrivals.add(times, b.overtaken, b.markers)
-	}
-	w.own.sequence.publishOf(b.markers, changes)
-	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

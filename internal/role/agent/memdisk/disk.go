@@ -22,16 +22,10 @@ import (
 // ErrCrashed is what a mount returns once its process has crashed.
 var ErrCrashed = errors.New("the process has crashed")
 
-var disks atomic.Uint64
-
 // Disk outlives the processes that mount it. It is safe for concurrent use.
 type Disk struct {
 	mu   sync.Mutex
 	life int
-	// number is another in each copy.
-	number uint64
-	// boots counts the restarts of its machine.
-	boots int
 	files map[string]file
 	// held is the sample store, and synced what is left of it after a power loss.
 	held, synced seriesMap
@@ -48,29 +42,16 @@ type file struct {
 }
 
 // New returns an empty disk.
-func New() *Disk { return &Disk{number: disks.Add(1), files: map[string]file{}, held: seriesMap{}} }
+func New() *Disk { return &Disk{files: map[string]file{}, held: seriesMap{}} }
 
 // Snapshot returns a copy of the disk as it is now.
 func (d *Disk) Snapshot() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return &Disk{number: disks.Add(1), files: maps.Clone(d.files), held: maps.Clone(d.held), synced: d.synced, note: d.note, corrupt: d.corrupt}
+	return &Disk{files: maps.Clone(d.files), held: maps.Clone(d.held), synced: d.synced, note: d.note, corrupt: d.corrupt}
 }
 
-// PassingFor gives a copy the origin of another disk, as a snapshot of a whole device has, and returns it.
-func (d *Disk) PassingFor(other *Disk) *Disk {
-	d.number = other.number
-	return d
-}
-
-// Reboot has the disk's machine start again.
-func (d *Disk) Reboot() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.boots++
-}
-
-// Crash ends every mount, and keeps an arbitrary part of what was not synced.
+// Crash ends every mount, and keeps an arbitrary part of what was not synced of each file. The samples are as they were last synced.
 func (d *Disk) Crash(rng *rand.Rand) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -80,15 +61,6 @@ func (d *Disk) Crash(rng *rand.Rand) {
 		size := []int{f.synced, len(f.data), f.synced + rng.IntN(len(f.data)-f.synced+1)}[rng.IntN(3)]
 		d.files[name] = file{data: f.data[:size], synced: size}
 	}
-	if rng.IntN(2) == 0 {
-		d.unsync()
-	}
-}
-
-// LoseUnsyncedSamples does to the sample store what a Crash may.
-func (d *Disk) LoseUnsyncedSamples() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.unsync()
 }
 
@@ -175,21 +147,18 @@ func (m mount) Append(name string, data []byte) error {
 	})
 }
 
-func (m mount) Create(name string) error {
-	return m.change("create", func() error {
-		m.files[name] = file{}
-		return nil
-	})
-}
-
 func (m mount) Sync(name string) error {
 	var failure error
 	if m.before != nil {
 		failure = m.before("sync")
 	}
 	return cmp.Or(m.read(func() error {
-		f := m.files[name]
-		if f.torn = f.torn || failure != nil; !f.torn {
+		f, ok := m.files[name]
+		if !ok {
+			return fs.ErrNotExist
+		}
+		f.torn = f.torn || failure != nil
+		if !f.torn {
 			f.synced = len(f.data)
 		}
 		m.files[name] = f
@@ -211,14 +180,12 @@ func (m mount) Remove(name string) error {
 	})
 }
 
-func (m mount) Origin() (durable.Origin, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return durable.Origin{Folder: fmt.Sprintf("%016x", m.number), Boot: strconv.Itoa(m.boots)}, nil
-}
-
 func (m mount) OpenSamples(sourceLabels plan.SourceLabels) (agent.Samples, error) {
-	if err := m.read(m.intact); err != nil {
+	err := m.read(func() error {
+		m.unsync()
+		return m.intact()
+	})
+	if err != nil {
 		return nil, err
 	}
 	return store{m, sourceLabels}, nil

@@ -12,13 +12,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // seriesMap is keyed by labels. Its runs of samples are never changed in place.
-type seriesMap map[string]rawclient.Series
+type seriesMap map[string]series.Series
 
 // store implements agent.Samples.
 type store struct {
@@ -39,95 +40,38 @@ func (s store) whole(f func()) func() error {
 
 // Querier reads a copy, so it sees all of an Add or none.
 func (s store) Querier(mint, maxt int64) (storage.Querier, error) {
-	var all []rawclient.Series
+	var all []series.Series
 	if err := s.disk.read(s.whole(func() { all = slices.Collect(maps.Values(s.disk.held)) })); err != nil {
 		return nil, err
 	}
-	for i, series := range all {
-		from, _ := rawclient.Find(series.Samples, mint)
-		to, _ := rawclient.Find(series.Samples[from:], min(maxt, rawclient.EndOfTime)+1)
-		all[i].Samples = series.Samples[from : from+to]
+	for i, batch := range all {
+		from, _ := series.Find(batch.Samples, mint)
+		to, _ := series.Find(batch.Samples[from:], min(maxt, math.MaxInt64-1)+1)
+		all[i].Samples = batch.Samples[from : from+to]
 	}
-	view := rawclient.NewMemory()
-	if _, err := view.Write(context.Background(), all, nil); err != nil {
+	view := memstore.New()
+	if _, err := view.Write(context.Background(), all); err != nil {
 		return nil, err
 	}
 	return view.Querier(mint, maxt)
 }
 
-func (s store) MayHaveCopies(int64) (has bool) {
-	err := s.disk.read(s.whole(func() { has = replica.HasCopies(slices.Collect(maps.Values(s.disk.held))) }))
-	return has || err != nil
-}
+// Crowded has room for all.
+func (store) Crowded([]series.Series, int64) []int { return nil }
 
-func (s store) Check(batch []rawclient.Series) (refusals []rawclient.Refusal, err error) {
-	err = s.disk.read(s.whole(func() {
-		for i, series := range batch {
-			var times []int64
-			held := s.disk.held[series.Labels.String()].Samples
-			for _, sample := range series.Samples {
-				if at, found := rawclient.Find(held, sample.T); found && !held[at].Same(sample) {
-					times = append(times, sample.T)
-				}
-			}
-			if len(times) > 0 {
-				refusals = append(refusals, rawclient.Refusal{Series: i, Times: times, Cause: rawclient.Conflict})
-			}
-		}
-	}))
-	return refusals, err
-}
-
-func (s store) Overtaken(batch []rawclient.Series, since int64) (pane.Span, error) {
-	var times []pane.Span
-	err := s.disk.read(s.whole(func() {
-		for _, series := range batch {
-			held := s.disk.held[series.Labels.String()].Samples
-			for _, sample := range series.Samples {
-				if sample.T >= since && len(held) > 0 && sample.T < held[len(held)-1].T {
-					times = append(times, pane.Span{From: sample.T, To: sample.T})
-				}
-			}
-		}
-	}))
-	return pane.Set(times...).Hull(), err
-}
-
-func (s store) Types(batch []rawclient.Series) (map[int]samples.Types, error) {
-	found := map[int]samples.Types{}
-	err := s.disk.read(s.whole(func() {
-		for i, series := range batch {
-			held := samples.NoTypes().With(s.disk.held[series.Labels.String()].Samples...)
-			if !held.With(series.Samples...).Histograms.Empty() {
-				found[i] = held
-			}
-		}
-	}))
-	return found, err
-}
-
-func (s store) Excess(batch []rawclient.Series, before int64, most int) (excess map[int][]int64, _ error) {
-	err := s.disk.read(s.whole(func() {
-		excess, _ = samples.Excess(batch, before, most, func(series rawclient.Series, _ pane.Span) ([]rawclient.Sample, error) {
-			return s.disk.held[series.Labels.String()].Samples, nil
-		})
-	}))
-	return excess, err
-}
-
-func (s store) Add(batch []rawclient.Series) error {
+func (s store) Add(batch []series.Series) error {
 	return s.disk.change("add samples", s.whole(func() {
-		for _, series := range batch {
-			key := series.Labels.String()
+		for _, all := range batch {
+			key := all.Labels.String()
 			run := slices.Clone(s.disk.held[key].Samples)
-			for _, sample := range series.Samples {
-				if at, found := rawclient.Find(run, sample.T); found {
+			for _, sample := range all.Samples {
+				if at, found := series.Find(run, sample.T); found {
 					run[at] = sample
 				} else {
 					run = slices.Insert(run, at, sample)
 				}
 			}
-			s.disk.held[key] = rawclient.Series{Labels: series.Labels, Samples: run}
+			s.disk.held[key] = series.Series{Labels: all.Labels, Samples: run}
 		}
 	}))
 }
@@ -166,12 +110,12 @@ func (s store) Trim(before int64) error { return s.Thin(before, nil) }
 
 func (s store) Thin(before int64, metrics []string) error {
 	return s.disk.change("trim samples", s.whole(func() {
-		for key, series := range s.disk.held {
-			if slices.Contains(metrics, series.Labels.Get("__name__")) {
+		for key, all := range s.disk.held {
+			if slices.Contains(metrics, all.Labels.Get("__name__")) {
 				continue
 			}
-			from, _ := rawclient.Find(series.Samples, before)
-			s.disk.held[key] = rawclient.Series{Labels: series.Labels, Samples: series.Samples[from:]}
+			from, _ := series.Find(all.Samples, before)
+			s.disk.held[key] = series.Series{Labels: all.Labels, Samples: all.Samples[from:]}
 		}
 	}))
 }
@@ -180,8 +124,8 @@ func (s store) Thin(before int64, metrics []string) error {
 func (s store) Fitting(before, bytes int64) (from int64) {
 	var times []int64
 	_ = s.disk.read(func() error { // a store that has crashed is trimmed no more
-		for _, series := range s.disk.held {
-			times = append(times, rawclient.Times(series.Samples)...)
+		for _, all := range s.disk.held {
+			times = append(times, series.Times(all.Samples)...)
 		}
 		return nil
 	})

@@ -10,8 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-)
+	)
 
 // A scrape is checked against what is stored as it is sent (order.ahead). If later scrapes of its series have overtaken it
 // in another lane, it would then seem to go back in time. So before any scrape may overtake, all that wait are checked,
@@ -30,7 +29,7 @@ func (o *outbox) check(ctx context.Context) (end uint64, err error) {
 				break
 			} else if behind > 0 {
 				o.behind.Add(float64(behind))
-				o.spool.replace(scrape, rawclient.Encode(series))
+				o.spool.replace(scrape, remotewrite.Encode(series))
 			}
 		}
 		o.order.pass(series)

@@ -16,7 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 // collector is the storage that scrape loops append to. It makes each scrape one write.
 type collector struct {
 	order *order
-	put   func(lane, []rawclient.Series)
+	put   func(lane, []series.Series)
 	// limits has the size of the largest write.
 	limits  remotewrite.Limits
 	account *memory.Account
@@ -63,14 +63,14 @@ type appender struct {
 }
 
 type scraped struct {
-	rawclient.Series
+	series.Series
 	key uint64
 }
 
-func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
+func (a *appender) Append(_ storage.SeriesRef, all labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
 	// Two loops may give one exported series different labels, as across a reload. Those are two series, each with its own order.
-	series = a.label(series)
-	key := orderKey(series, a.source)
+	all = a.label(all)
+	key := orderKey(all, a.source)
 	ref := storage.SeriesRef(key | 1) // A loop tracks staleness by reference, and only for one that is not zero.
 	back, known := a.order.goesBack(key, t, a.began)
 	if back {
@@ -79,7 +79,7 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 	if !known && value.IsStaleNaN(v) {
 		return ref, nil // It ends a series of a scrape that failed, of which nothing was stored.
 	}
-	sample := rawclient.Sample{T: t, F: v}
+	sample := series.Sample{T: t, F: v}
 	if h != nil {
 		sample.H = h.ToFloat(nil)
 	} else if fh != nil {
@@ -91,23 +91,23 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 			err = native.Admit(sample.H)
 		}
 		if err != nil {
-			return 0, fmt.Errorf("invalid native histogram %s: %w", series, err)
+			return 0, fmt.Errorf("invalid native histogram %s: %w", all, err)
 		}
 		a.bytes += sample.H.Size()
 	}
 	// The loop then fails the scrape, as it does at a sample_limit: it ends the target's series, and sets up to 0.
-	a.bytes += int(series.ByteSize()) + 4*series.Len() + sampleBytes
-	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(series) {
+	a.bytes += int(all.ByteSize()) + 4*all.Len() + sampleBytes
+	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(all) {
 		return 0, fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
 	}
 	if a.charged.Hold == nil {
 		a.charged = memory.Share{Hold: a.account.Open(memory.Upkeep, func(error) {})}
 	}
 	// What ends a failed scrape's series, or reports on it, must get through.
-	if err := a.charged.Cover(int64(3*a.bytes + scrapedBytes*len(a.scraped))); err != nil && !isReport(series) && !value.IsStaleNaN(v) {
+	if err := a.charged.Cover(int64(3*a.bytes + scrapedBytes*len(a.scraped))); err != nil && !isReport(all) && !value.IsStaleNaN(v) {
 		return 0, err
 	}
-	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, key})
+	a.scraped = append(a.scraped, scraped{series.Series{Labels: all, Samples: []series.Sample{sample}, Metadata: opts.Metadata}, key})
 	return ref, nil
 }
 
@@ -128,7 +128,7 @@ func (a *appender) Commit() error {
 	defer a.release()
 	a.order.mu.Lock()
 	defer a.order.mu.Unlock()
-	batch := make([]rawclient.Series, 0, len(a.scraped))
+	batch := make([]series.Series, 0, len(a.scraped))
 	for _, s := range a.scraped {
 		taken, describe := a.order.advance(s.key, s.Samples[0].T, a.began)
 		if !taken {

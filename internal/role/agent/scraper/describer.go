@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (
@@ -22,11 +22,11 @@ const (
 // describer stores the metadata of scrapes apart from their samples. Metadata is placed by its metric's name, so in any ring
 // of the raw store, and samples must not wait for a ring that holds none of them.
 type describer struct {
-	write   func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
+	write   func(context.Context, []series.Series) ([]series.Refusal, error)
 	arrived await.Signal
 
 	mu      sync.Mutex
-	waiting map[description]rawclient.Series
+	waiting map[description]series.Series
 }
 
 type description struct {
@@ -35,11 +35,11 @@ type description struct {
 }
 
 func newDescriber(opts Options) *describer {
-	return &describer{write: opts.Write, arrived: await.NewSignal(), waiting: map[description]rawclient.Series{}}
+	return &describer{write: opts.Write, arrived: await.NewSignal(), waiting: map[description]series.Series{}}
 }
 
 // add takes the series that have only metadata.
-func (d *describer) add(series []rawclient.Series) {
+func (d *describer) add(series []series.Series) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, s := range series {

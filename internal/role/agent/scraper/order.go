@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (
@@ -100,7 +100,7 @@ func (o *order) advance(key uint64, t int64, now time.Time) (taken, describe boo
 }
 
 // pass notes the samples of a scrape that waits, so that later processes' are checked against them too.
-func (o *order) pass(series []rawclient.Series) {
+func (o *order) pass(series []series.Series) {
 	source := o.source()
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -117,12 +117,12 @@ func (o *order) pass(series []rawclient.Series) {
 
 // ahead returns the series of one process's scrapes without the samples that are no newer than what was stored before
 // that process's first, and how many those were. lookUp is Options.Newest.
-func (o *order) ahead(ctx context.Context, process int, series []rawclient.Series, lookUp newestFunc) (_ []rawclient.Series, behind int, _ error) {
-	stored, source := make([]int64, len(series)), o.source()
-	var unknown []rawclient.Series
+func (o *order) ahead(ctx context.Context, process int, all []series.Series, lookUp newestFunc) (_ []series.Series, behind int, _ error) {
+	stored, source := make([]int64, len(all)), o.source()
+	var unknown []series.Series
 	var places []int
 	o.mu.Lock()
-	for i, s := range series {
+	for i, s := range all {
 		// A later process's scrapes may have overtaken these in another lane. What they stored must not count.
 		if known := o.series[orderKey(s.Labels, source)]; known.process >= process {
 			stored[i] = known.stored
@@ -140,10 +140,10 @@ func (o *order) ahead(ctx context.Context, process int, series []rawclient.Serie
 		o.mu.Lock()
 		for k, i := range places {
 			// A time before the samples says that none is stored among them, and nothing about earlier ones.
-			if found[k] >= series[i].Samples[0].T {
+			if found[k] >= all[i].Samples[0].T {
 				stored[i] = found[k]
 			}
-			key := orderKey(series[i].Labels, source)
+			key := orderKey(all[i].Labels, source)
 			s := o.visit(key, now)
 			if s.passed <= now.Add(remotewrite.DefaultFuture).UnixMilli() {
 				stored[i] = max(stored[i], s.passed)
@@ -153,10 +153,10 @@ func (o *order) ahead(ctx context.Context, process int, series []rawclient.Serie
 		}
 		o.mu.Unlock()
 	}
-	series = slices.Clone(series)
-	for i, s := range series {
-		n, _ := rawclient.Find(s.Samples, stored[i]+1)
-		series[i].Samples, behind = s.Samples[n:], behind+n
+	all = slices.Clone(all)
+	for i, s := range all {
+		n, _ := series.Find(s.Samples, stored[i]+1)
+		all[i].Samples, behind = s.Samples[n:], behind+n
 	}
-	return series, behind, nil
+	return all, behind, nil
 }

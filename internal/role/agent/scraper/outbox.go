@@ -17,7 +17,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (
@@ -84,18 +84,18 @@ func newOutbox(opts Options, order *order) (*outbox, error) {
 }
 
 // write stores the samples that are in order.
-func (o *outbox) write(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
-	o.describer.add(series)
+func (o *outbox) write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+	o.describer.add(all)
 	var behind int
 	if o.first.number >= o.checked {
 		var err error
-		if series, behind, err = o.order.ahead(ctx, o.first.process, series, o.opts.Newest); err != nil {
+		if all, behind, err = o.order.ahead(ctx, o.first.process, all, o.opts.Newest); err != nil {
 			return nil, err
 		}
 	}
-	var sampled []rawclient.Series
+	var sampled []series.Series
 	var places []int
-	for i, s := range series {
+	for i, s := range all {
 		if len(s.Samples) > 0 {
 			sampled, places = append(sampled, s), append(places, i)
 		}
@@ -107,7 +107,7 @@ func (o *outbox) write(ctx context.Context, series []rawclient.Series) ([]rawcli
 	for i := range refusals {
 		refusals[i].Series = places[refusals[i].Series]
 	}
-	if slices.ContainsFunc(refusals, func(r rawclient.Refusal) bool { return r.ForNow && !r.AtSeriesLimit() }) {
+	if slices.ContainsFunc(refusals, func(r series.Refusal) bool { return r.ForNow && !r.AtSeriesLimit() }) {
 		now := time.Now()
 		if now.Sub(o.shortUntil) > roomRest {
 			o.shortSince = now
@@ -123,8 +123,8 @@ func (o *outbox) write(ctx context.Context, series []rawclient.Series) ([]rawcli
 	return refusals, nil
 }
 
-func (o *outbox) put(in lane, series []rawclient.Series) {
-	o.spool.put(in, rawclient.Encode(series))
+func (o *outbox) put(in lane, series []series.Series) {
+	o.spool.put(in, remotewrite.Encode(series))
 	o.arrived.Send()
 }
 
@@ -197,14 +197,14 @@ func (o *outbox) idle(ctx context.Context, l *lanes) {
 
 // asFailed returns what is left of a scrape that is too large to store: the series that report on it, with up at 0.
 func asFailed(body []byte) []byte {
-	series, _ := remotewrite.Decode(body) // Encode made it.
-	series = slices.DeleteFunc(series, func(s rawclient.Series) bool { return !isReport(s.Labels) || len(s.Samples) == 0 })
-	for _, s := range series {
+	all, _ := remotewrite.Decode(body) // Encode made it.
+	all = slices.DeleteFunc(all, func(s series.Series) bool { return !isReport(s.Labels) || len(s.Samples) == 0 })
+	for _, s := range all {
 		if s.Labels.Get(model.MetricNameLabel) == "up" && !s.Samples[0].Stale() {
 			s.Samples[0].F = 0
 		}
 	}
-	return rawclient.Encode(series)
+	return remotewrite.Encode(all)
 }
 
 // oldest returns the body of the next write of some lanes, which is nil if no scrape before end waits, and its scrapes.

@@ -29,7 +29,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // targetDelay is the longest that a change of targets takes to be acted on, at each of two steps.
@@ -48,7 +48,7 @@ type Options struct {
 	// Source returns the label that Write gives each series that lacks it.
 	Source func() labels.Label
 	// Write is given what remotewrite.Handler has checked.
-	Write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
+	Write func(context.Context, []series.Series) ([]series.Refusal, error)
 	// Newest returns the time of the newest sample that Write has stored of each series, in this process or an earlier one.
 	// Any earlier time than the series' first sample may stand for one that is earlier than that.
 	Newest newestFunc
@@ -60,7 +60,7 @@ type Options struct {
 	Metrics prometheus.Registerer
 }
 
-type newestFunc = func(context.Context, []rawclient.Series) ([]int64, error)
+type newestFunc = func(context.Context, []series.Series) ([]int64, error)
 
 // Scraper scrapes once it runs.
 type Scraper struct {

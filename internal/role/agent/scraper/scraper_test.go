@@ -27,6 +27,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // bench is a target, and a store for the scrapers that are started on it.
@@ -40,16 +41,16 @@ type bench struct {
 	limits  remotewrite.Limits
 	account *memory.Account
 	// refuse, if it is set, may turn a write away.
-	refuse func([]rawclient.Series) ([]rawclient.Refusal, error)
+	refuse func([]series.Series) ([]series.Refusal, error)
 
 	mu sync.Mutex
 	// stored is by series, less its job and instance. Samples are in the order of arrival, without repeats.
-	stored map[string][]rawclient.Sample
+	stored map[string][]series.Sample
 }
 
 func newBench(t *testing.T, page func(scrape int64) string) *bench {
 	t.Parallel()
-	b := &bench{t: t, config: filepath.Join(t.TempDir(), "scrape.yml"), stored: map[string][]rawclient.Sample{}}
+	b := &bench{t: t, config: filepath.Join(t.TempDir(), "scrape.yml"), stored: map[string][]series.Sample{}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 		fmt.Fprintln(w, page(b.scrapes.Add(1)))
@@ -66,21 +67,21 @@ func (b *bench) configure(job, group string) {
 	require.NoError(b.t, os.WriteFile(b.config, []byte(text), 0o600))
 }
 
-func (b *bench) write(_ context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+func (b *bench) write(_ context.Context, all []series.Series) ([]series.Refusal, error) {
 	if b.down.Load() {
 		return nil, errors.New("down")
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.refuse != nil {
-		if refusals, err := b.refuse(series); refusals != nil || err != nil {
+		if refusals, err := b.refuse(all); refusals != nil || err != nil {
 			return refusals, err
 		}
 	}
-	for _, s := range series {
+	for _, s := range all {
 		key := keyOf(s)
 		for _, sample := range s.Samples {
-			if !slices.ContainsFunc(b.stored[key], func(old rawclient.Sample) bool { return old.T == sample.T }) {
+			if !slices.ContainsFunc(b.stored[key], func(old series.Sample) bool { return old.T == sample.T }) {
 				b.stored[key] = append(b.stored[key], sample)
 			}
 		}
@@ -90,7 +91,7 @@ func (b *bench) write(_ context.Context, series []rawclient.Series) ([]rawclient
 
 func ownSource() labels.Label { return labels.Label{Name: "host", Value: "own"} }
 
-func keyOf(s rawclient.Series) string {
+func keyOf(s series.Series) string {
 	key := labels.NewBuilder(s.Labels).Del("job", "instance")
 	if key.Get("host") == "own" {
 		key.Del("host")
@@ -98,7 +99,7 @@ func keyOf(s rawclient.Series) string {
 	return key.Labels().String()
 }
 
-func (b *bench) newest(_ context.Context, series []rawclient.Series) ([]int64, error) {
+func (b *bench) newest(_ context.Context, series []series.Series) ([]int64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	newest := make([]int64, len(series))
@@ -110,10 +111,10 @@ func (b *bench) newest(_ context.Context, series []rawclient.Series) ([]int64, e
 	return newest, nil
 }
 
-func (b *bench) hasEnded(series string) bool {
+func (b *bench) hasEnded(all string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.stored[series], rawclient.Sample.Stale)
+	return slices.ContainsFunc(b.stored[all], series.Sample.Stale)
 }
 
 func (b *bench) start(dir string) (s *Scraper, stop func()) {
@@ -183,7 +184,7 @@ func TestWaitingScrapesSurviveTheProcess(t *testing.T) {
 // No write fails while the store is only slow, or while a long backlog is sent.
 func TestScrapesThatWaitBehindASlowWriteAreSynced(t *testing.T) {
 	b, release := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) }), make(chan struct{})
-	b.refuse = func([]rawclient.Series) ([]rawclient.Refusal, error) { <-release; return nil, nil }
+	b.refuse = func([]series.Series) ([]series.Refusal, error) { <-release; return nil, nil }
 	s, _ := b.start(t.TempDir())
 	defer close(release)
 	require.Eventually(t, func() bool {
@@ -234,7 +235,7 @@ func TestTimestampsThatGoBackAreDropped(t *testing.T) {
 			b.down.Store(false)
 			b.await(func() bool { return len(b.values(counter)) >= 16 })
 			stop()
-			slices.SortFunc(b.stored[counter], func(a, b rawclient.Sample) int { return int(a.T - b.T) })
+			slices.SortFunc(b.stored[counter], func(a, b series.Sample) int { return int(a.T - b.T) })
 			require.IsIncreasing(t, b.values(counter), "a false reset")
 		})
 	}
@@ -255,10 +256,10 @@ func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
 
 func TestScrapesThatALaterProcessOvertookAreKept(t *testing.T) {
 	o, newest := newOrder(ownSource), int64(0)
-	lookUp := func(context.Context, []rawclient.Series) ([]int64, error) { return []int64{newest}, nil }
+	lookUp := func(context.Context, []series.Series) ([]int64, error) { return []int64{newest}, nil }
 	for _, process := range []int{2, 1} {
 		at := int64(1000 * process)
-		_, behind, err := o.ahead(t.Context(), process, []rawclient.Series{{Labels: labels.FromStrings("a", "b"), Samples: []rawclient.Sample{{T: at}}}}, lookUp)
+		_, behind, err := o.ahead(t.Context(), process, []series.Series{{Labels: labels.FromStrings("a", "b"), Samples: []series.Sample{{T: at}}}}, lookUp)
 		require.NoError(t, err)
 		require.Zero(t, behind)
 		newest = max(newest, at)
@@ -274,8 +275,8 @@ func TestScrapesThatWereOvertakenSurviveAnotherRestart(t *testing.T) {
 	stop()
 	moved, waiting := time.Now().UnixMilli(), len(s.outbox.spool.waiting)
 
-	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
-		if len(series) > 0 && len(series[0].Samples) > 0 && series[0].Samples[0].T <= moved {
+	b.refuse = func(all []series.Series) ([]series.Refusal, error) {
+		if len(all) > 0 && len(all[0].Samples) > 0 && all[0].Samples[0].T <= moved {
 			return nil, errors.New("this lane is stuck")
 		}
 		return nil, nil
@@ -290,7 +291,7 @@ func TestScrapesThatWereOvertakenSurviveAnotherRestart(t *testing.T) {
 	s, stop = b.start(dir)
 	b.await(func() bool { return s.outbox.spool.bytes() == 0 })
 	stop()
-	require.Len(t, slices.DeleteFunc(b.stored[up], func(s rawclient.Sample) bool { return s.T > moved }), waiting)
+	require.Len(t, slices.DeleteFunc(b.stored[up], func(s series.Sample) bool { return s.T > moved }), waiting)
 }
 
 func TestAReloadThatRenamesAJobEndsItsSeries(t *testing.T) {
@@ -327,7 +328,7 @@ func TestReload(t *testing.T) {
 	b.await(func() bool {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		return b.stored[`{__name__="n", zone="z"}`] != nil && slices.ContainsFunc(b.stored[counter], rawclient.Sample.Stale)
+		return b.stored[`{__name__="n", zone="z"}`] != nil && slices.ContainsFunc(b.stored[counter], series.Sample.Stale)
 	})
 }
 
@@ -370,7 +371,7 @@ func TestAReloadThatSpellsOutTheAgentsOwnSourceEndsNoSeries(t *testing.T) {
 			// A scrape that fails on a busy machine ends the other series, but not this one.
 			run := b.stored[up]
 			for i, sample := range run {
-				late := slices.ContainsFunc(run[:i], func(o rawclient.Sample) bool { return o.T > sample.T })
+				late := slices.ContainsFunc(run[:i], func(o series.Sample) bool { return o.T > sample.T })
 				require.False(t, sample.Stale() && late, "the old target ends a series that the new one has taken up")
 			}
 		})
@@ -440,13 +441,13 @@ func TestAScrapeThatIsTooLargeIsDown(t *testing.T) {
 
 func TestAScrapeThatFindsNoRoomIsSentAgain(t *testing.T) {
 	b := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) })
-	var refused []rawclient.Sample
-	b.refuse = func(series []rawclient.Series) (refusals []rawclient.Refusal, _ error) {
+	var refused []series.Sample
+	b.refuse = func(all []series.Series) (refusals []series.Refusal, _ error) {
 		if refused != nil {
 			return nil, nil
 		}
-		for i, s := range series {
-			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: "no room", ForNow: true})
+		for i, s := range all {
+			refusals = append(refusals, series.Refusal{Series: i, Times: series.Times(s.Samples), Cause: "no room", ForNow: true})
 			if keyOf(s) == up {
 				refused = append(refused, s.Samples...)
 			}
@@ -461,9 +462,9 @@ func TestAScrapeThatFindsNoRoomIsSentAgain(t *testing.T) {
 
 func TestAScrapeThatTheStoreFindsTooLargeIsDown(t *testing.T) {
 	b := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) })
-	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
-		for _, s := range series {
-			if keyOf(s) == counter && slices.ContainsFunc(s.Samples, func(s rawclient.Sample) bool { return s.F == 2 }) {
+	b.refuse = func(all []series.Series) ([]series.Refusal, error) {
+		for _, s := range all {
+			if keyOf(s) == counter && slices.ContainsFunc(s.Samples, func(s series.Sample) bool { return s.F == 2 }) {
 				return nil, errors.Join(rawclient.ErrNothingStored, wire.Errorf(wire.TooLarge, "too large"))
 			}
 		}
@@ -484,8 +485,8 @@ func TestOneFailureHoldsUpNoOtherScrapes(t *testing.T) {
 	const far = `{__name__="n", host="far"}`
 	b := newBench(t, func(n int64) string { return fmt.Sprint("# TYPE n counter\nn ", n) })
 	var mended, described atomic.Bool
-	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
-		for _, s := range series {
+	b.refuse = func(all []series.Series) ([]series.Refusal, error) {
+		for _, s := range all {
 			if len(s.Samples) == 0 {
 				described.Store(true)
 				return nil, errors.New("the ring of this metadata is lost")

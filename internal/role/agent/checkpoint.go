@@ -1,0 +1,224 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+const (
+	checkpointInterval = 5 * time.Minute
+	// stateFile has the store's source labels, for a scraper that starts while the store is down.
+	stateFile = "state"
+)
+
+type state struct{ SourceLabels plan.SourceLabels }
+
+// load opens the samples as they were last saved, and adds the writes since. Samples that are damaged, or that an
+// earlier release saved, are deleted: nothing says which records they have.
+func (a *Agent) load() error {
+	a.changing.MustEnter()
+	defer a.changing.Leave()
+	err := a.local.replace(a.openSamples)
+	if err != nil {
+		return fmt.Errorf("cannot open the agent's samples: %w", err)
+	}
+	a.mu.Lock()
+	first := a.holdings.NextWAL
+	a.mu.Unlock()
+	err = a.wal.replay(first, a.replay)
+	if err == nil {
+		err = a.adoptSourceLabels()
+	}
+	if err != nil {
+		a.local.damaged.Store(true) // The next attempt starts again from the saved samples.
+		return fmt.Errorf("cannot read the agent's disk: %w", err)
+	}
+	a.mu.Lock()
+	a.holdings.showLatest()
+	a.mu.Unlock()
+	for _, watcher := range a.watchers {
+		watcher.Send()
+	}
+	a.checkpointer.Send()
+	a.saveState()
+	return nil
+}
+
+// openSamples also sets the holdings to those that describe them.
+func (a *Agent) openSamples() (Samples, error) {
+	var saved holdings
+	store, err := a.opts.Disk.OpenSamples(a.layout.SourceLabels)
+	if err == nil && store.Note() != nil {
+		saved, err = unseal[holdings](store.Note())
+		if err != nil {
+			_ = store.Close() // It is about to be deleted.
+		}
+	}
+	if errors.Is(err, samples.ErrCorrupt) || errors.Is(err, errDamaged) {
+		saved = holdings{}
+		store, err = a.wipeSamples(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before := a.holdings
+	a.holdings = saved
+	a.holdings.resume(a.layout, a.room())
+	if a.isOpen() {
+		a.holdings.era, a.holdings.newest = before.era+1, before.newest
+		a.holdings.Retention.Keep = before.Retention.Keep
+	}
+	return store, nil
+}
+
+func (a *Agent) wipeSamples(cause error) (Samples, error) {
+	a.opts.Log.Warn("the agent's samples are damaged or of another release, and are deleted; the raw store has them", "err", cause)
+	a.metrics.wipes.Inc()
+	err := a.opts.Disk.RemoveSamples()
+	if err != nil {
+		return nil, err
+	}
+	return a.opts.Disk.OpenSamples(a.layout.SourceLabels)
+}
+
+func (a *Agent) replay(record walRecord) {
+	var kept []series.Series
+	for _, body := range record.Series {
+		part, err := remotewrite.Decode(body)
+		if err != nil {
+			return
+		}
+		kept = append(kept, part...)
+	}
+	if a.hasOtherSourceLabels() {
+		a.addSamples(slices.Concat(kept))
+		return
+	}
+	a.addWritten(kept, record.Receipts, func(header.Receipt) bool { return false })
+}
+
+func (a *Agent) hasOtherSourceLabels() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.holdings.SourceLabels) > 0 && !slices.Equal(a.holdings.SourceLabels, a.layout.SourceLabels)
+}
+
+// adoptSourceLabels makes all samples owed, under their new sources, if a store with other source labels has replaced the last.
+func (a *Agent) adoptSourceLabels() error {
+	if a.hasOtherSourceLabels() {
+		sources := map[plan.Source]*holding{}
+		err := a.local.use(func(store Samples) error {
+			owed := pane.Set(pane.Span{From: store.Oldest(), To: endOfTime})
+			return eachSeries(context.Background(), store, allTime, func(s storage.Series) error {
+				source := a.layout.SourceLabels.Of(s.Labels())
+				sources[source] = &holding{Owed: owed, log: a.layout.LogOf(source)}
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+		a.mu.Lock()
+		a.holdings.Sources = sources
+		a.mu.Unlock()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.holdings.SourceLabels = a.layout.SourceLabels
+	return nil
+}
+
+func (a *Agent) saveState() {
+	file, _ := seal(state{a.layout.SourceLabels}) // Strings always encode.
+	saved, _ := a.opts.Disk.Read(stateFile)
+	if !bytes.Equal(saved, file) {
+		_ = a.opts.Disk.Replace(stateFile, file) // A failing disk shows with the first write.
+	}
+}
+
+// runCheckpoints saves the copy now and then, and replaces it if it turns out to be damaged.
+func (a *Agent) runCheckpoints(ctx context.Context) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	period := time.NewTicker(checkpointInterval)
+	defer period.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-period.C:
+			a.mu.Lock()
+			a.holdings.startPeriod()
+			a.mu.Unlock()
+		case <-a.checkpointer:
+		}
+		err := a.replaceIfDamaged()
+		if err == nil {
+			err = a.checkpoint()
+		}
+		if err != nil {
+			complaints.Do(func() { a.opts.Log.Warn("could not save the agent's samples", "err", err) })
+			await.Sleep(ctx, troublePause)
+			a.checkpointer.Send()
+		}
+	}
+}
+
+func (a *Agent) replaceIfDamaged() error {
+	if !a.local.damaged.Load() {
+		return nil
+	}
+	err := a.local.replace(nil)
+	if err != nil {
+		return err
+	}
+	// Opening does not read every chunk, so it might not meet the damage again.
+	store, err := a.wipeSamples(errWiping)
+	if err != nil {
+		return err
+	}
+	_ = store.Close() // It is empty.
+	return a.load()
+}
+
+// checkpoint saves the samples together with the holdings, deletes the write-ahead log that they cover, and trims them.
+func (a *Agent) checkpoint() error {
+	a.changing.MustEnter()
+	next := a.wal.cut()
+	a.mu.Lock()
+	a.holdings.NextWAL = next
+	expired := a.holdings.expire(a.now())
+	note, err := seal(&a.holdings)
+	a.mu.Unlock()
+	if err == nil {
+		err = a.local.use(func(store Samples) error { return store.Sync(note) })
+	}
+	a.changing.Leave()
+	if err != nil {
+		return err
+	}
+	err = a.wal.removeBefore(next)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	a.diskFailure = nil // A load balancer sends no writes to an agent that is not ready, so no write could show this.
+	a.mu.Unlock()
+	return a.local.use(func(store Samples) error { return a.trim(store, expired) })
+}

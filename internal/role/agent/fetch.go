@@ -1,0 +1,257 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+const (
+	// fetchPatience is how long a read may go without yielding a series.
+	fetchPatience = 30 * time.Second
+	// freeSeries is how many series of a shared source a read may bring, besides one for each sample that the agent has lately written.
+	freeSeries = 64
+	// declineFor is how long the agent leaves alone a source that was too much for it.
+	declineFor = 2 * time.Minute
+)
+
+// errDeclined ends a read that has a source which is too much for the agent. That source is declined for a while.
+var errDeclined = errors.New("a source is more than the agent's share, or than it has room for")
+
+// catchUp moves the holdings of some sources of one log over the records that they lack, up to a position.
+// It reads only their headers, and leaves their samples to fetch.
+func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upTo objectlog.Position) error {
+	a.mu.Lock()
+	era, shown := a.holdings.era, a.holdings.newest[log]
+	var wholes []objectlog.Position
+	for _, source := range sources {
+		wholes = append(wholes, a.holdings.wholeOf(source))
+	}
+	a.mu.Unlock()
+
+	// The holdings are sound, so all of these lie in one history with shown.
+	after := slices.MinFunc(wholes, func(a, b objectlog.Position) int { return cmp.Compare(a.Seq, b.Seq) })
+	headers, err := a.opts.Store.Headers(ctx, log, storeapi.HeadersRequest{Sources: sources, After: after, UpTo: upTo})
+	if err != nil {
+		return a.readFailed(log, sources, err)
+	}
+	bySource := map[plan.Source][]header.Header{}
+	var last objectlog.Position
+	for _, h := range headers {
+		bySource[h.Source] = append(bySource[h.Source], h)
+		last = later(last, h.Position)
+	}
+	// Their numbers may be compared with the holdings' only once the headers are known to lie in that history too.
+	head := last
+	if last.Nonce != shown.Nonce {
+		contained, reply, err := a.confirm(ctx, log, shown, []objectlog.Position{last})
+		if err != nil {
+			return a.readFailed(log, sources, err)
+		}
+		if !contained[last] {
+			return errChanged
+		}
+		head = reply.Head
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	unsound := func(source plan.Source) bool { return a.holdings.Sources[source] == nil || !a.holdings.Sources[source].isSound() }
+	if a.holdings.era != era || slices.ContainsFunc(sources, unsound) || !a.holdings.advance(log, shown, head) {
+		return errChanged
+	}
+	for _, source := range sources {
+		held := a.holdings.Sources[source]
+		unseen := slices.DeleteFunc(bySource[source], func(h header.Header) bool { return h.Position.Seq <= held.Whole.Seq })
+		if len(unseen) > 0 {
+			a.holdings.note(held, unseen[len(unseen)-1].Position, nil, true)
+			held.skip(unseen, a.opts.ID)
+		}
+	}
+	return nil
+}
+
+var errChanged = wire.Errorf(wire.NotReady, "the agent's samples have changed meanwhile; retry")
+
+// readFailed acts on the error of a call that named some sources, and returns it.
+func (a *Agent) readFailed(log int, sources []plan.Source, err error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case isLost(err):
+		a.holdings.doubt(log)
+		a.watchers[log].Send()
+	case wire.Is(err, wire.Denied):
+		// The store does not say which source it withholds. The agent has surely written those that it wrote lately.
+		unwritten := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return a.holdings.share(source) > 0 })
+		if len(unwritten) == 0 {
+			unwritten = sources
+		}
+		a.holdings.decline(unwritten...)
+		return errDeclined
+	}
+	return err
+}
+
+// fetch is one read of the raw store into the copy. It runs beside writes: both add only what the log has.
+type fetch struct {
+	*Agent
+	log     int
+	sources []plan.Source
+	span    pane.Span
+	// only, unless it is empty, has all the metrics that are read.
+	only []string
+
+	// The rest is as it was before the read. left is how many more series each shared source may bring.
+	era    uint64
+	shown  objectlog.Position
+	losses map[plan.Source]uint64
+	left   map[plan.Source]int
+
+	viewMu sync.Mutex
+	view   storeapi.View
+}
+
+// fetch copies a span of some sources of one log, and adds it to their holdings. Before the retention's Thinned, and
+// only there, it copies just the metrics that are kept.
+func (a *Agent) fetch(ctx context.Context, log int, sources []plan.Source, span pane.Span) error {
+	f := &fetch{Agent: a, log: log, sources: sources, span: span, losses: map[plan.Source]uint64{}, left: map[plan.Source]int{}}
+	f.begin()
+	err := f.read(ctx)
+	if err != nil {
+		return a.readFailed(log, sources, err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for source, losses := range f.losses {
+		held := a.holdings.Sources[source]
+		if held != nil && held.losses == losses && a.holdings.era == f.era {
+			held.Have = held.Have.Union(pane.Set(span))
+		}
+	}
+	return nil
+}
+
+func (f *fetch) begin() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.era, f.shown = f.holdings.era, f.holdings.newest[f.log]
+	retention := &f.holdings.Retention
+	if retention.Thinned != 0 && f.span.To < retention.Thinned {
+		f.only = slices.Concat(retention.Metrics, replica.ElectionMetrics())
+	}
+	for _, source := range f.sources {
+		held := f.holdings.Sources[source]
+		// Only for a sound holding is a read that reflects shown sure to reflect Whole.
+		if held == nil || !held.isSound() {
+			continue
+		}
+		f.losses[source] = held.losses
+		if held.Shared {
+			f.left[source] = freeSeries + f.holdings.share(source)
+		}
+	}
+}
+
+func (f *fetch) read(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := time.AfterFunc(fetchPatience, cancel)
+	defer patience.Stop()
+
+	store := f.opts.Store.Queryable(storeapi.ReadOptions{Sources: f.sources, AtLeast: storeapi.Cut{f.log: f.shown}, Observe: f.observe})
+	out := portions{take: f.add}
+	err := eachSeries(ctx, store, f.span, func(s storage.Series) error {
+		patience.Stop()
+		defer patience.Reset(fetchPatience)
+		err := f.admit(f.layout.SourceLabels.Of(s.Labels()))
+		if err != nil {
+			return err
+		}
+		return out.add(s, pane.Spans{f.span})
+	}, plan.MatchMetrics(f.only)...)
+	if err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+func (f *fetch) observe(_ int, view storeapi.View) {
+	f.viewMu.Lock()
+	defer f.viewMu.Unlock()
+	f.view = view
+}
+
+// admit counts a series against the agent's share of its source.
+func (f *fetch) admit(source plan.Source) error {
+	left, shared := f.left[source]
+	if !shared {
+		return nil
+	}
+	if left > 0 {
+		f.left[source]--
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.holdings.decline(source)
+	return errDeclined
+}
+
+// add puts a portion of the read into the journals, and then into the copy.
+func (f *fetch) add(batch []series.Series) error {
+	_, tallies := tallyBySource(f.layout.SourceLabels, batch)
+	f.changing.MustEnter()
+	defer f.changing.Leave()
+	err := f.note(tallies)
+	if err != nil {
+		return err
+	}
+	leftOut := f.addSamples(batch)
+	f.metrics.refilled.Add(float64(countSamples(batch) - countSamples(leftOut)))
+	if len(leftOut) == 0 {
+		return nil
+	}
+	sources, _ := tallyBySource(f.layout.SourceLabels, leftOut)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.holdings.decline(sources...)
+	return errDeclined
+}
+
+func (f *fetch) note(tallies map[plan.Source]tally) error {
+	f.viewMu.Lock()
+	view := f.view
+	f.viewMu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.holdings.era != f.era || !f.holdings.advance(f.log, f.shown, view.Position) {
+		return errChanged
+	}
+	for source, t := range tallies {
+		held := f.holdings.Sources[source]
+		if held == nil || view.Newest[source].IsZero() {
+			return errChanged
+		}
+		f.holdings.note(held, view.Newest[source], t.spans(), true)
+	}
+	return nil
+}
+

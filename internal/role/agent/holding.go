@@ -1,0 +1,175 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// endOfTime is later than any sample, and far from overflow.
+const endOfTime = 1 << 61
+
+var allTime = pane.Span{From: -endOfTime, To: endOfTime}
+
+const (
+	// maxAhead bounds the receipts that wait for the records before them, and maxHaveSpans the pieces of a holding.
+	// Past either, some samples are fetched that the copy has already.
+	maxAhead, maxHaveSpans = 64, 64
+)
+
+// holding is what the copy has of one source. The zero value has nothing.
+type holding struct {
+	// Have is the times at which the copy has every sample of every record up to Whole.
+	Whole objectlog.Position `cbor:"1,keyasint,omitzero"`
+	Have  pane.Spans         `cbor:"2,keyasint,omitempty"`
+	// Journal and Owed together cover all samples of the copy. Owed is the times at which the log may lack some.
+	Journal journal    `cbor:"3,keyasint,omitempty"`
+	Owed    pane.Spans `cbor:"4,keyasint,omitempty"`
+	// Surplus is the times at which the copy may have samples that the log will never have.
+	Surplus pane.Spans `cbor:"5,keyasint,omitempty"`
+	// Shared means that another agent has added samples to the source.
+	Shared bool `cbor:"6,keyasint,omitempty"`
+
+	log int
+	// ahead has the agent's own records that do not follow Whole yet. Their samples are in the copy.
+	ahead []link
+	// losses counts the times that Have has shrunk, which voids the fetches that are under way.
+	losses uint64
+	// wanted is the times that have been asked for, and are to be fetched in the background.
+	wanted pane.Spans
+	// written counts the samples that the agent has written in this period and in the one before.
+	written [2]int
+	// declinedUntil is when the agent next tries to fetch a source that was too much for it.
+	declinedUntil time.Time
+}
+
+// link is a record, and the source's record before it.
+type link struct{ previous, position objectlog.Position }
+
+// isSound reports whether, for all that the agent knows, the log has all samples of the copy.
+func (h *holding) isSound() bool { return len(h.Owed) == 0 && !h.Journal.inDoubt() }
+
+// follow takes in one of the agent's own records, once the copy has its samples.
+func (h *holding) follow(receipt header.Receipt) {
+	if receipt.Previous.IsZero() && h.Whole.IsZero() {
+		h.Have = pane.Spans{allTime} // Nothing comes before a first record.
+	}
+	if len(h.ahead) == maxAhead {
+		h.ahead = slices.Delete(h.ahead, 0, 1)
+	}
+	h.ahead = append(h.ahead, link{receipt.Previous, receipt.Position})
+	h.passOwnRecords()
+}
+
+// passOwnRecords moves Whole over the agent's own records that follow it. Their receipts may have come in any order.
+func (h *holding) passOwnRecords() {
+	for {
+		next := slices.IndexFunc(h.ahead, func(l link) bool { return l.previous == h.Whole })
+		if next < 0 {
+			break
+		}
+		h.Whole = h.ahead[next].position
+		h.ahead = slices.Delete(h.ahead, next, next+1)
+	}
+	if len(h.ahead) == 0 {
+		h.ahead = nil
+	}
+	if len(h.Journal) > 0 {
+		h.Journal[len(h.Journal)-1].Whole = h.Whole
+	}
+}
+
+// skip moves Whole over the headers that follow it, oldest first. The times of the records that the copy lacks leave Have.
+func (h *holding) skip(headers []header.Header, agent string) {
+	for _, next := range headers {
+		own := slices.Contains(h.ahead, link{next.Previous, next.Position})
+		if !own && len(next.Written) > 0 {
+			h.lose(next.Written.Times())
+			h.Shared = h.Shared || next.Writer.ID != "" && next.Writer.ID != agent
+		}
+		h.Whole = next.Position
+	}
+	h.ahead = slices.DeleteFunc(h.ahead, func(l link) bool { return l.position.Seq <= h.Whole.Seq })
+	h.passOwnRecords()
+}
+
+// lose records that the copy may lack samples at some times.
+func (h *holding) lose(times pane.Spans) {
+	if len(times) == 0 {
+		return
+	}
+	h.losses++
+	h.Have = h.Have.Subtract(times)
+	if len(h.Have) > maxHaveSpans {
+		longest := slices.SortedFunc(slices.Values(h.Have), func(a, b pane.Span) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
+		h.Have = pane.Set(longest[:maxHaveSpans/2]...)
+	}
+}
+
+// positions returns all that applyVerdicts needs a verdict on.
+func (h *holding) positions() []objectlog.Position {
+	all := []objectlog.Position{h.Whole}
+	for _, e := range h.Journal {
+		all = append(all, e.Position, e.Whole)
+	}
+	return all
+}
+
+// applyVerdicts takes in which positions the log contains. The samples of the entries that it lacks become owed, and
+// Whole goes back to the last of its values that the log contains. It reports whether the log lacks anything.
+func (h *holding) applyVerdicts(contained map[objectlog.Position]bool) (lost bool) {
+	lacks := func(p objectlog.Position) bool {
+		has, asked := contained[p]
+		return asked && !has
+	}
+	if lacks(h.Whole) {
+		lost = true
+		h.losses++
+		h.Whole = objectlog.Position{}
+		for i := range h.Journal {
+			e := &h.Journal[i]
+			if !contained[e.Whole] {
+				e.Whole = objectlog.Position{}
+			}
+			h.Whole = later(h.Whole, e.Whole)
+		}
+	}
+	var kept journal
+	for _, e := range h.Journal {
+		if lacks(e.Position) {
+			lost = true
+			h.Owed = h.Owed.Union(e.Spans)
+			continue
+		}
+		e.confirmed = e.confirmed || contained[e.Position]
+		kept = append(kept, e)
+	}
+	h.Journal = kept
+	h.Owed = coarsen(h.Owed, maxHaveSpans)
+	if lost && !h.Whole.IsZero() {
+		// Whole must stay covered by an entry, and the one that had it may have gone.
+		h.Journal = append(h.Journal, entry{Position: h.Whole, Whole: h.Whole, confirmed: contained[h.Whole]})
+	}
+	return lost
+}
+
+// trim forgets the times before one.
+func (h *holding) trim(before int64) {
+	kept := pane.Spans{{From: before, To: endOfTime}}
+	h.Owed = h.Owed.Intersect(kept)
+	h.Surplus = h.Surplus.Intersect(kept)
+	h.wanted = h.wanted.Intersect(kept)
+	for i := range h.Journal {
+		h.Journal[i].Spans = h.Journal[i].Spans.Intersect(kept)
+	}
+}
+
+// isIdle reports whether the copy has no samples of the source, and nothing has come of it since a time.
+func (h *holding) isIdle(since int64) bool {
+	active := func(e entry) bool { return len(e.Spans) > 0 || e.Position.Time >= since }
+	return len(h.Owed) == 0 && !slices.ContainsFunc(h.Journal, active)
+}

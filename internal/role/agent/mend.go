@@ -1,0 +1,236 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+// watchInterval is how often each log is shown its newest position, even if nothing is written to it.
+const watchInterval = time.Minute
+
+// watch finds out what one log has lost, and sends that again.
+func (a *Agent) watch(ctx context.Context, log int) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for ctx.Err() == nil {
+		err := a.check(ctx, log)
+		a.setLogFailure(log, err)
+		busy := false
+		if err == nil {
+			busy, err = a.mend(ctx, log)
+		}
+		switch {
+		case err != nil && ctx.Err() == nil:
+			complaints.Do(func() { a.opts.Log.Warn("could not check or mend a log of the raw store", "log", log, "err", err) })
+			await.SleepUnless(ctx, troublePause, a.watchers[log])
+		case !busy:
+			a.rest(ctx, log)
+		}
+	}
+}
+
+// rest returns when a log is next to be checked. One that has given the agent no position needs no calls.
+func (a *Agent) rest(ctx context.Context, log int) {
+	for {
+		began := time.Now()
+		alive := await.SleepUnless(ctx, watchInterval, a.watchers[log])
+		a.mu.Lock()
+		holds := a.holdings.count(func(h *holding) bool { return h.log == log }) > 0
+		a.mu.Unlock()
+		if !alive || holds || time.Since(began) < watchInterval {
+			return
+		}
+	}
+}
+
+func (a *Agent) setLogFailure(log int, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err == nil {
+		delete(a.logFailures, log)
+	} else {
+		a.logFailures[log] = err
+	}
+}
+
+// check shows a log its newest position, and asks about the journals that are in doubt, until none is.
+func (a *Agent) check(ctx context.Context, log int) error {
+	for {
+		settled, err := a.checkOnce(ctx, log)
+		if settled || err != nil {
+			return err
+		}
+	}
+}
+
+func (a *Agent) checkOnce(ctx context.Context, log int) (settled bool, _ error) {
+	inDoubt := func(h *holding) bool { return h.Journal.inDoubt() }
+	a.mu.Lock()
+	shown := a.holdings.newest[log]
+	sources := a.holdings.inLog(log, inDoubt)
+	asked := map[objectlog.Position]bool{}
+	for _, source := range sources {
+		for _, position := range a.holdings.Sources[source].positions() {
+			asked[position] = true
+		}
+	}
+	a.mu.Unlock()
+
+	contained, last, err := a.confirm(ctx, log, shown, slices.Collect(maps.Keys(asked)))
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if isLost(err) {
+		a.holdings.doubt(log)
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if !a.holdings.advance(log, shown, last.Head) {
+		return false, nil
+	}
+	for _, source := range sources {
+		held := a.holdings.Sources[source]
+		if held != nil && held.applyVerdicts(contained) {
+			a.holdings.era++
+		}
+	}
+	a.holdings.oweRepairs(log, last.Gaps)
+	return len(a.holdings.inLog(log, inDoubt)) == 0, nil
+}
+
+// confirm asks whether a log contains some positions. The last reply's head stands for all that it does, and for shown.
+//
+// A position that is too old to check, or is of the store that this one has replaced, counts as lost.
+func (a *Agent) confirm(ctx context.Context, log int, shown objectlog.Position, positions []objectlog.Position) (contained map[objectlog.Position]bool, last storeapi.ConfirmReply, err error) {
+	contained = map[objectlog.Position]bool{}
+	last.Head = shown
+	for first := true; first || len(positions) > 0; first = false {
+		some := positions[:min(len(positions), storeapi.MaxListed)]
+		positions = positions[len(some):]
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		last, err = a.opts.Store.Confirm(limited, log, storeapi.ConfirmRequest{Cut: last.Head, Positions: some})
+		cancel()
+		if err != nil {
+			return nil, last, err
+		}
+		if len(last.Verdicts) != len(some) {
+			return nil, last, wire.Errorf(wire.Unavailable, "the raw store gave %d verdicts on %d positions", len(last.Verdicts), len(some))
+		}
+		for i, position := range some {
+			contained[position] = last.Verdicts[i] == objectlog.Contained
+		}
+	}
+	return contained, last, nil
+}
+
+// isLost reports whether a call failed because the log does not contain a position that it was shown.
+func isLost(err error) bool { return wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten) }
+
+// mend appends again the newest hour of what is owed to a log. It reports whether anything was.
+func (a *Agent) mend(ctx context.Context, log int) (bool, error) {
+	a.mu.Lock()
+	owed := a.holdings.newestOwed(log, a.now())
+	a.mu.Unlock()
+	if len(owed) == 0 {
+		return false, nil
+	}
+	var all pane.Spans
+	for _, spans := range owed {
+		all = pane.Set(all.Union(spans).Hull())
+	}
+	out := portions{take: func(batch []series.Series) error { return a.resend(ctx, batch) }}
+	err := a.local.use(func(store Samples) error {
+		return eachSeries(ctx, store, all.Hull(), func(s storage.Series) error {
+			spans := owed[a.layout.SourceLabels.Of(s.Labels())]
+			if len(spans) == 0 || replica.IsBeat(s.Labels()) { // The log's owner adds the beats.
+				return nil
+			}
+			return out.add(s, spans)
+		})
+	})
+	if err == nil {
+		err = out.flush()
+	}
+	if err != nil {
+		return false, err
+	}
+
+	// Only this goroutine adds to what is owed, so a loss meanwhile shows in the entries that resend has made.
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for source, spans := range owed {
+		held := a.holdings.Sources[source]
+		if held != nil {
+			held.Owed = held.Owed.Subtract(spans)
+		}
+	}
+	return true, nil
+}
+
+// newestOwed returns what each source of a log owes of the newest hour in which any does.
+func (h *holdings) newestOwed(log int, now int64) map[plan.Source]pane.Spans {
+	sources := h.inLog(log, func(held *holding) bool { return len(held.Owed) > 0 })
+	end := int64(-endOfTime)
+	for _, source := range sources {
+		end = max(end, h.Sources[source].Owed.Hull().To)
+	}
+	slice := pane.Spans{{From: min(end, now) - hour, To: end}}
+	owed := map[plan.Source]pane.Spans{}
+	for _, source := range sources {
+		spans := h.Sources[source].Owed.Intersect(slice)
+		if len(spans) > 0 {
+			owed[source] = spans
+		}
+	}
+	return owed
+}
+
+// resend appends samples of the copy again. They need no place in the write-ahead log: after a crash they are owed again.
+func (a *Agent) resend(ctx context.Context, batch []series.Series) error {
+	reply, err := a.append(ctx, batch, true)
+	if err != nil {
+		return err
+	}
+	a.metrics.resent.Add(float64(countSamples(batch)))
+	sources, tallies := tallyBySource(a.layout.SourceLabels, batch)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, receipt := range reply.Receipts {
+		confirmed := a.confirms(reply, receipt)
+		held := a.holdings.Sources[receipt.Source]
+		if held != nil {
+			a.holdings.note(held, receipt.Position, tallies[receipt.Source].spans(), confirmed)
+			held.follow(receipt)
+		}
+	}
+	for _, refusal := range reply.Refusals {
+		held := a.holdings.Sources[sources[refusal.Series]]
+		if held == nil || len(refusal.Times) == 0 {
+			continue
+		}
+		a.metrics.refused.Add(float64(len(refusal.Times)))
+		times := pane.Spans{{From: slices.Min(refusal.Times), To: slices.Max(refusal.Times)}}
+		// A fetch replaces a value that lost a conflict. It cannot take back a sample, nor that of a replica its beat.
+		held.lose(times)
+		if refusal.Kind != series.KindConflict || replica.IsCopy(batch[refusal.Series].Labels) {
+			held.Surplus = coarsen(held.Surplus.Union(times), maxSpans)
+		}
+	}
+	return nil
+}

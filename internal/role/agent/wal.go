@@ -1,0 +1,161 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+const (
+	walPrefix = "log-"
+	// walFileBytes bounds what a start reads into memory at once, give or take a write.
+	walFileBytes = 4 << 20
+	// A checkpoint is due once the write-ahead log has walBytes or walReceipts.
+	walBytes, walReceipts = 32 << 20, 50_000
+)
+
+// walRecord is a write that the raw store has taken.
+type walRecord struct {
+	// Series are bodies of Remote Write 1.0 requests. They have every sample that the receipts' records kept.
+	Series   [][]byte         `cbor:"1,keyasint"`
+	Receipts []header.Receipt `cbor:"2,keyasint"`
+}
+
+// wal is the write-ahead log. It has the writes since the last checkpoint, so that an agent which is killed can still
+// mend a store that is lost then. Its caller holds Agent.changing, but for the syncs.
+type wal struct {
+	disk Disk
+	// next is the number of the next file.
+	next uint64
+	// open is the file to append to. It is nil at first and after a failure, so that no record follows a torn one.
+	open *walFile
+	// bytes and receipts count what has been appended since the last cut.
+	bytes, receipts int
+}
+
+type walFile struct {
+	name string
+	size atomic.Int64
+	// failed is set once a sync has failed. Linux then takes the pages for clean, so a second sync would prove nothing.
+	failed atomic.Bool
+
+	// syncing guards synced, which is how much is durable. One sync serves all the writes that waited for it.
+	syncing await.Gate
+	synced  int64
+}
+
+func newWAL(disk Disk) *wal { return &wal{disk: disk} }
+
+func walName(number uint64) string { return fmt.Sprintf("%s%016x", walPrefix, number) }
+
+// append adds a record, which is durable once sync has returned nil.
+func (w *wal) append(record walRecord) (sync func() error, err error) {
+	var data []byte
+	starts := w.open == nil || w.open.size.Load() >= walFileBytes || w.open.failed.Load()
+	if starts {
+		data = []byte(fileHeader)
+	}
+	data, err = appendFrame(data, record)
+	if err != nil {
+		return nil, err
+	}
+	if starts {
+		w.open = &walFile{name: walName(w.next), syncing: await.NewGate(1)}
+		w.next++
+	}
+	file := w.open
+	err = w.disk.Append(file.name, data)
+	if err != nil {
+		w.open = nil
+		if starts {
+			_ = w.disk.Remove(file.name) // A disk that stays full must not gain a file for each write.
+		}
+		return nil, err
+	}
+	w.bytes += len(data)
+	w.receipts += len(record.Receipts)
+	end := file.size.Add(int64(len(data)))
+	return func() error { return w.sync(file, end) }, nil
+}
+
+var errSyncFailed = errors.New("a sync of the write-ahead log has failed")
+
+func (w *wal) sync(file *walFile, end int64) error {
+	file.syncing.MustEnter()
+	defer file.syncing.Leave()
+	switch {
+	case file.synced >= end:
+		return nil
+	case file.failed.Load():
+		return errSyncFailed
+	}
+	size := file.size.Load()
+	err := w.disk.Sync(file.name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // Only a checkpoint that has saved its samples removes a file.
+		file.failed.Store(true)
+		return err
+	}
+	file.synced = size
+	return nil
+}
+
+func (w *wal) isLarge() bool { return w.bytes >= walBytes || w.receipts >= walReceipts }
+
+// cut ends the open file, and returns the number of the next.
+func (w *wal) cut() uint64 {
+	w.open, w.bytes, w.receipts = nil, 0, 0
+	return w.next
+}
+
+// numbers returns those of the files, rising.
+func (w *wal) numbers() (numbers []uint64, _ error) {
+	names, err := w.disk.List()
+	for _, name := range names {
+		digits, isWAL := strings.CutPrefix(name, walPrefix)
+		number, notNumber := strconv.ParseUint(digits, 16, 63)
+		if isWAL && notNumber == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+// replay visits the whole records of the files from a number on, oldest first. Later appends go to a new file.
+// A record that is lost breaks the chain of its sources' receipts, so its samples are fetched.
+func (w *wal) replay(from uint64, visit func(walRecord)) error {
+	numbers, err := w.numbers()
+	if err != nil {
+		return err
+	}
+	w.cut()
+	w.next = max(w.next, from)
+	for _, number := range numbers {
+		w.next = max(w.next, number+1)
+		if number < from {
+			continue
+		}
+		file, _ := w.disk.Read(walName(number))
+		records, _ := readFrames[walRecord](file)
+		for _, record := range records {
+			visit(record)
+		}
+	}
+	return nil
+}
+
+// removeBefore deletes the files before a number.
+func (w *wal) removeBefore(first uint64) error {
+	numbers, err := w.numbers()
+	for _, number := range numbers {
+		if number < first {
+			err = errors.Join(err, w.disk.Remove(walName(number)))
+		}
+	}
+	return err
+}
