@@ -108,7 +108,7 @@ func (a *Agent) replay(record walRecord) {
 		kept = append(kept, part...)
 	}
 	if a.hasOtherSourceLabels() {
-		a.addSamples(slices.Concat(kept))
+		a.addSamples(kept)
 		return
 	}
 	a.addWritten(kept, record.Receipts, func(header.Receipt) bool { return false })

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
@@ -58,9 +57,8 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	defer a.mu.Unlock()
 	for _, receipt := range receipts {
 		h := held[receipt.Source]
-		if h != nil {
+		if h != nil && lacking[receipt.Source].samples == 0 {
 			h.follow(receipt)
-			h.lose(lacking[receipt.Source].spans())
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 

@@ -4,18 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
-	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -73,7 +70,9 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	unsound := func(source plan.Source) bool { return a.holdings.Sources[source] == nil || !a.holdings.Sources[source].isSound() }
+	unsound := func(source plan.Source) bool {
+		return a.holdings.Sources[source] == nil || !a.holdings.Sources[source].isSound()
+	}
 	if a.holdings.era != era || slices.ContainsFunc(sources, unsound) || !a.holdings.advance(log, shown, head) {
 		return errChanged
 	}
@@ -122,7 +121,7 @@ type fetch struct {
 	// The rest is as it was before the read. left is how many more series each shared source may bring.
 	era    uint64
 	shown  objectlog.Position
-	losses map[plan.Source]uint64
+	losses map[*holding]uint64
 	left   map[plan.Source]int
 
 	viewMu sync.Mutex
@@ -132,7 +131,7 @@ type fetch struct {
 // fetch copies a span of some sources of one log, and adds it to their holdings. Before the retention's Thinned, and
 // only there, it copies just the metrics that are kept.
 func (a *Agent) fetch(ctx context.Context, log int, sources []plan.Source, span pane.Span) error {
-	f := &fetch{Agent: a, log: log, sources: sources, span: span, losses: map[plan.Source]uint64{}, left: map[plan.Source]int{}}
+	f := &fetch{Agent: a, log: log, sources: sources, span: span, losses: map[*holding]uint64{}, left: map[plan.Source]int{}}
 	f.begin()
 	err := f.read(ctx)
 	if err != nil {
@@ -140,9 +139,8 @@ func (a *Agent) fetch(ctx context.Context, log int, sources []plan.Source, span 
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for source, losses := range f.losses {
-		held := a.holdings.Sources[source]
-		if held != nil && held.losses == losses && a.holdings.era == f.era {
+	for held, losses := range f.losses {
+		if held.losses == losses && a.holdings.era == f.era {
 			held.Have = held.Have.Union(pane.Set(span))
 		}
 	}
@@ -163,7 +161,7 @@ func (f *fetch) begin() {
 		if held == nil || !held.isSound() {
 			continue
 		}
-		f.losses[source] = held.losses
+		f.losses[held] = held.losses
 		if held.Shared {
 			f.left[source] = freeSeries + f.holdings.share(source)
 		}
@@ -254,4 +252,3 @@ func (f *fetch) note(tallies map[plan.Source]tally) error {
 	}
 	return nil
 }
-

@@ -116,6 +116,9 @@ func (h *holding) positions() []objectlog.Position {
 	for _, e := range h.Journal {
 		all = append(all, e.Position, e.Whole)
 	}
+	for _, l := range h.ahead {
+		all = append(all, l.position)
+	}
 	return all
 }
 
@@ -138,6 +141,7 @@ func (h *holding) applyVerdicts(contained map[objectlog.Position]bool) (lost boo
 			h.Whole = later(h.Whole, e.Whole)
 		}
 	}
+	h.ahead = slices.DeleteFunc(h.ahead, func(l link) bool { return lacks(l.position) })
 	var kept journal
 	for _, e := range h.Journal {
 		if lacks(e.Position) {

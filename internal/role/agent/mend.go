@@ -139,7 +139,9 @@ func (a *Agent) confirm(ctx context.Context, log int, shown objectlog.Position, 
 }
 
 // isLost reports whether a call failed because the log does not contain a position that it was shown.
-func isLost(err error) bool { return wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten) }
+func isLost(err error) bool {
+	return wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten)
+}
 
 // mend appends again the newest hour of what is owed to a log. It reports whether anything was.
 func (a *Agent) mend(ctx context.Context, log int) (bool, error) {

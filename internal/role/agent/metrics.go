@@ -48,7 +48,7 @@ func newMetrics(a *Agent) metrics {
 	return metrics{
 		stored:       counter("samples_stored_total", "Written samples that the raw store took."),
 		refused:      counter("samples_refused_total", "Samples that the raw store refused."),
-		uncopied: counter("samples_uncopied_total", "Samples that the raw store has, and for which the agent had no room."),
+		uncopied:     counter("samples_uncopied_total", "Samples that the raw store has, and for which the agent had no room."),
 		refilled:     counter("samples_refilled_total", "Samples copied from the raw store."),
 		failedWrites: counter("writes_failed_total", "Writes that were not acknowledged, and should be sent again."),
 		wipes:        counter("sample_store_wipes_total", "Times that the sample store was found damaged and deleted."),

@@ -151,7 +151,7 @@ func (a *Agent) survey(q ask) (grant, shortfall, error) {
 			return grant{}, shortfall{}, errMending
 		}
 		// This only guesses. The aggregator has the log's owner judge a copy whose positions are not the ones asked for.
-		behind := held.Whole.Seq < asked.Newest.Seq
+		behind := held.Whole.Seq < asked.Newest.Seq || held.Whole.IsZero() && q.cut.IsZero()
 		lacks := needed.Subtract(held.Have)
 		switch {
 		case (behind || len(lacks) > 0) && time.Now().Before(held.declinedUntil):

@@ -75,4 +75,3 @@ func unseal[T any](file []byte) (value T, err error) {
 	}
 	return values[0], nil
 }
-

@@ -1,26 +1,17 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
-	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 const (
@@ -48,7 +39,9 @@ func (a *Agent) runRefills(ctx context.Context) {
 		unsaved = true
 		err := a.fetch(ctx, log, sources, slice)
 		if err != nil && !errors.Is(err, errDeclined) && ctx.Err() == nil {
-			complaints.Do(func() { a.opts.Log.Warn("could not fetch samples from the raw store; a stand-in answers meanwhile", "err", err) })
+			complaints.Do(func() {
+				a.opts.Log.Warn("could not fetch samples from the raw store; a stand-in answers meanwhile", "err", err)
+			})
 			a.postpone(sources)
 			await.Sleep(ctx, troublePause/4)
 		}

@@ -24,8 +24,8 @@ var ErrCrashed = errors.New("the process has crashed")
 
 // Disk outlives the processes that mount it. It is safe for concurrent use.
 type Disk struct {
-	mu   sync.Mutex
-	life int
+	mu    sync.Mutex
+	life  int
 	files map[string]file
 	// held is the sample store, and synced what is left of it after a power loss.
 	held, synced seriesMap

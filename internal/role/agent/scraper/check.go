@@ -10,7 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	)
+)
 
 // A scrape is checked against what is stored as it is sent (order.ahead). If later scrapes of its series have overtaken it
 // in another lane, it would then seem to go back in time. So before any scrape may overtake, all that wait are checked,

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/metadata"
 
-	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
 const (

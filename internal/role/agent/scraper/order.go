@@ -9,8 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/time/rate"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 const (

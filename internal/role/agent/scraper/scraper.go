@@ -27,9 +27,9 @@ import (
 	"github.com/prometheus/prometheus/util/logging"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // targetDelay is the longest that a change of targets takes to be acted on, at each of two steps.
