@@ -1,0 +1,278 @@
+package engine
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/storetest"
+)
+
+func TestANewHostNeedsNoController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		require.InDelta(t, 1, a.drawn().value, 0)
+
+		written := time.Now()
+		_, err := r.store.Client(wire.Agent, "far").Append(t.Context(), storeapi.Write{
+			Writer: header.Writer{ID: "far", Address: "http://far", Region: "another"},
+			Series: []series.Series{{Labels: labels.FromStrings("__name__", "x", "host", "second"), Samples: []series.Sample{{T: r.old, F: 10}}}},
+		})
+		require.NoError(t, err)
+		twoRounds()
+		got := a.drawn()
+		require.InDelta(t, 11, got.value, 0)
+		require.True(t, got.asOf.After(written))
+		require.Len(t, a.known().Floors, 2, "its region has a shard of its own")
+	})
+}
+
+// The cursor survives the snapshot. Only the position that came with the pane shows that the pane has a lost write.
+func TestAPaneThatIsAheadOfTheCursorGoesWithItsWrite(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := newRig(t), t.TempDir()
+			a := r.start("a", dir)
+			twoRounds()
+			reverts := make(chan func(), 1)
+			r.write("second", 10)
+			r.before.Store(pull.ShardPanes.Name, func() {
+				r.store.Net.SetCut("a", storetest.Host, true)
+				revert := r.store.Snapshot()
+				r.write("lost", 100)
+				reverts <- revert
+			})
+			revert := <-reverts
+			time.Sleep(time.Second)
+			require.InDelta(t, 111, a.drawn().value, 0)
+
+			if restart {
+				a.stop()
+			}
+			revert()
+			r.store.Net.SetCut("a", storetest.Host, false)
+			if restart {
+				a = r.start("a", dir)
+			}
+			twoRounds()
+			got := a.drawn()
+			require.InDelta(t, 11, got.value, 0)
+			require.Len(t, got.warnings, 1, "the engine has shown the store what it lost")
+		})
+	}
+}
+
+func TestACopiedPaneGoesWithItsWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		b := r.start("b", t.TempDir())
+		twoRounds()
+		reverts := make(chan func(), 1)
+		r.before.Store(reachMethod.Name, func() {
+			r.isolate("a", true)
+			revert := r.store.Snapshot()
+			r.write("lost", 100)
+			time.Sleep(reachTimeout - 3*time.Second)
+			reverts <- revert
+		})
+		a := r.start("a", t.TempDir())
+		revert := <-reverts
+		time.Sleep(2 * time.Second)
+		b.stop()
+		require.InDelta(t, 101, a.drawn().value, 0)
+
+		revert()
+		r.isolate("a", false)
+		twoRounds()
+		require.InDelta(t, 1, a.drawn().value, 0)
+	})
+}
+
+// The source has rebuilt its panes with the hole. The receiver would serve them under its as_of from before the restore.
+func TestNothingIsCopiedToAnEngineWhoseCursorsAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		b := r.start("b", t.TempDir())
+		restore := r.store.Backup()
+		r.write("lost", 100)
+		twoRounds()
+		cursors := []objectlog.Position{*b.known().Floors[0].Cursor}
+		era, err := b.reach(t.Context(), cursors)
+		require.NoError(t, err)
+
+		restore()
+		twoRounds()
+		_, err = b.export(t.Context(), exportRequest{Era: era})
+		require.ErrorContains(t, err, "dropped its panes")
+		_, err = b.reach(t.Context(), cursors)
+		require.True(t, pull.IsLost(err), err)
+	})
+}
+
+func TestARestartKeepsThePanesThatTheStoreConfirms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := newRig(t), t.TempDir()
+		a := r.start("a", dir)
+		twoRounds()
+		a.stop()
+		r.store.Down()
+		r.store.Up()
+		r.before.Store(pull.ShardPanes.Name, func() { time.Sleep(10 * time.Second) })
+		a = r.start("a", dir)
+		time.Sleep(time.Second)
+		require.InDelta(t, 1, a.drawn().value, 0)
+		require.Zero(t, a.copied.Load())
+	})
+}
+
+func TestAGapWarnsThroughEveryEngineUntilItIsCleared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a, c := r.start("a", t.TempDir()), r.start("c", t.TempDir())
+		restore := r.store.Backup()
+		r.write("lost", 100)
+		twoRounds()
+		r.isolate("c", true) // It hears of the gap only from the holder.
+		restore()
+		restored := time.Now()
+		before := c.drawn()
+		require.InDelta(t, 101, before.value, 0)
+		require.False(t, before.asOf.After(restored))
+
+		twoRounds()
+		// The first is forwarded, and the holder's tables are read for the second.
+		requests := []query.Request{{Origin: query.FromSummary, Step: 60_000}, {Origin: query.FromSummary, Limited: true}}
+		expect := func(draw bool, warnings int) {
+			t.Helper()
+			for _, e := range []running{a, c} {
+				for _, request := range requests {
+					request.Draw = draw
+					got, err := e.ask(request)
+					require.NoError(t, err)
+					require.InDelta(t, 1, got.value, 0)
+					require.Len(t, got.warnings, warnings)
+				}
+			}
+		}
+		expect(true, 1)
+		for _, e := range []running{a, c} {
+			for _, request := range requests {
+				_, err := e.ask(request)
+				require.ErrorContains(t, err, "draw=true")
+			}
+		}
+		time.Sleep(query.NewGapFor)
+		expect(false, 1)
+		for _, gap := range r.store.Gaps() {
+			require.NoError(t, r.store.Admin().ClearGap(t.Context(), gap))
+		}
+		twoRounds()
+		expect(false, 0)
+	})
+}
+
+func TestAPaneFromBeforeTheMendingWarnsOfAClearedGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.store.Backup()()
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		repair := make(chan struct{})
+		r.store.Net.Wrap("aggregator", func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				if strings.HasSuffix(request.URL.Path, pull.ShardPanes.Name) {
+					<-repair
+				}
+				next.ServeHTTP(w, request)
+			})
+		})
+		r.write("mended", 100)
+		for _, gap := range r.store.Gaps() {
+			require.NoError(t, r.store.Admin().ClearGap(t.Context(), gap))
+		}
+		twoRounds()
+		stale := a.drawn()
+		close(repair)
+		require.InDelta(t, 1, stale.value, 0)
+		require.Len(t, stale.warnings, 1)
+
+		twoRounds()
+		require.InDelta(t, 101, a.drawn().value, 0)
+		require.Empty(t, a.drawn().warnings)
+	})
+}
+
+func TestTheFirstRawReadAfterASnapshotFindsTheGap(t *testing.T) {
+	for _, seenBy := range []string{"a round", "a read"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			a := r.start("a", t.TempDir())
+			twoRounds()
+			revert := r.store.Snapshot()
+			r.write("lost", 100)
+			request := query.Request{Origin: query.FromStore, Draw: true}
+			if seenBy == "a round" {
+				twoRounds()
+			} else {
+				_, err := a.ask(request)
+				require.NoError(t, err)
+			}
+			revert()
+			got, err := a.ask(request)
+			require.NoError(t, err)
+			require.InDelta(t, 1, got.value, 0)
+			require.Len(t, got.warnings, 1, seenBy)
+		})
+	}
+}
+
+func TestWhileTheStoreIsDownGraphsAreDatedAndTheRestIsRefusedSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		r.store.Down()
+		down := time.Now()
+		time.Sleep(3 * time.Minute)
+
+		graph := query.Request{Step: 60_000, Draw: true}
+		got, err := a.ask(graph)
+		require.NoError(t, err)
+		require.InDelta(t, 1, got.value, 0)
+		require.False(t, got.asOf.After(down))
+		require.Len(t, got.warnings, 1)
+		require.Contains(t, got.warnings[0], "out of date")
+
+		for _, request := range []query.Request{{Draw: true}, {Step: 60_000}, {Step: 60_000, Draw: true, MaxLag: time.Minute}} {
+			began := time.Now()
+			_, err := a.ask(request)
+			require.Equal(t, query.Unavailable, query.FailureOf(err))
+			require.ErrorContains(t, err, "raw store")
+			require.Less(t, time.Since(began), 3*time.Second)
+		}
+		began := time.Now()
+		_, err = a.Fleet(t.Context())
+		require.Error(t, err)
+		require.Less(t, time.Since(began), 3*time.Second)
+
+		r.store.Up()
+		time.Sleep(3 * time.Second)
+		got, err = a.ask(graph)
+		require.NoError(t, err)
+		require.Empty(t, got.warnings)
+	})
+}
