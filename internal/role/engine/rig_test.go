@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,8 +46,21 @@ type rig struct {
 	state catalog.State
 	// old is the time of a pane that is well behind the live ones.
 	old int64
-	// before has what to do, once, when a method is next called.
-	before sync.Map
+	// hooks has, by method, what each call must do first.
+	hooks sync.Map
+}
+
+// before has f run when a method is next called. All its calls wait for that.
+func (r *rig) before(method string, f func()) {
+	var begun atomic.Bool
+	done := make(chan struct{})
+	r.hooks.Store(method, func() {
+		if begun.CompareAndSwap(false, true) {
+			f()
+			close(done)
+		}
+		<-done
+	})
 }
 
 // newRig has a plan for total, which engines a and b hold and c does not. One host has written a 1 at the old pane.
@@ -83,11 +97,12 @@ func (r *rig) write(host string, value float64) {
 func (r *rig) listen(ctx context.Context, host string) wire.Server {
 	mux := http.NewServeMux()
 	r.store.Net.Listen(ctx, host, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if hook, ok := r.before.LoadAndDelete(strings.TrimPrefix(request.URL.Path, "/peer/v1/")); ok {
+		if hook, ok := r.hooks.Load(strings.TrimPrefix(request.URL.Path, "/peer/v1/")); ok {
 			hook.(func())()
 		}
 		mux.ServeHTTP(w, request)
 	}), nil)
+	wire.ServePing(wire.HTTPServer{Mux: mux})
 	return wire.HTTPServer{Mux: mux}
 }
 
@@ -105,6 +120,7 @@ func (r *rig) serveShards(p *plan.Plan) {
 		}
 		return reply, err
 	})
+	sent := pull.NewRemembered(1 << 20)
 	pull.ShardPanes.Handle(server, func(ctx context.Context, request pull.ShardPanesRequest) (pull.PanesReply, error) {
 		floor := request.Floors[0]
 		table, err := raw.Sources(ctx, 0, storeapi.SourcesRequest{Shards: []int{floor.Shard}})
@@ -116,10 +132,13 @@ func (r *rig) serveShards(p *plan.Plan) {
 			sources = append(sources, row.Source)
 		}
 		evaluator, err := evaluate.Prepare(p)
+		if err != nil {
+			return pull.PanesReply{}, err
+		}
 		var reflected pull.Reflected
 		samples := raw.Queryable(storeapi.ReadOptions{Observe: func(_ int, view storeapi.View) { reflected.Add(view.Position) }})
 		results := evaluator.Panes(ctx, samples, sources, request.Wants)
-		return pull.PanesReply{Results: results, Reflects: reflected.Positions()}, err
+		return sent.Reply(request, pull.PanesReply{Results: results, Reflects: reflected.Positions()})
 	})
 }
 

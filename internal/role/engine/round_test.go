@@ -1,8 +1,7 @@
 package engine
 
 import (
-	"net/http"
-	"strings"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,7 +49,7 @@ func TestAPaneThatIsAheadOfTheCursorGoesWithItsWrite(t *testing.T) {
 			twoRounds()
 			reverts := make(chan func(), 1)
 			r.write("second", 10)
-			r.before.Store(pull.ShardPanes.Name, func() {
+			r.before(pull.ShardPanes.Name, func() {
 				r.store.Net.SetCut("a", storetest.Host, true)
 				revert := r.store.Snapshot()
 				r.write("lost", 100)
@@ -82,7 +81,7 @@ func TestACopiedPaneGoesWithItsWrite(t *testing.T) {
 		b := r.start("b", t.TempDir())
 		twoRounds()
 		reverts := make(chan func(), 1)
-		r.before.Store(reachMethod.Name, func() {
+		r.before(reachMethod.Name, func() {
 			r.isolate("a", true)
 			revert := r.store.Snapshot()
 			r.write("lost", 100)
@@ -131,7 +130,7 @@ func TestARestartKeepsThePanesThatTheStoreConfirms(t *testing.T) {
 		a.stop()
 		r.store.Down()
 		r.store.Up()
-		r.before.Store(pull.ShardPanes.Name, func() { time.Sleep(10 * time.Second) })
+		r.before(pull.ShardPanes.Name, func() { time.Sleep(10 * time.Second) })
 		a = r.start("a", dir)
 		time.Sleep(time.Second)
 		require.InDelta(t, 1, a.drawn().value, 0)
@@ -156,19 +155,21 @@ func TestAGapWarnsThroughEveryEngineUntilItIsCleared(t *testing.T) {
 		twoRounds()
 		// The first is forwarded, and the holder's tables are read for the second.
 		requests := []query.Request{{Origin: query.FromSummary, Step: 60_000}, {Origin: query.FromSummary, Limited: true}}
-		expect := func(draw bool, warnings int) {
+		expect := func(draw bool) {
 			t.Helper()
+			gaps := slices.DeleteFunc(r.store.Gaps(), func(gap objectlog.Gap) bool { return gap.Log == objectlog.Catalog })
 			for _, e := range []running{a, c} {
 				for _, request := range requests {
 					request.Draw = draw
 					got, err := e.ask(request)
 					require.NoError(t, err)
 					require.InDelta(t, 1, got.value, 0)
-					require.Len(t, got.warnings, warnings)
+					require.Len(t, got.warnings, len(gaps))
 				}
 			}
 		}
-		expect(true, 1)
+		require.NotEmpty(t, r.store.Gaps())
+		expect(true)
 		for _, e := range []running{a, c} {
 			for _, request := range requests {
 				_, err := e.ask(request)
@@ -176,12 +177,13 @@ func TestAGapWarnsThroughEveryEngineUntilItIsCleared(t *testing.T) {
 			}
 		}
 		time.Sleep(query.NewGapFor)
-		expect(false, 1)
+		expect(false)
 		for _, gap := range r.store.Gaps() {
 			require.NoError(t, r.store.Admin().ClearGap(t.Context(), gap))
 		}
 		twoRounds()
-		expect(false, 0)
+		require.Empty(t, r.store.Gaps())
+		expect(false)
 	})
 }
 
@@ -192,14 +194,7 @@ func TestAPaneFromBeforeTheMendingWarnsOfAClearedGap(t *testing.T) {
 		a := r.start("a", t.TempDir())
 		twoRounds()
 		repair := make(chan struct{})
-		r.store.Net.Wrap("aggregator", func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-				if strings.HasSuffix(request.URL.Path, pull.ShardPanes.Name) {
-					<-repair
-				}
-				next.ServeHTTP(w, request)
-			})
-		})
+		r.before(pull.ShardPanes.Name, func() { <-repair })
 		r.write("mended", 100)
 		for _, gap := range r.store.Gaps() {
 			require.NoError(t, r.store.Admin().ClearGap(t.Context(), gap))
