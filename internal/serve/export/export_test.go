@@ -1,0 +1,118 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+	"github.com/pellucid-freight/terrace/test/storetest"
+)
+
+// receiver counts the samples of each series, or answers with a status.
+type receiver struct {
+	mu     sync.Mutex
+	status int
+	counts map[string]int
+}
+
+func (r *receiver) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	response := httptest.NewRecorder()
+	if r.status != 0 {
+		response.WriteHeader(r.status)
+		return response.Result(), nil
+	}
+	remotewrite.Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
+		for _, one := range all {
+			r.counts[one.Labels.String()] += len(one.Samples)
+		}
+		return nil, nil
+	}, remotewrite.Limits{}).ServeHTTP(response, request)
+	return response.Result(), nil
+}
+
+// after returns what arrives in a minute of answering with a status.
+func (r *receiver) after(status int) map[string]int {
+	r.mu.Lock()
+	r.status, r.counts = status, map[string]int{}
+	r.mu.Unlock()
+	time.Sleep(time.Minute + time.Second)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.counts
+}
+
+func samplesOf(count int, age time.Duration, more ...string) series.Series {
+	one := series.Series{Labels: labels.FromStrings(append([]string{"__name__", "m"}, more...)...)}
+	for i := range count {
+		one.Samples = append(one.Samples, series.Sample{T: time.Now().Add(-age).UnixMilli() + int64(i)})
+	}
+	return one
+}
+
+func TestEachWriteIsSentThoughEitherSideFailsOrTheExportRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		raw, to, dir := storetest.Start(t, store.Config{Logs: 2}), &receiver{}, t.TempDir()
+		e := Export{
+			Store: raw.Admin(), URL: "http://receiver/write", HTTP: &http.Client{Transport: to}, Log: slog.New(slog.DiscardHandler),
+			Cursor: func(log int) statefile.Keeper[objectlog.Position] {
+				return statefile.File[objectlog.Position](filepath.Join(dir, fmt.Sprint(log)))
+			},
+		}
+		ended := make(chan error, 1)
+		start := func() context.CancelFunc {
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() { ended <- e.Run(ctx) }()
+			return cancel
+		}
+		raw.Write(samplesOf(1, time.Minute, "host", "a"))
+		stop := start()
+		require.Empty(t, to.after(0), "it begins at the head")
+
+		sizes := samplesOf(1, 0, "host", "b")
+		sizes.Samples[0].H = &histogram.FloatHistogram{Count: 1, ZeroCount: 1}
+		paired := samplesOf(2, 0, "host", "c", "prometheus_replica", "x")
+		paired.Labels = replica.Scheme{Replica: []string{"prometheus_replica"}}.Stored(paired.Labels)
+		raw.Write(samplesOf(5000, 5*time.Hour, "host", "a"), sizes, paired)
+		require.Equal(t, map[string]int{
+			`{__name__="m", host="a"}`: 5000, `{__name__="m", host="b"}`: 1, `{__name__="m", __replica__="x", host="c"}`: 2,
+		}, to.after(0))
+
+		to.after(http.StatusUnauthorized)
+		raw.Write(samplesOf(3, 0, "host", "a"))
+		to.after(http.StatusUnauthorized)
+		stop()
+		require.NoError(t, <-ended)
+		defer start()()
+		raw.Down()
+		require.Empty(t, to.after(0))
+		raw.Up()
+		require.Equal(t, map[string]int{`{__name__="m", host="a"}`: 3}, to.after(0))
+
+		to.after(http.StatusBadRequest)
+		restore := raw.Backup()
+		raw.Write(samplesOf(4, 0, "host", "a"))
+		to.after(http.StatusBadRequest)
+		require.Empty(t, to.after(0), "bad data is not sent again")
+		restore()
+		require.ErrorIs(t, <-ended, errCursor)
+	})
+}
