@@ -31,6 +31,7 @@ type cli struct {
 	Backup    backupCommand    `cmd:"" help:"Copy a store, running or not, to a folder or a bucket."`
 	Restore   restoreCommand   `cmd:"" help:"Make a store of a backup."`
 	Import    importCommand    `cmd:"" help:"Bring history into a store, from Prometheus, Thanos, Cortex, Mimir or an embedded store."`
+	Export    exportCommand    `cmd:"" help:"Send all that is written to a store on to another system, by Remote Write."`
 	Upgrade   upgradeCommand   `cmd:"" help:"Bring the samples and plan of an earlier release's stopped cluster into a store."`
 	Store     storeCommands    `cmd:"" help:"Show the raw store's logs, clear its gaps, and set its retention."`
 
