@@ -14,8 +14,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
-	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // seriesMap is keyed by labels. Its runs of samples are never changed in place.
