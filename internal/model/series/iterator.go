@@ -63,3 +63,13 @@ func (it *Iterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *hi
 
 // millis keeps go vet from taking an iterator's Seek for a faulty io.Seeker.
 type millis = int64
+
+// At returns the sample that an iterator has just moved to.
+func At(it chunkenc.Iterator, kind chunkenc.ValueType) (s Sample) {
+	if kind == chunkenc.ValFloat {
+		s.T, s.F = it.At()
+	} else {
+		s.T, s.H = it.AtFloatHistogram(nil)
+	}
+	return s
+}

@@ -36,8 +36,6 @@ type problem struct {
 	series string
 	times  []int64
 	cause  string
-	// forNow is that of the store's refusal.
-	forNow bool
 }
 
 // maxNamed is how many problems an answer spells out.
@@ -69,7 +67,7 @@ func (b *batch) refuseSamples(r series.Refusal) {
 	if len(b.problems) < maxNamed {
 		b.series[r.Series].Labels.Range(func(l labels.Label) { pairs = append(pairs, l) })
 	}
-	b.refuse(problem{b.origin[r.Series], describe(pairs), r.Times, r.Cause, r.ForNow})
+	b.refuse(problem{b.origin[r.Series], describe(pairs), r.Times, r.Cause})
 }
 
 // describe names a series in one line of bounded length, however bad its labels are.

@@ -52,7 +52,9 @@ type Receiver struct {
 //
 // The series are distinct, and their samples rise in time. One without samples carries only metadata.
 // write may keep them and replace their labels, but must not change their samples or their order.
-// Its errors become 503, except the raw store's 413. See statusOf for its refusals.
+// Its errors become 503, which every sender retries, except that of TooLarge. Its refusals become 400, even for a limit:
+// a sender that waited for those series would hold up all its others. Nothing gets a 429, which Prometheus drops and
+// vmagent repeats for ever.
 func Handler(write func(context.Context, []series.Series) ([]series.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
 	r := &Receiver{
@@ -98,7 +100,7 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		}
 		written = r.settle(b, refusals)
 		if len(b.problems) > 0 {
-			return &failure{statusOf(refusals), b.report()}
+			return &failure{http.StatusBadRequest, b.report()}
 		}
 		return nil
 	})
@@ -106,18 +108,6 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.histograms))
 	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	r.answer(w, http.StatusNoContent, err)
-}
-
-// statusOf is the answer to a request of which some samples were refused. Whatever a retry could mend gets 503, which
-// every sender retries. Series past a limit count as bad data: a sender that waited for them would hold up all its
-// other series, perhaps for days. Nothing gets a 429, which Prometheus drops and vmagent repeats for ever.
-func statusOf(refusals []series.Refusal) int {
-	for _, refusal := range refusals {
-		if refusal.ForNow && !refusal.AtSeriesLimit() {
-			return http.StatusServiceUnavailable
-		}
-	}
-	return http.StatusBadRequest
 }
 
 func (r *Receiver) settle(b *batch, refusals []series.Refusal) tally {

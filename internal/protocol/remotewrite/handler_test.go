@@ -28,8 +28,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
 
 const typeV1, typeV2 = "application/x-protobuf", "application/x-protobuf;proto=io.prometheus.write.v2.Request"
@@ -138,19 +136,19 @@ func TestAnyOrderAndRepeats(t *testing.T) {
 		fine := &histogram.Histogram{Schema: 9, Count: 3, Sum: 3, PositiveSpans: []histogram.Span{{Offset: 1, Length: 2}}, PositiveBuckets: []int64{1, 1}}
 		request := body(t, contentType,
 			on("a", series.Sample{T: now, F: 2}, series.Sample{T: old, F: 1}),
-			sent{pairs: []string{"host", "h", "empty", "", model.MetricNameLabel, "a"}, samples: []series.Sample{{T: now + 1, F: storetest.Stale}, {T: now, F: 2}}},
-			on("b.é", series.Sample{T: now + 1}, series.Sample{T: now, H: storetest.Histogram(1)}),
+			sent{pairs: []string{"host", "h", "empty", "", model.MetricNameLabel, "a"}, samples: []series.Sample{{T: now + 1, F: stale}, {T: now, F: 2}}},
+			on("b.é", series.Sample{T: now + 1}, series.Sample{T: now, H: someHistogram(1)}),
 			sent{pairs: on("c").pairs, histograms: []*histogram.Histogram{fine}})
 		for range 2 {
 			w := post(f, contentType, request)
 			require.Equal(t, http.StatusNoContent, w.Code, w.Body)
 			require.Equal(t, []string{"5", "2", "0"}, written(w))
 		}
-		storetest.RequireSame(t, map[string][]series.Sample{
-			"a":   {{T: old, F: 1}, {T: now, F: 2}, {T: now + 1, F: storetest.Stale}},
-			"b.é": {{T: now, H: storetest.Histogram(1)}, {T: now + 1}},
+		requireSame(t, map[string][]series.Sample{
+			"a":   {{T: old, F: 1}, {T: now, F: 2}, {T: now + 1, F: stale}},
+			"b.é": {{T: now, H: someHistogram(1)}, {T: now + 1}},
 			"c":   {{T: now, H: &histogram.FloatHistogram{Schema: 8, Count: 3, Sum: 3, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{3}}}},
-		}, storetest.Read(t, f.store, "h"))
+		}, read(t, f.store, "h"))
 		require.Equal(t, metadata.Metadata{Type: model.MetricTypeGauge, Help: "Help."}, f.metadata["a"])
 	})
 }
@@ -172,7 +170,7 @@ func TestBadSeriesAreNamedAndTheRestKept(t *testing.T) {
 		"empty name":               with("", "x"),
 		"UTF-8":                    with("x", "\xff"),
 		"reserved":                 with(series.ReservedPrefix+"_writer", "w"),
-		"are reserved":             {pairs: []string{model.MetricNameLabel, rawclient.MarkerName, "x", "bad"}, samples: sample},
+		"are reserved":             {pairs: []string{model.MetricNameLabel, series.ReservedPrefix + "_x", "x", "bad"}, samples: sample},
 		"more than 4 labels":       with("a", "1", "b", "2", "c", "3", "d", "4"),
 		"longer than 100 bytes":    with("x", strings.Repeat("x", 100)),
 		"no metric name":           {pairs: []string{"x", "bad"}, samples: sample},
@@ -188,7 +186,7 @@ func TestBadSeriesAreNamedAndTheRestKept(t *testing.T) {
 				require.Contains(t, w.Body.String(), cause)
 				require.Contains(t, w.Body.String(), `"bad"`)
 				require.Equal(t, []string{"2", "0", "0"}, written(w))
-				storetest.RequireSame(t, map[string][]series.Sample{"a": sample, "b": sample}, storetest.Read(t, f.store, "h"))
+				requireSame(t, map[string][]series.Sample{"a": sample, "b": sample}, read(t, f.store, "h"))
 			})
 		})
 	}
@@ -203,7 +201,7 @@ func TestConflicts(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, w.Code)
 	require.Contains(t, w.Body.String(), series.Conflict)
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
-	require.Equal(t, []series.Sample{{T: now, F: 1}, {T: now + 1}}, storetest.Read(t, f.store, "h")["a"])
+	require.Equal(t, []series.Sample{{T: now, F: 1}, {T: now + 1}}, read(t, f.store, "h")["a"])
 }
 
 func TestBadSymbols(t *testing.T) {
@@ -255,7 +253,7 @@ func TestWholeRequestsRefused(t *testing.T) {
 			w := post(f, c.contentType, c.body, c.headers...)
 			require.Equal(t, c.status, w.Code, w.Body)
 			require.Equal(t, []string{"0", "0", "0"}, written(w))
-			require.Empty(t, storetest.Read(t, f.store, "h"))
+			require.Empty(t, read(t, f.store, "h"))
 		})
 	}
 }
@@ -326,7 +324,7 @@ func TestASharedHelpTextCountsForEachMetric(t *testing.T) {
 func TestEncodeRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 50 {
-		series := storetest.RandomWrite(random, "h", now)
+		series := randomWrite(random, "h", now)
 		encoded := Encode(series)
 		got, err := Decode(encoded)
 		require.NoError(t, err)
@@ -346,7 +344,7 @@ func TestEncodeRoundTrip(t *testing.T) {
 func FuzzHandler(f *testing.F) {
 	for _, contentType := range []string{typeV1, typeV2} {
 		message, err := snappy.Decode(nil, body(f, contentType,
-			on("a", series.Sample{T: now, F: 1}, series.Sample{T: now - 1, H: storetest.Histogram(2)}), on("a", series.Sample{T: now})))
+			on("a", series.Sample{T: now, F: 1}, series.Sample{T: now - 1, H: someHistogram(2)}), on("a", series.Sample{T: now})))
 		require.NoError(f, err)
 		f.Add(message, contentType == typeV2)
 	}

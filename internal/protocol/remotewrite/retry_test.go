@@ -38,28 +38,10 @@ func TestOneWrongClockRefusesNothing(t *testing.T) {
 
 func TestSeriesPastALimitAreBadData(t *testing.T) {
 	receiver := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) {
-		return []series.Refusal{{Series: 1, Times: []int64{now}, Cause: "series limit", ForNow: true}}, nil
+		return []series.Refusal{{Series: 1, Times: []int64{now}, Cause: "series limit", Kind: series.KindLimit}}, nil
 	}, Limits{})
 	w := post(receiver, typeV2, body(t, typeV2, on("old", series.Sample{T: now}), on("new", series.Sample{T: now})))
 	require.Equal(t, http.StatusBadRequest, w.Code)
 	require.Regexp(t, `"new".*series limit`, w.Body.String())
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
-}
-
-func TestAnyOtherRefusalForNowIsRetried(t *testing.T) {
-	limit := series.Refusal{Series: 0, Times: []int64{now}, Cause: "per-user series limit of 10 exceeded", ForNow: true}
-	early := series.Refusal{Series: 1, Times: []int64{now}, Cause: "timestamp too new", ForNow: true}
-	conflict := series.Refusal{Series: 1, Times: []int64{now}, Cause: series.Conflict}
-	for name, c := range map[string]struct {
-		refusals []series.Refusal
-		status   int
-	}{
-		"too new for the store":  {[]series.Refusal{early}, http.StatusServiceUnavailable},
-		"a limit and too new":    {[]series.Refusal{limit, early}, http.StatusServiceUnavailable},
-		"a limit and a conflict": {[]series.Refusal{limit, conflict}, http.StatusBadRequest},
-	} {
-		receiver := Handler(func(context.Context, []series.Series) ([]series.Refusal, error) { return c.refusals, nil }, Limits{})
-		w := post(receiver, typeV1, body(t, typeV1, on("a", series.Sample{T: now}), on("b", series.Sample{T: now})))
-		require.Equal(t, c.status, w.Code, name)
-	}
 }

@@ -64,7 +64,7 @@ func (p *portions) add(from storage.Series, spans pane.Spans) error {
 			p.pending, begun = append(p.pending, series.Series{Labels: from.Labels().Copy()}), true
 			p.size += p.pending[len(p.pending)-1].Overhead()
 		}
-		sample := sampleAt(p.it, kind)
+		sample := series.At(p.it, kind)
 		last := &p.pending[len(p.pending)-1]
 		last.Samples = append(last.Samples, sample)
 		p.size += sample.Bytes()
@@ -87,14 +87,4 @@ func (p *portions) flush() error {
 		return nil
 	}
 	return p.take(pending)
-}
-
-// sampleAt returns the sample that an iterator has just moved to.
-func sampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) (s series.Sample) {
-	if kind == chunkenc.ValFloat {
-		s.T, s.F = it.At()
-	} else {
-		s.T, s.H = it.AtFloatHistogram(nil)
-	}
-	return s
 }

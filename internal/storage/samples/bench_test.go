@@ -1,7 +1,6 @@
 package samples
 
 import (
-	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -41,8 +40,7 @@ func BenchmarkQuarterMillionSeries(b *testing.B) {
 					batch = append(batch, one(first+pod, start+scrape*15_000, float64(scrape)))
 				}
 				began := time.Now()
-				_, err := s.Check(batch)
-				require.NoError(b, errors.Join(err, s.Add(batch)))
+				require.NoError(b, s.Add(batch))
 				longest = max(longest, time.Since(began))
 				memory, _ := s.Bytes()
 				peak = max(peak, memory)

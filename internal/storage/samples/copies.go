@@ -12,13 +12,6 @@ import (
 )
 
 // MayHaveCopies reports whether any series of a replica may have samples from a time on.
-func (s *Store) MayHaveCopies(from int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.copiesEnd != 0 && from < s.copiesEnd
-}
-
-// MayHaveCopies is that of the store at the snapshot's moment.
 func (s *Snapshot) MayHaveCopies(from int64) bool { return s.copiesEnd != 0 && from < s.copiesEnd }
 
 // ScanCopies is ScanMatching for a reader that merges replicas. It visits together the stored series that differ only in

@@ -113,16 +113,6 @@ func (h *head) state() (batches uint32, bytes int64) {
 	return h.batches, h.bytes
 }
 
-// find returns the series with the given key, if there is one.
-func (h *head) find(key []byte) []*headSeries {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if s := h.byKey[string(key)]; s != nil {
-		return []*headSeries{s}
-	}
-	return nil
-}
-
 // withPrefix returns the series whose keys start with prefix, in key order.
 func (h *head) withPrefix(prefix []byte) []*headSeries {
 	h.mu.Lock()

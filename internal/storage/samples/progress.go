@@ -29,8 +29,6 @@ type tail struct {
 	// family is an index of Tails.families. A pointer would make the tail a third larger.
 	family      uint32
 	seen, stale bool
-	// histogram says that the newest is one.
-	histogram bool
 	// trails says that a write last moved it to a time long before its family's newest.
 	trails bool
 }
@@ -53,7 +51,7 @@ func (t *tail) observe(s series.Sample) {
 		}
 		return
 	}
-	t.newest, t.stale, t.histogram = s.T, IsStale(s), s.H != nil
+	t.newest, t.stale = s.T, IsStale(s)
 }
 
 // interval is the shorter of the last two gaps, so that an outage does not pass for a slow scrape.

@@ -21,7 +21,7 @@ func (s *Store) Crowded(batch []series.Series, room int64) []int {
 }
 
 func (t *Tails) crowded(batch []series.Series, room int64) (indexes []int) {
-	// Each series may be of a new metric.
+	// Each series may be of a new metric. New sources are the holder's to limit.
 	const most = tailBytes + familyBytes
 	t.mu.Lock()
 	defer t.mu.Unlock()

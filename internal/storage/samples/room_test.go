@@ -32,9 +32,5 @@ func TestNewSeriesFindRoomOnceOthersHaveFallenSilent(t *testing.T) {
 
 		time.Sleep(time.Hour)
 		require.Empty(t, s.Crowded(batch(100, 200), room))
-		first[0].Samples[0].F = 2
-		conflicts, err := s.Check(first[:1])
-		require.NoError(t, err)
-		require.Len(t, conflicts, 1, "a series that is forgotten is still checked")
 	})
 }

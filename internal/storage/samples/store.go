@@ -40,10 +40,9 @@ var (
 // Store is a storage.Queryable over one agent's samples. It is safe for concurrent use, and reads never
 // wait for the disk writes of others. Locks are taken in the order of the fields.
 type Store struct {
-	dir        string
-	tails      *Tails
-	histograms histogramMetrics
-	damage     atomic.Pointer[error]
+	dir    string
+	tails  *Tails
+	damage atomic.Pointer[error]
 
 	// syncing is held throughout a Sync.
 	syncing sync.Mutex
@@ -88,6 +87,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 }
 
 func (s *Store) load(m manifest) error {
+	newest := allTime.From
 	for _, info := range m.Segments {
 		segment, err := s.openSegment(info)
 		if err != nil {
@@ -95,7 +95,7 @@ func (s *Store) load(m manifest) error {
 		}
 		segment.pinned, segment.synced = true, true
 		s.segments = append(s.segments, segment)
-		s.lastNumber, s.tails.floor = max(s.lastNumber, info.Number), max(s.tails.floor, info.Span.To)
+		s.lastNumber, newest = max(s.lastNumber, info.Number), max(newest, info.Span.To)
 	}
 	s.pinned = slices.Clone(s.segments)
 	// The last process may have failed to sync the manifest's name. The files of the one before must stay until it is durable.
@@ -118,7 +118,7 @@ func (s *Store) load(m manifest) error {
 	if len(s.segments) == 0 {
 		return nil
 	}
-	return s.loadTails(pane.Span{From: s.tails.floor - recentTime, To: s.tails.floor})
+	return s.loadTails(pane.Span{From: newest - recentTime, To: newest})
 }
 
 func (s *Store) loadTails(span pane.Span) error {
@@ -209,10 +209,8 @@ func (s *Store) Add(batch []series.Series) error {
 			return err
 		}
 	}
-	// Tails go first, so that Check never takes a held sample for a new one.
 	s.tails.observe(batch, time.Now().UnixMilli())
 	since, hasCopies := s.tails.punctual(), replica.HasCopies(batch)
-	defer s.histograms.observe(batch) // After the head has them, so that a set which is made meanwhile misses none.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	span := s.head.add(batch)

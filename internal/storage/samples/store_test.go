@@ -139,58 +139,17 @@ func TestStoreEqualsAMap(t *testing.T) {
 	for seed := range uint64(3) {
 		r, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
 		s, held, synced := open(t, dir), contents{}, contents{}
-		values := map[string]series.Sample{}
-		syncedValues, note := maps.Clone(values), []byte(nil)
+		var note []byte
 		for round := range int64(80) {
 			batch := randomBatch(r, round*2*60_000)
-			var expected []series.Refusal
-			for i, all := range batch {
-				var times []int64
-				for _, sample := range all.Samples {
-					if old, ok := values[place(all.Labels, sample.T)]; ok && !sameValue(old, sample) {
-						times = append(times, sample.T)
-					}
-				}
-				if times != nil {
-					expected = append(expected, series.Refusal{Series: i, Times: times, Cause: conflictCause})
-				}
-			}
-			refusals, err := s.Check(batch)
-			require.NoError(t, err)
-			require.Equal(t, expected, refusals)
-
-			since := (round - 30) * 2 * 60_000
-			overtaken, err := s.Overtaken(batch, since)
-			timesOf := map[string][]int64{}
-			for at, sample := range values {
-				series, _, _ := strings.Cut(at, "@")
-				timesOf[series] = append(timesOf[series], sample.T)
-			}
-			require.NoError(t, err)
-			var behind []pane.Span
-			for _, series := range batch {
-				for _, sample := range series.Samples {
-					if sample.T >= since && slices.ContainsFunc(timesOf[strings.TrimSuffix(place(series.Labels, 0), "@0")], func(t int64) bool { return t > sample.T }) {
-						behind = append(behind, pane.Span{From: sample.T, To: sample.T})
-					}
-				}
-			}
-			require.Empty(t, pane.Set(behind...).Subtract(pane.Set(overtaken)))
-			require.Equal(t, len(behind) == 0, overtaken.Empty())
-
 			before, err := s.Querier(allTime.From, allTime.To)
 			require.NoError(t, err)
 			heldBefore := maps.Clone(held)
 			require.NoError(t, s.Add(batch))
 			held.add(batch)
-			for _, series := range batch {
-				for _, sample := range series.Samples {
-					values[place(series.Labels, sample.T)] = sample
-				}
-			}
 			switch r.IntN(12) {
 			case 0, 1:
-				note, synced, syncedValues = fmt.Append(nil, round), maps.Clone(held), maps.Clone(values)
+				note, synced = fmt.Append(nil, round), maps.Clone(held)
 				require.NoError(t, s.Sync(note))
 			case 2, 3:
 				require.NoError(t, s.flush())
@@ -198,7 +157,7 @@ func TestStoreEqualsAMap(t *testing.T) {
 				crashed := t.TempDir()
 				require.NoError(t, os.CopyFS(crashed, os.DirFS(dir)))
 				require.NoError(t, s.Close())
-				dir, s, held, values = crashed, open(t, crashed), maps.Clone(synced), maps.Clone(syncedValues)
+				dir, s, held = crashed, open(t, crashed), maps.Clone(synced)
 			}
 			require.Equal(t, note, s.Note())
 			if round%8 == 0 {
@@ -264,18 +223,6 @@ func TestCompactionRunsBesideWritesTrimsAndClose(t *testing.T) {
 	files, err := filepath.Glob(filepath.Join(dir, "*"+segmentSuffix))
 	require.NoError(t, err)
 	require.Len(t, files, len(s.segments))
-}
-
-func TestResendsOfRefilledSamplesAreNoConflict(t *testing.T) {
-	sent := &histogram.FloatHistogram{Count: 1, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{1}}
-	refilled := &histogram.FloatHistogram{CounterResetHint: histogram.NotCounterReset, Count: 1, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{1, 0}}
-	s, all := open(t, t.TempDir()), one(0, 0, 0)
-	all.Samples = []series.Sample{{T: 1, H: refilled}, {T: 2, H: &histogram.FloatHistogram{Sum: stale}}, {T: 3, F: math.NaN()}, {T: 4}, {T: 5, H: sent}}
-	require.NoError(t, s.Add([]series.Series{all}))
-	all.Samples = []series.Sample{{T: 1, H: sent}, {T: 2, F: stale}, {T: 3, F: math.NaN()}, {T: 4, F: math.Copysign(0, -1)}, {T: 5, F: 1}}
-	refusals, err := s.Check([]series.Series{all})
-	require.NoError(t, err)
-	require.Equal(t, []series.Refusal{{Times: []int64{4, 5}, Cause: conflictCause}}, refusals)
 }
 
 func TestDamageIsNeverReadAsSamples(t *testing.T) {
@@ -386,9 +333,7 @@ func churn(tb testing.TB, s *Store, scrapes int) (peak int64) {
 		for pod := range 500 {
 			batch = append(batch, one(500*scrape+pod, start+int64(scrape)*15_000, 1))
 		}
-		refusals, err := s.Check(batch)
-		require.NoError(tb, errors.Join(err, s.Add(batch)))
-		require.Empty(tb, refusals)
+		require.NoError(tb, s.Add(batch))
 		memory, _ := s.Bytes()
 		peak = max(peak, memory)
 	}
@@ -398,9 +343,6 @@ func churn(tb testing.TB, s *Store, scrapes int) (peak int64) {
 func TestChurnLeavesMemoryFlat(t *testing.T) {
 	s := open(t, t.TempDir())
 	require.Less(t, churn(t, s, 300), int64(5<<20))
-	refusals, err := s.Check([]series.Series{one(0, start, 2)})
-	require.NoError(t, err)
-	require.Len(t, refusals, 1, "a forgotten series still conflicts")
 }
 
 func FuzzDecodeChunk(f *testing.F) {

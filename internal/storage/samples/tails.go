@@ -34,8 +34,6 @@ type Tails struct {
 	mu sync.Mutex
 	// byHash is keyed by the hash of the labels. Series that collide share the newer tail, which is harmless.
 	byHash map[uint64]tail
-	// floor is no older than any held sample that is newer than its series' tail, or whose series has none.
-	floor int64
 	// newest is no older than any tail.
 	newest int64
 	// forgot is when Crowded last made room.
@@ -48,7 +46,7 @@ type Tails struct {
 
 // NewTails returns tails that have seen no series.
 func NewTails(sourceLabels plan.SourceLabels) *Tails {
-	return &Tails{sourceLabels: sourceLabels, byHash: map[uint64]tail{}, sources: map[plan.Source]*source{}, floor: math.MinInt64, newest: math.MinInt64}
+	return &Tails{sourceLabels: sourceLabels, byHash: map[uint64]tail{}, sources: map[plan.Source]*source{}, newest: math.MinInt64}
 }
 
 // Observe takes in samples, which may come in any order and more than once. It keeps no reference to them.
@@ -104,33 +102,6 @@ func (t *Tails) familyOf(series labels.Labels) uint32 {
 	return i
 }
 
-// notNewer returns the indexes of the series whose samples may not all be newer than those held.
-func (t *Tails) notNewer(batch []series.Series) (indexes []int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for i, series := range batch {
-		if len(series.Samples) == 0 || series.Samples[0].T > max(t.floor, t.newest) {
-			continue
-		}
-		newest := t.floor
-		if tail, ok := t.byHash[series.Labels.Hash()]; ok {
-			newest = max(newest, tail.newest)
-		}
-		if series.Samples[0].T <= newest {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
-}
-
-// continues reports whether samples of one type follow the newest held one of their series, and that has their type.
-func (t *Tails) continues(series series.Series, histogram bool) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	tail, ok := t.byHash[series.Labels.Hash()]
-	return ok && !tail.stale && tail.histogram == histogram && series.Samples[0].T > max(t.floor, tail.newest)
-}
-
 // forget drops the series that have ended or fallen silent, and the metrics and sources that have none left.
 func (t *Tails) forget() { t.forgetBefore(math.MinInt64) }
 
@@ -152,7 +123,6 @@ func (t *Tails) forgetBefore(limit int64) {
 			oldest = tail.newest
 		}
 		if tail.stale && !f.ofReplica || tail.newest < max(oldest, limit) {
-			t.floor = max(t.floor, tail.newest)
 			delete(t.byHash, hash)
 		} else {
 			f.kept = true

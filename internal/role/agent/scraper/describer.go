@@ -19,8 +19,8 @@ const (
 	mostDescriptions = 10_000
 )
 
-// describer stores the metadata of scrapes apart from their samples. Metadata is placed by its metric's name, so in any ring
-// of the raw store, and samples must not wait for a ring that holds none of them.
+// describer stores the metadata of scrapes apart from their samples. It changes seldom, so it is not sent
+// with each scrape, and samples never wait for it.
 type describer struct {
 	write   func(context.Context, []series.Series) ([]series.Refusal, error)
 	arrived await.Signal

@@ -14,8 +14,8 @@ import (
 // mostLanes bounds what is remembered of targets that come and go.
 const mostLanes = 10_000
 
-// laneOf returns the lane of the scrape that ctx belongs to. A write can fail for one source alone, as when the controller is
-// down and the source is new, or its ring is lost. So each source has a lane, and so has a target whose exporter names the sources.
+// laneOf returns the lane of the scrape that ctx belongs to. A write can fail for one source alone, as when its log
+// has no owner. So each source has a lane, and so has a target whose exporter names the sources.
 func laneOf(ctx context.Context, sourceLabel string) lane {
 	target, ok := scrape.TargetFromContext(ctx)
 	if !ok || !isChosen(ctx, sourceLabel) {

@@ -24,11 +24,8 @@ const (
 	retryPause = 2 * time.Second
 	syncEvery  = 2 * time.Second
 	// maxJoined bounds a write of several scrapes, uncompressed. A backlog sent one scrape at a time would cost
-	// the raw store a marker and a sync for each, just as the whole fleet returns.
+	// the raw store a record and a sync for each, just as the whole fleet returns.
 	maxJoined = 2 << 20
-	// roomWait is how long all scrapes wait for room for some series, and roomRest how long after that they do not.
-	// Most wait in one lane, so waiting without end for one series would cost all the others.
-	roomWait, roomRest = time.Minute, 10 * time.Minute
 )
 
 // outbox does for scrapes what a sender does for its samples: it keeps them until they are acknowledged.
@@ -44,9 +41,7 @@ type outbox struct {
 	rejected, behind prometheus.Counter
 	arrived          await.Signal
 
-	// The rest belongs to run. shortSince and shortUntil are the first and last of a run of writes with series that found no room.
-	shortSince, shortUntil time.Time
-	// alone is the place before which scrapes are sent one at a time.
+	// The rest belongs to run. alone is the place before which scrapes are sent one at a time.
 	alone uint64
 	// first is the first of the scrapes that are being sent.
 	first spooled
@@ -106,18 +101,6 @@ func (o *outbox) write(ctx context.Context, all []series.Series) ([]series.Refus
 	}
 	for i := range refusals {
 		refusals[i].Series = places[refusals[i].Series]
-	}
-	if slices.ContainsFunc(refusals, func(r series.Refusal) bool { return r.ForNow && !r.AtSeriesLimit() }) {
-		now := time.Now()
-		if now.Sub(o.shortUntil) > roomRest {
-			o.shortSince = now
-		}
-		if o.shortUntil = now; now.Sub(o.shortSince) < roomWait {
-			return refusals, nil
-		}
-		for i := range refusals {
-			refusals[i].ForNow = false
-		}
 	}
 	o.behind.Add(float64(behind))
 	return refusals, nil

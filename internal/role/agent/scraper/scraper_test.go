@@ -26,8 +26,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // bench is a target, and a store for the scrapers that are started on it.
@@ -442,17 +440,16 @@ func TestAScrapeThatIsTooLargeIsDown(t *testing.T) {
 func TestAScrapeThatFindsNoRoomIsSentAgain(t *testing.T) {
 	b := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) })
 	var refused []series.Sample
-	b.refuse = func(all []series.Series) (refusals []series.Refusal, _ error) {
+	b.refuse = func(all []series.Series) ([]series.Refusal, error) {
 		if refused != nil {
 			return nil, nil
 		}
-		for i, s := range all {
-			refusals = append(refusals, series.Refusal{Series: i, Times: series.Times(s.Samples), Cause: "no room", ForNow: true})
+		for _, s := range all {
 			if keyOf(s) == up {
 				refused = append(refused, s.Samples...)
 			}
 		}
-		return refusals, nil
+		return nil, memory.ErrShort
 	}
 	_, stop := b.start(t.TempDir())
 	b.awaitScrapes(3)
@@ -465,7 +462,7 @@ func TestAScrapeThatTheStoreFindsTooLargeIsDown(t *testing.T) {
 	b.refuse = func(all []series.Series) ([]series.Refusal, error) {
 		for _, s := range all {
 			if keyOf(s) == counter && slices.ContainsFunc(s.Samples, func(s series.Sample) bool { return s.F == 2 }) {
-				return nil, errors.Join(rawclient.ErrNothingStored, wire.Errorf(wire.TooLarge, "too large"))
+				return nil, remotewrite.TooLarge(errors.New("too large"))
 			}
 		}
 		return nil, nil
@@ -489,10 +486,10 @@ func TestOneFailureHoldsUpNoOtherScrapes(t *testing.T) {
 		for _, s := range all {
 			if len(s.Samples) == 0 {
 				described.Store(true)
-				return nil, errors.New("the ring of this metadata is lost")
+				return nil, errors.New("the log of this metadata has no owner")
 			}
 			if s.Labels.Has("host") && !mended.Load() {
-				return nil, errors.New("this source cannot be claimed")
+				return nil, errors.New("this source's log has no owner")
 			}
 		}
 		return nil, nil
