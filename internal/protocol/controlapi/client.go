@@ -20,15 +20,11 @@ const Planning = "controller/planning/"
 type patience struct{ hedge, limit time.Duration }
 
 func patienceFor(method string) patience {
-	switch {
-	case strings.HasPrefix(method, Planning):
+	if strings.HasPrefix(method, Planning) {
 		return patience{hedge: 45 * time.Second, limit: 90 * time.Second}
-	case method == Catalog.Name, method == Plan.Name, method == Queries.Name, method == Report.Name:
-		// A follower stops waiting sooner, but can use a late reply.
-		return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
-	default:
-		return patience{hedge: 250 * time.Millisecond, limit: 5 * time.Second}
 	}
+	// The limit outlasts a change of leader. A follower stops waiting sooner, but can use a late reply.
+	return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
 }
 
 // Client reaches whichever controller replica answers. It is a wire.Transport that ignores the peer it is given.

@@ -4,40 +4,48 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // visitAgents is the duty that calls each agent in turn, and each time those whose certificates were found near their end.
-// A call shows the callee's certificate, and no other node calls an agent that has no source, or any while there is no plan.
+// A call shows the callee's certificate, and no other node calls an agent while there is no plan.
 func (c *controller) visitAgents(ctx context.Context) {
 	const every, atOnce = 5 * time.Second, 10
-	var rest []plan.Member
-	ending := map[wire.Identity]plan.Member{}
+	var rest []header.Agent
+	ending := map[wire.Identity]header.Agent{}
 	for c.node.Credential != nil && await.Sleep(ctx, every) {
-		if !c.leads() || len(rest) == 0 && c.replica.peek(func(s *rules.State) { rest = s.Members() }) != nil {
+		state, leads := c.leading()
+		if !leads {
 			continue
+		}
+		if len(rest) == 0 {
+			reading, cancel := context.WithTimeout(ctx, storeTimeout)
+			_ = c.readWriters(reading) // What the logs last said will do.
+			cancel()
+			rest = slices.Collect(maps.Values(c.seen.facts().census(state.Catalog()).agents))
 		}
 		visited := maps.Clone(ending)
 		for range min(atOnce, len(rest)) {
-			visited[wire.Identity{Role: wire.Agent, ID: rest[0].Agent}], rest = rest[0], rest[1:]
+			visited[wire.Identity{Role: wire.Agent, ID: rest[0].ID}], rest = rest[0], rest[1:]
 		}
 		var calls sync.WaitGroup
 		for _, m := range visited {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, every)
 				defer cancel()
-				_, _ = wire.Ping.Call(ctx, c.node.Transport, wire.Peer{ID: m.Agent, URL: m.URL}, wire.Empty{}) // it may be gone
+				_, _ = wire.Ping.Call(ctx, c.node.Transport, wire.Peer{ID: m.ID, URL: m.Address}, wire.Empty{}) // it may be gone
 			})
 		}
 		calls.Wait()
@@ -50,7 +58,7 @@ func (c *controller) visitAgents(ctx context.Context) {
 	}
 }
 
-// describeCertificates adds to a status the certificates that this replica, or a node that reports, has found near their end.
+// describeCertificates adds to a status the certificates that this controller, or a node that reports, has found near their end.
 func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports) {
 	endings := c.node.Credential.Endings()
 	for _, report := range reports {

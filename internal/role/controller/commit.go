@@ -2,121 +2,110 @@ package controller
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
-	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
-const (
-	// batchRecords and batchBytes are where a batch closes. A caller keeps one edit within them too.
-	batchRecords = 1000
-	batchBytes   = 1 << 20
-	// batchGap lets edits gather, so a storm of them makes a bounded number of commits and markers.
-	batchGap = 10 * time.Millisecond
-)
+// The leader cuts the log after so many records or bytes.
+const snapshotRecords, snapshotBytes = 512, 16 << 20
 
-// edit is a change that waits for its batch.
-type edit struct {
-	size
-	// apply may run several times, each time on a newer state. Its last run is the one that counts.
-	apply func(*rules.Change) error
-	done  chan error
+// change commits an edit, and returns once the copy shows it. The edit may run several times, each time on a newer
+// state, and its last run counts. After an error that it did not return, it may or may not be committed.
+func (c *controller) change(ctx context.Context, edit func(*rules.Change) error) error {
+	return c.commit(ctx, func(s *rules.State) ([]byte, error) { return s.Propose(now(), c.self.Run, edit) })
 }
 
-// size estimates what an edit writes.
-type size struct{ records, bytes int }
-
-func (s size) plus(t size) size { return size{s.records + t.records, s.bytes + t.bytes} }
-func (s size) full() bool       { return s.records >= batchRecords || s.bytes >= batchBytes }
-
-// change commits an edit, and returns once this replica's copy shows it. After an error that apply did not
-// return, the edit may or may not be committed. apply never runs after change has returned.
-func (c *controller) change(ctx context.Context, s size, apply func(*rules.Change) error) error {
-	e := &edit{size: s, apply: apply, done: make(chan error, 1)}
-	select {
-	case c.edits <- e:
-		return <-e.done
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// do is change for a small edit that cannot be refused.
-func (c *controller) do(ctx context.Context, apply func(*rules.Change)) error {
-	return c.change(ctx, size{records: 1}, func(ch *rules.Change) error {
-		apply(ch)
+// changeAsLeader is change for a duty. It commits nothing once another controller leads, whatever this one has heard.
+func (c *controller) changeAsLeader(ctx context.Context, edit func(*rules.Change)) error {
+	return c.change(ctx, func(ch *rules.Change) error {
+		if ch.Leader() != c.self {
+			return errNotLeader
+		}
+		edit(ch)
 		return nil
 	})
 }
 
-func (c *controller) commitEdits(ctx context.Context) {
-	for {
-		var batch []*edit
-		select {
-		case e := <-c.edits:
-			batch = append(batch, e)
-		case <-ctx.Done():
-			return
-		}
-	gather:
-		for total := batch[0].size; !total.full(); {
-			select {
-			case e := <-c.edits:
-				batch, total = append(batch, e), total.plus(e.size)
-			default:
-				break gather
-			}
-		}
-		refusals := make([]error, len(batch))
-		err := c.commit(ctx, c.sync, func(ch *rules.Change) {
-			for i, e := range batch {
-				refusals[i] = e.apply(ch)
-			}
-		})
-		for i, e := range batch {
-			if err != nil {
-				refusals[i] = err
-			}
-			e.done <- refusals[i]
-		}
-		await.Sleep(ctx, batchGap)
-	}
-}
-
-// commit makes one change to the state that sync brings up to date, trying again while others come first.
-func (c *controller) commit(ctx context.Context, sync func(context.Context) error, apply func(*rules.Change)) error {
+// commit appends the record that propose makes of the newest state, and tries again while others come first.
+func (c *controller) commit(ctx context.Context, propose func(*rules.State) ([]byte, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*storeTimeout)
 	defer cancel()
+	err := c.committing.Enter(ctx)
+	if err != nil {
+		return storeError(err)
+	}
+	defer c.committing.Leave()
+	// The log itself checks a record against the newest state. A refusal, or an edit that does nothing, needs a read for that.
+	state, newest := c.replica.current(), false
 	for {
-		if err := sync(ctx); err != nil {
-			return err
+		record, refusal := propose(state)
+		if (record == nil || refusal != nil) && newest {
+			return refusal
 		}
-		base, writes, err := c.propose(apply)
-		if err != nil || len(writes) == 0 {
-			return err
+		if record != nil && refusal == nil {
+			err := c.append(ctx, state, record)
+			if !wire.Is(err, storeapi.Conflict) {
+				return err
+			}
 		}
-		revision, err := c.store.Commit(ctx, base, writes)
-		if errors.Is(err, store.ErrConflict) {
-			continue
-		}
+		state, err = c.replica.read(ctx)
 		if err != nil {
-			return fmt.Errorf("cannot commit to the catalog: %w", err)
+			return err
 		}
-		c.metrics.commits.Inc()
-		return c.replica.awaitRevision(ctx, revision)
+		newest = true
 	}
 }
 
-func (c *controller) propose(apply func(*rules.Change)) (base int64, writes []store.Write, err error) {
-	c.replica.mu.Lock()
-	defer c.replica.mu.Unlock()
-	if c.replica.state == nil {
-		return 0, nil, errJoining
+// append fails with storeapi.Conflict unless the log ends where a state does.
+func (c *controller) append(ctx context.Context, state *rules.State, record []byte) error {
+	position, err := c.store.AppendCatalog(ctx, state.Position(), record)
+	switch {
+	case wire.Is(err, storeapi.Conflict), wire.Is(err, storeapi.Lacking), wire.Is(err, storeapi.Forgotten):
+		return wire.Errorf(storeapi.Conflict, "%v", err)
+	case err != nil:
+		return storeError(err)
 	}
-	writes, err = c.replica.state.Propose(c.now(), apply)
-	return c.replica.state.Revision(), writes, err
+	c.metrics.commits.Inc()
+	next, err := state.Apply(storeapi.CatalogChanges{Records: []storeapi.CatalogRecord{{Position: position, Data: record}}})
+	if err != nil {
+		return err
+	}
+	c.replica.advance(state, next) // If another call came first, it has brought this record too.
+	return nil
+}
+
+// keepSnapshot is the duty that replaces the log's records with the state that they have built.
+func (c *controller) keepSnapshot(ctx context.Context) {
+	var covered rules.Tail
+	for await.Sleep(ctx, heartbeatEvery) {
+		state, leads := c.leading()
+		applied := state.Applied()
+		if applied.Records < covered.Records { // The copy was built afresh.
+			covered = rules.Tail{}
+		}
+		if !leads || applied.Records-covered.Records < snapshotRecords && applied.Bytes-covered.Bytes < snapshotBytes {
+			continue
+		}
+		err := c.snapshot(ctx, state)
+		if err != nil {
+			c.warn(ctx, "Cannot store a snapshot of the catalog", err)
+			await.Sleep(ctx, 30*time.Second)
+			continue
+		}
+		covered = applied
+	}
+}
+
+func (c *controller) snapshot(ctx context.Context, state *rules.State) error {
+	snapshot, err := state.Snapshot()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	return c.store.SnapshotCatalog(ctx, state.Position(), snapshot)
 }

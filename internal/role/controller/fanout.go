@@ -10,7 +10,6 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -30,9 +29,9 @@ const (
 //
 // An aggregator that runs out of time for some agents is asked again with more. The slowest agent to
 // measure is the one with the most series, which is the one that a plan is least likely to fit.
-func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ []summary.Size, notes []string) {
+func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ pull.MeasureReply, notes []string) {
 	if len(candidates) == 0 {
-		return nil, nil
+		return pull.MeasureReply{}, nil
 	}
 	ctx = schedule.With(ctx, schedule.Query) // Someone is waiting for the install.
 	var failure error
@@ -72,7 +71,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	if sum.LeftOut > 0 {
 		notes = append(notes, fmt.Sprintf("the sources of %s could not be measured, so sizes may be too small: %s", english.Plural(sum.LeftOut, "agent", ""), sum.Why))
 	}
-	return sum.Sizes, notes
+	return sum, notes
 }
 
 func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {

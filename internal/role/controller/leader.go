@@ -2,106 +2,188 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+const (
+	heartbeatEvery = 2 * time.Second
+	// takeoverAfter is how long a controller must see the log without a record of its leader, by its own clock.
+	takeoverAfter = 10 * time.Second
+	// A controller that has not looked for longer than longestStall may have been paused, and has witnessed nothing.
+	longestStall = 3 * time.Second
 )
 
 var (
-	errNoLeader  = wire.Errorf(wire.Unavailable, "the controller has no leader; a majority of its replicas must run")
-	errNotLeader = wire.Errorf(wire.Unavailable, "the controller's leader has changed")
+	errNoLeader  = wire.Errorf(wire.NotReady, "no controller leads; one takes over after %v of silence", takeoverAfter)
+	errNotLeader = wire.Errorf(wire.NotReady, "another controller has become the leader; try again")
 )
 
-// forwarded ends the name of a call that one replica has passed on. It is not passed on again.
-const forwarded = "/forwarded"
-
-// leader is a wire.Server for methods that run on the leader whichever replica is asked,
-// and a wire.Transport that calls them.
-type leader struct {
-	*controller
-	handlers map[string]wire.Handler
+// leading returns the copy, and whether it is fresh and names this controller as the leader.
+func (c *controller) leading() (*rules.State, bool) {
+	state := c.replica.current()
+	return state, state.Leader() == c.self && c.replica.trouble() == nil
 }
 
-func (l leader) Serve(method string, handler wire.Handler) {
-	l.serveForwarded(method, handler)
-	l.node.Peers.Serve(method, func(ctx context.Context, request []byte) ([]byte, error) {
-		return l.RoundTrip(ctx, wire.Peer{}, method, request)
-	})
-}
+// vigil is how long a controller has been watching for something without a break.
+type vigil struct{ began, last time.Time }
 
-func (l leader) serveForwarded(method string, handler wire.Handler) {
-	l.handlers[method] = handler
-	l.node.Peers.Serve(method+forwarded, func(ctx context.Context, request []byte) ([]byte, error) {
-		if !l.leads() {
-			return nil, errNotLeader
-		}
-		return handler(ctx, request)
-	})
-}
-
-// RoundTrip follows the leadership across one election. The methods are idempotent.
-func (l leader) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
-	if err := l.sync(ctx); err != nil {
-		return nil, err
+// look returns how long the vigil has lasted. One that was interrupted begins again.
+func (v *vigil) look() time.Duration {
+	if time.Since(v.last) > longestStall {
+		v.began = time.Now()
 	}
-	for deadline := time.Now().Add(storeTimeout); ; {
-		id := l.store.Leader()
-		if id == l.node.ID {
-			return l.handlers[method](ctx, request)
+	v.last = time.Now()
+	return time.Since(v.began)
+}
+
+// keepLeader is the duty that writes the leader's heartbeats, or takes its place.
+func (c *controller) keepLeader(ctx context.Context) {
+	var (
+		beat    objectlog.Position
+		beatAt  time.Time
+		silence vigil
+		// A controller that starts may succeed an earlier process with its id at once. It does so only once, in case that is a clone.
+		starting = true
+	)
+	for await.Sleep(ctx, retryAfter) && !c.stopping.Load() {
+		state := c.replica.current()
+		if c.replica.trouble() != nil {
+			silence = vigil{}
+			continue
 		}
-		reply, err := l.forward(ctx, id, method, request)
-		if !wire.Is(err, wire.Unavailable) || time.Now().After(deadline) || !await.Sleep(ctx, 4*retryAfter) {
-			return reply, err
+		if state.Beat() != beat {
+			beat, beatAt, silence = state.Beat(), time.Now(), vigil{}
 		}
+		leader, silent := state.Leader(), silence.look()
+		var err error
+		switch {
+		case leader == c.self && time.Since(beatAt) >= heartbeatEvery:
+			err = c.commit(ctx, c.heartbeat)
+		case leader == c.self:
+		case leader == rules.Leader{}, starting && leader.ID == c.self.ID, silent >= takeoverAfter:
+			err = c.takeOver(ctx, state)
+		}
+		if err != nil {
+			c.warn(ctx, "Cannot write to the catalog's log", err)
+			await.Sleep(ctx, heartbeatEvery)
+			continue
+		}
+		starting = false
 	}
 }
 
-// forward calls a replica, and gives up as soon as it no longer leads: a paused one would never answer.
-func (l leader) forward(ctx context.Context, id, method string, request []byte) ([]byte, error) {
-	var url string
-	if err := l.replica.peek(func(s *rules.State) { url = s.Replicas()[id] }); err != nil || url == "" {
-		return nil, errNoLeader
+func (c *controller) heartbeat(s *rules.State) ([]byte, error) {
+	if s.Leader() != c.self {
+		return nil, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for await.Sleep(ctx, 2*retryAfter) && l.store.Leader() == id {
-		}
-		cancel()
-	}()
-	return l.node.Transport.RoundTrip(ctx, wire.Peer{ID: id, URL: url}, method+forwarded, request)
+	return s.Heartbeat()
 }
 
-func (c *controller) leads() bool { return c.store.Leader() == c.node.ID }
-
-// lead is a linearizable read for a duty, which fails unless this replica leads.
-func (c *controller) lead(ctx context.Context, f func(*rules.State)) error {
-	if !c.leads() || c.replica.trouble() != nil {
-		return errNotLeader
+// takeOver makes this controller the leader, unless the one in a state has written since or has been succeeded.
+func (c *controller) takeOver(ctx context.Context, silent *rules.State) error {
+	layout, err := c.store.Layout(ctx) // The copy is fresh, so the client knows it.
+	if err != nil {
+		return err
 	}
-	// A replica that was paused learns that it has been succeeded only by reading.
-	return c.read(ctx, func(s *rules.State) error {
-		if !c.leads() {
-			return errNotLeader
+	err = c.change(ctx, func(ch *rules.Change) error {
+		if ch.Leader() == silent.Leader() && ch.Beat() == silent.Beat() && !c.stopping.Load() {
+			ch.Lead(c.self, layout)
 		}
-		f(s)
 		return nil
 	})
+	if c.replica.current().Leader() == c.self {
+		c.log.Info("Leading", "after", silent.Leader().ID)
+		c.reported.Send()
+	}
+	return err
 }
 
-// ownReports is a wire.Server that lets a node report only as itself. The replica that is asked checks,
-// because the leader sees that replica as the caller.
-type ownReports struct{ leader }
+// resign spares the other controllers their wait, if the store answers at once.
+func (c *controller) resign(ctx context.Context) {
+	c.stopping.Store(true)
+	_, leads := c.leading()
+	if !leads {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	c.warn(ctx, "Cannot resign", c.changeAsLeader(ctx, (*rules.Change).Resign))
+}
 
-func (o ownReports) Serve(method string, handler wire.Handler) {
-	o.serveForwarded(method, handler)
-	controlapi.Report.Handle(o.node.Peers, func(ctx context.Context, r controlapi.NodeReport) (wire.Empty, error) {
-		if err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Role(r.Node.Tier), ID: r.Node.ID}); err != nil {
-			return wire.Empty{}, err
+// handler serves one method.
+type handler[Request, Reply any] func(context.Context, Request) (Reply, error)
+
+// forwarded is a call that one controller passes to the leader. It is not passed on again.
+type forwarded[Request any] struct {
+	Store   objectlog.StoreID
+	Request Request
+}
+
+// leaderError is the failure to reach a leader, as opposed to its answer.
+type leaderError struct{ error }
+
+func (e leaderError) Unwrap() error { return e.error }
+
+// onLeader returns a handler that has the leader serve a method. It makes one attempt.
+func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], serve handler[Request, Reply]) handler[Request, Reply] {
+	forward := wire.Method[forwarded[Request], Reply]{Name: m.Name + "/forwarded"}
+	forward.Handle(c.node.Peers, func(ctx context.Context, f forwarded[Request]) (none Reply, _ error) {
+		state := c.replica.current()
+		if state.Leader() != c.self || state.Store() != f.Store {
+			return none, wire.Errorf(notLeader, "%s does not lead", c.self.ID)
 		}
-		return controlapi.Report.Call(ctx, o.leader, wire.Peer{}, r)
+		return serve(ctx, f.Request)
 	})
+	return func(ctx context.Context, request Request) (none Reply, _ error) {
+		state := c.replica.current()
+		leader := state.Leader()
+		if leader == c.self {
+			return serve(ctx, request)
+		}
+		if leader == (rules.Leader{}) || !isOwn(state) {
+			return none, leaderError{errNoLeader}
+		}
+		// A paused leader would never answer.
+		calling, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			c.replica.await(calling, func(s *rules.State) bool { return s.Leader() != leader })
+			cancel()
+		}()
+		reply, err := forward.Call(calling, c.node.Transport, wire.Peer{ID: leader.ID, URL: leader.URL}, forwarded[Request]{state.Store(), request})
+		_, answered := errors.AsType[*wire.Error](err)
+		if err != nil && (!answered || wire.Is(err, notLeader) || wire.Is(err, wire.Unavailable)) {
+			return none, leaderError{wire.Errorf(wire.NotReady, "the leading controller, %s, does not answer: %v", leader.ID, err)}
+		}
+		return reply, err
+	}
+}
+
+// notLeader is the answer to a forwarded call that has come to the wrong controller.
+const notLeader wire.Code = "not_leader"
+
+// awaitingLeader returns a handler that tries again until a takeover has had its time. The methods are idempotent.
+func awaitingLeader[Request, Reply any](c *controller, attempt handler[Request, Reply]) handler[Request, Reply] {
+	return func(ctx context.Context, request Request) (Reply, error) {
+		deadline := time.Now().Add(takeoverAfter + storeTimeout)
+		for {
+			reply, err := attempt(ctx, request)
+			if !errors.As(err, new(leaderError)) || time.Now().After(deadline) {
+				return reply, err
+			}
+			_, storeErr := c.replica.read(ctx)
+			if storeErr != nil {
+				return reply, storeErr
+			}
+			if !await.Sleep(ctx, 2*retryAfter) {
+				return reply, err
+			}
+		}
+	}
 }

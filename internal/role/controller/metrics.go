@@ -8,24 +8,20 @@ import (
 )
 
 type metrics struct {
-	commits, turnedAway prometheus.Counter
-	plans               *prometheus.CounterVec
+	commits prometheus.Counter
+	plans   *prometheus.CounterVec
 }
 
 func (c *controller) registerMetrics() {
 	const prefix = "terrace_controller_"
 	factory := promauto.With(c.node.Metrics)
 	c.metrics = metrics{
-		commits:    factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commits_total", Help: "Changes that this replica committed."}),
-		turnedAway: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "agent_calls_turned_away_total", Help: "Calls of agents past this replica's rate."}),
-		plans: factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "plans_total", Help: "Plans that this replica tried to stage, by outcome."},
+		commits: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commits_total", Help: "Records that this controller appended to the catalog's log."}),
+		plans: factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "plans_total", Help: "Plans that this controller tried to stage, by outcome."},
 			[]string{"outcome"}),
 	}
 	gauge := func(name, help string, value func(*rules.State) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (v float64) {
-			_ = c.replica.peek(func(s *rules.State) { v = value(s) }) // a replica that has not joined reports 0
-			return v
-		})
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return value(c.replica.current()) })
 	}
 	count := func(conditions ...bool) (n float64) {
 		for _, holds := range conditions {
@@ -35,8 +31,8 @@ func (c *controller) registerMetrics() {
 		}
 		return n
 	}
-	gauge("leader", "Whether this replica leads.", func(*rules.State) float64 { return count(c.leads()) })
-	gauge("serving", "Whether this replica can vouch for its catalog.", func(*rules.State) float64 { return count(c.replica.doubt == nil) })
+	gauge("leader", "Whether this controller leads.", func(s *rules.State) float64 { return count(s.Leader() == c.self && c.replica.trouble() == nil) })
+	gauge("serving", "Whether this controller has the catalog, and reaches its log.", func(*rules.State) float64 { return count(c.ready() == nil) })
 	gauge("active_generation", "The active generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis().Active) })
 	gauge("staged_generation", "The staged generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis().Staged) })
 	gauge("nodes_down", "Aggregators and engines that are not heard from.", func(s *rules.State) (down float64) {

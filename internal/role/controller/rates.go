@@ -34,9 +34,9 @@ func (c *controller) tooFine(ctx context.Context, r *rateChecks, g *rules.Instal
 	if len(r.guessed) == 0 || time.Since(r.last) < r.pause {
 		return nil
 	}
-	sizes, _ := measure(ctx, c.node.Transport, catalog, r.guessed)
+	measured, _ := measure(ctx, c.node.Transport, catalog, r.guessed)
 	r.last, r.pause = time.Now(), min(2*r.pause, lastRetry)
-	for i, size := range sizes {
+	for i, size := range measured.Sizes {
 		if planner.IsSlow(size) {
 			slow = append(slow, r.guessed[i])
 		}

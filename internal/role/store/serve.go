@@ -30,6 +30,7 @@ func (n *Node) serveCalls(s wire.HTTPServer) {
 	serve(n, s, storeapi.Head, at(n.sampleLog, head))
 	serve(n, s, storeapi.Headers, at(n.sampleLog, headers))
 	serve(n, s, storeapi.Sources, at(n.sampleLog, sources))
+	serve(n, s, storeapi.Writers, at(n.sampleLog, writers))
 	serve(n, s, storeapi.LookUp, at(n.sampleLog, n.lookUp))
 	serve(n, s, storeapi.Metadata, at(n.sampleLog, describeMetrics))
 	serve(n, s, storeapi.SetRetention, at(n.sampleLog, setRetention))

@@ -3,14 +3,18 @@ package admin
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,8 +25,9 @@ import (
 const (
 	jsonType = "application/json"
 	// maxBody bounds a request. The planner sets its own limits on the queries.
-	maxBody  = 32 << 20
-	maxToken = 128
+	maxBody     = 32 << 20
+	maxToken    = 128
+	pingTimeout = time.Second
 	// A route works on only largeAtOnce requests that are over smallBody.
 	smallBody, largeAtOnce = 1 << 20, 2
 )
@@ -54,7 +59,8 @@ func Register(mux *http.ServeMux, c *controlapi.Client) {
 	post(mux, c, "plan/abort", AbortMethod, func(r *AbortRequest) error { return token(&r.Token) })
 	post(mux, c, "nodes/drain", DrainMethod, func(*DrainRequest) error { return nil })
 	mux.HandleFunc("GET "+Prefix+"status", func(w http.ResponseWriter, r *http.Request) {
-		forward(w, r, c, StatusMethod, wire.Empty{})
+		status, err := statusOf(r.Context(), c)
+		relay(w, status, err)
 	})
 	mux.HandleFunc("GET "+Prefix+"plan", func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, c, PlansMethod, wire.Empty{})
@@ -128,6 +134,33 @@ func post[Request, Reply any](mux *http.ServeMux, c *controlapi.Client, route st
 
 func forward[Request, Reply any](w http.ResponseWriter, r *http.Request, c *controlapi.Client, m wire.Method[Request, Reply], request Request) {
 	reply, err := controlapi.Ask(r.Context(), c, m, request)
+	relay(w, reply, err)
+}
+
+// statusOf returns the controller's status, with the controllers that this engine cannot reach. They do not know of each other.
+func statusOf(ctx context.Context, c *controlapi.Client) (Status, error) {
+	unready := make(chan map[string]error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+		defer cancel()
+		unready <- c.Unready(ctx)
+	}()
+	status, err := controlapi.Ask(ctx, c, StatusMethod, wire.Empty{})
+	failures := <-unready
+	storeDown := slices.ContainsFunc(status.Problems, func(p Problem) bool { return p.Code == "raw_store" })
+	for _, url := range slices.Sorted(maps.Keys(failures)) {
+		if storeDown && wire.Is(failures[url], wire.NotReady) {
+			continue
+		}
+		status.Problems = append(status.Problems, Problem{
+			Code: "controller_down", Message: fmt.Sprintf("the controller at %s is not serving: %v", url, failures[url]),
+			Remedy: "Start it again. It needs no disk.",
+		})
+	}
+	return status, err
+}
+
+func relay[Reply any](w http.ResponseWriter, reply Reply, err error) {
 	switch {
 	case err == nil:
 		respond(w, http.StatusOK, reply)

@@ -5,115 +5,60 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// removed is the budget of a member that an operator has removed. Its record stays, since stand-ins need its claims for
-// the history that it wrote, and its name must not be given to another. If it enrols again, it counts again.
-const removed = -1
+// maxRemoved bounds the catalog's Removed, which every node holds. The oldest go first.
+const maxRemoved = 4096
 
-// Late returns the members that their shard's aggregator stands in for. Of several that report on a shard, that is the one
-// that completed a round last. Another may only be cut off from the members.
-func (r Reports) Late() map[string]bool {
-	serving := map[int]controlapi.ShardReport{}
+// Served is what the aggregator that serves a shard says of it.
+type Served struct {
+	By string
+	controlapi.ShardReport
+}
+
+// Serving returns, for each shard, the report of the aggregator that completed a round last.
+// Another is no longer asked for the shard, or is cut off from its agents.
+func (r Reports) Serving() map[int]Served {
+	serving := map[int]Served{}
 	for _, id := range slices.Sorted(maps.Keys(r)) {
 		for _, shard := range r[id].Shards {
 			best, reported := serving[shard.Shard]
 			if !reported || shard.Lag < best.Lag {
-				serving[shard.Shard] = shard
+				serving[shard.Shard] = Served{id, shard}
 			}
 		}
 	}
-	late := map[string]bool{}
-	for _, shard := range serving {
-		for _, name := range shard.Late {
-			late[name] = true
-		}
-	}
-	return late
+	return serving
 }
 
-// working reports whether a member has sources, and answers for them. Agents send no heartbeat, so one without
-// sources cannot be told from one that is gone. It evaluates nothing either way.
-func (s *State) working(name string, late map[string]bool) bool {
-	for source := range s.sourcesOfMember[name] {
-		if held, ok := s.sources[source].held(name); ok && held.Dormant == 0 {
-			return !late[name]
-		}
+// AgentBudget returns the least summary memory among the agents that answer, or 0 if no aggregator knows.
+func (r Reports) AgentBudget() (least int64) {
+	for _, shard := range r.Serving() {
+		least = LeastBudget(least, shard.AgentBudget)
 	}
-	return false
+	return least
 }
 
-// Agents counts the agents, and returns the budget that a plan must fit: the smallest among those that are working.
-// If none is, as in a new cluster, it is the smallest that any states, or 0.
-func (s *State) Agents(late map[string]bool) (count int, budget int64) {
-	var ofAny int64
-	lower := func(least *int64, to int64) {
-		if to > 0 && (*least == 0 || to < *least) {
-			*least = to
-		}
+// LeastBudget returns the smaller of two budgets, where 0 stands for unknown.
+func LeastBudget(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// RemoveAgent has an agent count no more, until it writes after the given time by the raw store's clock.
+func (c *Change) RemoveAgent(id string, lastWrite int64) {
+	catalog := &c.head.Catalog
+	if catalog.Removed == nil {
+		catalog.Removed = map[string]int64{}
 	}
-	for _, names := range s.membersOfAgent {
-		counted := false
-		for name := range names {
-			m := s.members[name]
-			counted = counted || m.Budget != removed
-			if lower(&ofAny, m.Budget); s.working(name, late) {
-				lower(&budget, m.Budget)
-			}
-		}
-		if counted {
-			count++
-		}
+	catalog.Removed[id] = lastWrite
+	if len(catalog.Removed) > maxRemoved {
+		others := slices.DeleteFunc(slices.Sorted(maps.Keys(catalog.Removed)), func(other string) bool { return other == id })
+		oldest := slices.MinFunc(others, func(a, b string) int { return cmp.Compare(catalog.Removed[a], catalog.Removed[b]) })
+		delete(catalog.Removed, oldest)
 	}
-	return count, cmp.Or(budget, ofAny)
 }
 
-// Members returns the member of each agent that was last heard from, unless it is removed.
-func (s *State) Members() (members []plan.Member) {
-	for _, names := range s.membersOfAgent {
-		last := slices.MaxFunc(slices.Collect(maps.Keys(names)), func(a, b string) int {
-			return cmp.Or(cmp.Compare(s.members[a].Heard, s.members[b].Heard), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
-		})
-		if m := s.members[last]; !m.Removed {
-			members = append(members, m.Member)
-		}
-	}
-	return members
-}
-
-// RemoveAgent has an agent that has stopped count no more. It also takes the name of one of its members, which is what status lists.
-func (c *Change) RemoveAgent(id string, late map[string]bool) error {
-	all := c.membersOfAgent.sorted(id)
-	if len(all) == 0 && c.members[id] != nil {
-		all = []string{id}
-	} else if len(all) == 0 && !slices.Contains(c.head.Gone, id) {
-		return wire.Errorf(wire.Invalid, "no agent, aggregator or engine has the id %.80q; terrace status --json lists them", id)
-	}
-	names := slices.Clone(all)
-	working := func(name string) bool { return c.members[name].Budget != removed && c.working(name, late) }
-	if slices.ContainsFunc(names, working) { // An agent that has moved has former members, which can go.
-		names = slices.DeleteFunc(names, func(name string) bool { return working(name) || c.Removed(name) })
-	}
-	if len(names) == 0 && slices.ContainsFunc(all, working) {
-		return wire.Errorf(wire.Invalid, "the agent %s still answers for its sources; stop it, and remove it once terrace status lists it as late", id)
-	}
-	for _, name := range names {
-		m := *c.members[name]
-		m.Budget, m.Removed, m.Stopped = removed, true, cmp.Or(c.Stopped(name), c.now)
-		c.putMember(name, &m)
-		c.touchSourcesOf(name)
-	}
-	return nil
-}
-
-// Stopped returns when an operator said that a member had stopped for good, or 0 if it may have enrolled since.
-// A catalog that has gone back may have lost that enrolment.
-func (s *State) Stopped(member string) int64 {
-	if m := s.members[member]; m != nil && m.Stopped > s.head.SetBackAt {
-		return m.Stopped
-	}
-	return 0
+// HasForgotten reports whether an id is that of a node or an agent which was lately removed.
+func (s *State) HasForgotten(id string) bool {
+	_, agent := s.Catalog().Removed[id]
+	return agent || slices.Contains(s.head.Gone, id)
 }

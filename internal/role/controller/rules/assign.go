@@ -3,20 +3,13 @@ package rules
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-const (
-	// DownAfter is how long a node may go without reporting before its work moves.
-	DownAfter = 10 * time.Second
-	// choices is the most aggregators that a shard lists.
-	choices = 4
-)
+// DownAfter is how long a node may go without reporting before its work moves.
+const DownAfter = 10 * time.Second
 
 // assign replaces each shard's list of aggregators. A shard keeps its first choice unless that is unusable or
 // has two shards more than another, because a move makes the next aggregator start cold.
@@ -65,7 +58,7 @@ func assign(shards []plan.Shard, nodes []plan.Node) {
 	for i := range shards {
 		shard := &shards[i]
 		var near, far []string
-		for _, n := range ranked(shard.ID, usable) {
+		for _, n := range plan.Ranked(shard.ID, usable) {
 			switch {
 			case n.ID == first[i]:
 			case n.Region == shard.Region:
@@ -86,13 +79,13 @@ func assign(shards []plan.Shard, nodes []plan.Node) {
 			heirs[slices.Index(heirs, heir)], heirs[0] = heirs[0], heir
 		}
 		if len(far) > 0 {
-			near = near[:min(len(near), choices-2)] // the last choice outlives the region
+			near = near[:min(len(near), plan.ShardChoices-2)] // the last choice outlives the region
 		}
 		list := slices.Concat(first[i:i+1], near, far)
 		for _, n := range down {
 			list = append(list, n.ID)
 		}
-		shard.Aggregators = slices.Clone(list[:min(len(list), choices)])
+		shard.Aggregators = slices.Clone(list[:min(len(list), plan.ShardChoices)])
 	}
 }
 
@@ -138,13 +131,4 @@ func balance(shards []plan.Shard, which []int, pool func(region string) []string
 		load[to]++
 		first[move] = to
 	}
-}
-
-// ranked orders nodes by rendezvous hashing, so a shard's later choices hardly change when nodes come and go.
-func ranked(shard int, nodes []plan.Node) []plan.Node {
-	scores := make(map[string]uint64, len(nodes))
-	for _, n := range nodes {
-		scores[n.ID] = xxhash.Sum64String(strconv.Itoa(shard) + "/" + n.ID)
-	}
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b plan.Node) int { return cmp.Compare(scores[a.ID], scores[b.ID]) })
 }

@@ -24,10 +24,13 @@ func reported(n, old plan.Node) plan.Node {
 	return n
 }
 
-// Register records an aggregator or an engine as it describes itself, and as up.
-func (c *Change) Register(n plan.Node) error {
-	if n.ID == "" || n.URL == "" || max(len(n.ID), len(n.URL), len(n.Region)) > MaxNameBytes {
-		return wire.Errorf(wire.Invalid, "a node needs an id and an address, of at most %d bytes each", MaxNameBytes)
+// maxNameBytes bounds an id, a region and an address.
+const maxNameBytes = 512
+
+// CheckNode refuses a node that cannot be registered.
+func (s *State) CheckNode(n plan.Node) error {
+	if n.ID == "" || n.URL == "" || max(len(n.ID), len(n.URL), len(n.Region)) > maxNameBytes {
+		return wire.Errorf(wire.Invalid, "a node needs an id and an address, of at most %d bytes each", maxNameBytes)
 	}
 	if err := wire.CheckURL(n.URL); err != nil {
 		return err
@@ -35,17 +38,25 @@ func (c *Change) Register(n plan.Node) error {
 	if n.Tier != plan.Aggregator && n.Tier != plan.Engine {
 		return wire.Errorf(wire.Invalid, "only aggregators and engines report, and %s has tier %.20q", n.ID, n.Tier)
 	}
-	nodes := &c.head.Catalog.Nodes
-	i, ok := c.findNode(n.ID)
-	if ok && (*nodes)[i].Tier != n.Tier {
-		return wire.Errorf(wire.Invalid, "the id %s belongs to an %s; give this %s another", n.ID, (*nodes)[i].Tier, n.Tier)
+	old, known := s.Catalog().Node(n.ID)
+	if known && old.Tier != n.Tier {
+		return wire.Errorf(wire.Invalid, "the id %s belongs to an %s; give this %s another", n.ID, old.Tier, n.Tier)
 	}
-	if !ok {
+	return nil
+}
+
+// Register records an aggregator or an engine as it describes itself, and as up, unless CheckNode refuses it.
+func (c *Change) Register(n plan.Node) {
+	if c.CheckNode(n) != nil {
+		return
+	}
+	nodes := &c.head.Catalog.Nodes
+	i, known := c.findNode(n.ID)
+	if !known {
 		*nodes = slices.Insert(*nodes, i, plan.Node{})
 	}
 	(*nodes)[i] = reported(n, (*nodes)[i])
 	c.reassign = true
-	return nil
 }
 
 // MarkDown records that a node is not heard from.

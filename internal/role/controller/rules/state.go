@@ -5,208 +5,150 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/role/controller/store"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// State is a copy of the store at one revision. Records are replaced and never changed,
-// so whatever a method returns stays valid, and must not be changed either.
+// State is what the catalog's log has built up to one position. It is immutable, and the zero value is that of an empty log.
 type State struct {
-	revision    int64
-	head        *head
-	members     map[string]*member
-	sources     map[plan.Source]*source
-	generations map[uint64]*Installed
-	writers     *Writers
-
-	membersOfAgent  index[string, string]
-	sourcesOfMember index[string, plan.Source] // by any claim, released or not
-	sourcesOfShard  index[int, plan.Source]    // those with claims
-	retiredOfShard  index[int, plan.Source]
-	// bytesOfShard adds up the sourceSize of each shard's records.
-	bytesOfShard map[int]int64
+	head head
+	// generations has a record for each generation of the catalog.
+	generations map[uint64]stored
+	// position is that of the last record, published that of the last to change the catalog, and beat that of the leader's last.
+	position, published, beat objectlog.Position
+	applied                   Tail
 }
 
-// NewState returns the state of an empty store.
-func NewState() *State {
-	return &State{
-		head:            &head{},
-		members:         map[string]*member{},
-		sources:         map[plan.Source]*source{},
-		generations:     map[uint64]*Installed{},
-		membersOfAgent:  index[string, string]{},
-		sourcesOfMember: index[string, plan.Source]{},
-		sourcesOfShard:  index[int, plan.Source]{},
-		retiredOfShard:  index[int, plan.Source]{},
-		bytesOfShard:    map[int]int64{},
+// stored is a generation's record, beside its bytes in the log.
+type stored struct {
+	*Installed
+	encoded []byte
+}
+
+// Tail measures some records.
+type Tail struct{ Records, Bytes int }
+
+// Apply returns the state after some changes of the log.
+func (s *State) Apply(changes storeapi.CatalogChanges) (*State, error) {
+	if changes.Snapshot == nil && len(changes.Records) == 0 {
+		return s, nil
 	}
-}
-
-// Apply moves s to a later revision. After an error s must be thrown away.
-func (s *State) Apply(u store.Update) error {
-	for _, w := range u.Writes {
-		if err := s.apply(w); err != nil {
-			return fmt.Errorf("catalog record %q: %w", w.Key, err)
+	next := s.draft()
+	if changes.Snapshot != nil {
+		next = new(State).draft()
+		err := next.apply(*changes.Snapshot)
+		if err != nil {
+			return nil, fmt.Errorf("the catalog's snapshot: %w", err)
+		}
+		next.applied = Tail{}
+	}
+	for _, r := range changes.Records {
+		err := next.apply(r)
+		if err != nil {
+			return nil, fmt.Errorf("record %d of the catalog's log: %w", r.Position.Seq, err)
 		}
 	}
-	s.revision = u.Revision
+	return next.State, nil
+}
+
+// draft returns a copy of s that can be edited.
+func (s *State) draft() *Change {
+	copied := *s
+	catalog := &copied.head.Catalog
+	catalog.Generations = slices.Clone(catalog.Generations)
+	catalog.Placements = slices.Clone(catalog.Placements)
+	catalog.Shards = slices.Clone(catalog.Shards)
+	catalog.Nodes = slices.Clone(catalog.Nodes)
+	catalog.Removed = maps.Clone(catalog.Removed)
+	copied.generations = map[uint64]stored{}
+	maps.Copy(copied.generations, s.generations)
+	return &Change{State: &copied}
+}
+
+func (c *Change) apply(entry storeapi.CatalogRecord) error {
+	c.position, c.now = entry.Position, entry.Position.Time
+	c.applied = Tail{c.applied.Records + 1, c.applied.Bytes + len(entry.Data)}
+	if entry.Gap != nil {
+		c.void(*entry.Gap)
+		c.published = entry.Position
+		return nil
+	}
+	r, err := open(entry.Data)
+	if err != nil {
+		return err
+	}
+	if r.Carried != nil {
+		return c.carry(*r.Carried)
+	}
+	if r.ByLeader {
+		c.beat = entry.Position
+	}
+	if r.Published {
+		c.published = entry.Position
+	}
+	if r.PublishedAt != nil {
+		c.published = *r.PublishedAt
+	}
+	if r.Head != nil {
+		c.head = *r.Head
+	}
+	for number, encoded := range r.Installed {
+		g, err := decode[Installed](encoded)
+		if err != nil {
+			return err
+		}
+		c.generations[number] = stored{g, encoded}
+	}
+	return c.matchGenerations()
+}
+
+// matchGenerations drops the records of generations that have left the catalog, and checks that the others have one.
+func (c *Change) matchGenerations() error {
+	maps.DeleteFunc(c.generations, func(number uint64, _ stored) bool {
+		_, listed := c.Catalog().Numbered(number)
+		return !listed
+	})
+	for _, g := range c.Catalog().Generations {
+		installed := c.Installed(g.Number)
+		if installed == nil || installed.Plan == nil {
+			return fmt.Errorf("%w: generation %d has no plan", controlapi.ErrDamaged, g.Number)
+		}
+	}
 	return nil
 }
 
-func (s *State) apply(w store.Write) error {
-	if name, ok := strings.CutPrefix(w.Key, memberPrefix); ok {
-		m, err := decode[member](w.Value)
-		s.setMember(name, m)
-		return err
+// Snapshot returns what can stand for all records up to s.Position.
+func (s *State) Snapshot() ([]byte, error) {
+	r := &record{ByLeader: true, Head: &s.head, PublishedAt: &s.published, Installed: map[uint64][]byte{}}
+	for number, g := range s.generations {
+		r.Installed[number] = g.encoded
 	}
-	if name, ok := strings.CutPrefix(w.Key, sourcePrefix); ok {
-		src, err := decode[source](w.Value)
-		s.setSource(plan.Source(name), src)
-		return err
-	}
-	if strings.HasPrefix(w.Key, formerLeasePrefix) || strings.HasPrefix(w.Key, formerGroupPrefix) {
-		return nil
-	}
-	if digits, ok := strings.CutPrefix(w.Key, generationPrefix); ok {
-		number, err := strconv.ParseUint(digits, 10, 64)
-		if err != nil {
-			return store.ErrDamaged
-		}
-		g, err := decode[Installed](w.Value)
-		set(s.generations, number, g)
-		return err
-	}
-	var err error
-	if w.Key == writersKey {
-		s.writers, err = decode[Writers](w.Value)
-		return err
-	}
-	if w.Key != headKey || w.Value == nil {
-		return store.ErrDamaged
-	}
-	s.head, err = decode[head](w.Value)
-	return err
+	return seal(controlapi.RolloutOf(s.Catalog()), r)
 }
 
-func (s *State) setMember(name string, m *member) {
-	if old := s.members[name]; old != nil {
-		s.membersOfAgent.remove(old.Agent, name)
-	}
-	if m != nil {
-		s.membersOfAgent.add(m.Agent, name)
-	}
-	set(s.members, name, m)
-}
+// Position returns that of the last record.
+func (s *State) Position() objectlog.Position { return s.position }
 
-func (s *State) setSource(name plan.Source, src *source) {
-	if old := s.sources[name]; old != nil {
-		s.sourcesOfShard.remove(old.Shard, name)
-		s.retiredOfShard.remove(old.Shard, name)
-		if s.bytesOfShard[old.Shard] -= sourceSize(name); s.bytesOfShard[old.Shard] == 0 {
-			delete(s.bytesOfShard, old.Shard)
-		}
-		for _, c := range old.Claims {
-			s.sourcesOfMember.remove(c.Member, name)
-		}
-	}
-	if src != nil {
-		s.bytesOfShard[src.Shard] += sourceSize(name)
-		if src.retired() {
-			s.retiredOfShard.add(src.Shard, name)
-		}
-		for _, c := range src.Claims {
-			s.sourcesOfShard.add(src.Shard, name)
-			s.sourcesOfMember.add(c.Member, name)
-		}
-	}
-	set(s.sources, name, src)
-}
+// Published returns the position of the record that last changed the catalog.
+func (s *State) Published() objectlog.Position { return s.published }
 
-// Revision is the store's revision, which is not the catalog's.
-func (s *State) Revision() int64 { return s.revision }
+// Beat returns a position that changes with each record that a leader writes.
+func (s *State) Beat() objectlog.Position { return s.beat }
 
-// Catalog returns the catalog. Its Revision is 0 until a replica has registered.
+// Applied measures the records that built s, after its snapshot if it had one.
+func (s *State) Applied() Tail { return s.applied }
+
+// Catalog returns the catalog.
 func (s *State) Catalog() *plan.Catalog { return &s.head.Catalog }
 
-// Age is the cluster's age.
-func (s *State) Age() Age { return s.head.Age }
+// Store returns the raw store of the nodes that the catalog lists. It is empty until a controller has led.
+func (s *State) Store() objectlog.StoreID { return s.head.Store }
 
-// Replicas maps the id of each controller replica to its address.
-func (s *State) Replicas() map[string]string { return s.head.Replicas }
+// Leader returns the controller that leads.
+func (s *State) Leader() Leader { return s.head.Leader }
 
 // Installed returns the record of a generation in the catalog, or nil.
-func (s *State) Installed(generation uint64) *Installed { return s.generations[generation] }
-
-// Roster returns the roster of a shard in the catalog.
-func (s *State) Roster(shard int) *plan.Roster {
-	roster := &plan.Roster{Shard: shard, Position: s.head.Catalog.Shards[shard].Position}
-	writers := map[string]bool{}
-	for _, name := range slices.Sorted(slices.Values(append(s.sourcesOfShard.sorted(shard), s.retiredOfShard.sorted(shard)...))) {
-		roster.Sources = append(roster.Sources, s.enrolment(name))
-		for _, c := range s.sources[name].Claims {
-			writers[c.Member] = true
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(writers)) {
-		m := plan.Member{Name: name, Agent: name} // plan.DirectWriter has no record
-		if record := s.members[name]; record != nil {
-			m = record.Member
-			m.Outdated = s.Outdated(name)
-		}
-		roster.Members = append(roster.Members, m)
-	}
-	return roster
-}
-
-func (s *State) enrolment(name plan.Source) plan.Enrolment {
-	e := plan.Enrolment{Source: name}
-	if src := s.sources[name]; src != nil {
-		e.Owner, e.Deputy, e.Epoch, e.Ended = src.Owner, src.Deputy, src.Epoch, src.Ended
-		for _, c := range src.Claims {
-			e.Claims = append(e.Claims, c.Claim)
-		}
-	}
-	return e
-}
-
-// ShardSize counts the members whose home a shard is, and its sources.
-func (s *State) ShardSize(shard int) (members, sources int) {
-	return s.head.Homes[shard], len(s.sourcesOfShard[shard])
-}
-
-// Sources counts the sources in all rosters, less those that are retired.
-func (s *State) Sources() (count int) {
-	for _, sources := range s.sourcesOfShard {
-		count += len(sources)
-	}
-	return count
-}
-
-func set[K comparable, V any](records map[K]*V, key K, record *V) {
-	if record == nil {
-		delete(records, key)
-	} else {
-		records[key] = record
-	}
-}
-
-// index maps a key to a set of names.
-type index[K comparable, Name ~string] map[K]map[Name]struct{}
-
-func (x index[K, Name]) add(key K, name Name) {
-	if x[key] == nil {
-		x[key] = map[Name]struct{}{}
-	}
-	x[key][name] = struct{}{}
-}
-
-func (x index[K, Name]) remove(key K, name Name) {
-	if delete(x[key], name); len(x[key]) == 0 {
-		delete(x, key)
-	}
-}
-
-func (x index[K, Name]) sorted(key K) []Name { return slices.Sorted(maps.Keys(x[key])) }
+func (s *State) Installed(generation uint64) *Installed { return s.generations[generation].Installed }

@@ -1,0 +1,115 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// checkStore refuses a node of another cluster.
+func (c *controller) checkStore(ctx context.Context, theirs objectlog.StoreID) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	own, err := c.store.StoreID(ctx)
+	if err != nil {
+		return storeError(err)
+	}
+	if theirs != own {
+		return wire.Errorf(wire.OtherStore, "the controller %s belongs to the raw store %s, and its caller to %.100s; check --controllers and --raw-url", c.self.ID, own, theirs)
+	}
+	return nil
+}
+
+// catalog answers a poll that finds nothing new from memory. It gives a follower another catalog only after the log
+// has judged the follower's position, and then from a read. So a follower never goes back, except across a gap.
+func (c *controller) catalog(ctx context.Context, r controlapi.CatalogRequest) (controlapi.CatalogReply, error) {
+	err := c.checkStore(ctx, r.Store)
+	if err != nil {
+		return controlapi.CatalogReply{}, err
+	}
+	state, err := c.stateFor(ctx, r)
+	if err != nil {
+		return controlapi.CatalogReply{}, err
+	}
+	if !isOwn(state) {
+		return controlapi.CatalogReply{}, errNoLeader
+	}
+	reply := controlapi.CatalogReply{Position: state.Published(), Clock: now()}
+	if r.Have != state.Published() {
+		reply.Catalog = state.Catalog()
+	}
+	return reply, nil
+}
+
+func (c *controller) stateFor(ctx context.Context, r controlapi.CatalogRequest) (*rules.State, error) {
+	state, trouble := c.replica.current(), c.replica.trouble()
+	switch {
+	case r.Current:
+	case r.Have.IsZero() && isOwn(state): // Any copy is better than none, as while the store is down.
+		return state, nil
+	case trouble != nil || r.Have == state.Published():
+		return state, trouble
+	}
+	if r.Have != state.Published() && r.Have.Store == r.Store {
+		err := c.show(ctx, r.Have)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.replica.read(ctx)
+}
+
+// show returns once the log contains a position, or has a gap for it, or can say nothing of it.
+func (c *controller) show(ctx context.Context, position objectlog.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, err := c.store.Confirm(ctx, objectlog.Catalog, storeapi.ConfirmRequest{Positions: []objectlog.Position{position}})
+	if err != nil {
+		return storeError(err)
+	}
+	return nil
+}
+
+// stateWith returns a copy that has a generation.
+func (c *controller) stateWith(ctx context.Context, r controlapi.PlanRequest) (*rules.State, error) {
+	has := func(s *rules.State) bool {
+		return s.Installed(r.Generation) != nil && s.Installed(r.Generation).Plan.ID == r.ID
+	}
+	state := c.replica.current()
+	if has(state) {
+		return state, nil
+	}
+	state, err := c.replica.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !has(state) {
+		return nil, wire.Errorf(wire.UnknownPlan, "that generation %d is not in the catalog", r.Generation)
+	}
+	return state, nil
+}
+
+func (c *controller) plan(ctx context.Context, r controlapi.PlanRequest) (*plan.Plan, error) {
+	state, err := c.stateWith(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return state.Installed(r.Generation).Plan, nil
+}
+
+func (c *controller) queries(ctx context.Context, r controlapi.PlanRequest) (controlapi.Kept, error) {
+	state, err := c.stateWith(ctx, r)
+	if err != nil {
+		return controlapi.Kept{}, err
+	}
+	return state.Kept(r.Generation)
+}
+
+func (c *controller) takeBack(ctx context.Context, kept controlapi.Kept) (wire.Empty, error) {
+	return wire.Empty{}, c.change(ctx, func(ch *rules.Change) error { return ch.TakeBack(kept) })
+}

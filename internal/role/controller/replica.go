@@ -1,0 +1,163 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+const (
+	// storeTimeout bounds a call of the raw store.
+	storeTimeout = 4 * time.Second
+	// followWait is how long the store may hold a call for the next record.
+	followWait = time.Second
+	// freshFor is how long the copy is served after the store last confirmed it.
+	freshFor   = followWait + storeTimeout
+	retryAfter = 100 * time.Millisecond
+	// loadTimeout bounds a call that may bring the whole log.
+	loadTimeout = 30 * time.Second
+)
+
+// replica is a controller's copy of the catalog's log.
+type replica struct {
+	store *storeapi.Client
+
+	mu sync.Mutex
+	// state is never nil. It is that of an empty log until the store has answered.
+	state *rules.State
+	// heard is when the store last answered, and failure why it has not since.
+	heard   time.Time
+	failure error
+	// changed is closed and replaced whenever state changes.
+	changed chan struct{}
+}
+
+// unreadableError is a record that this release cannot apply. No call mends that.
+type unreadableError struct{ error }
+
+func newReplica(store *storeapi.Client) *replica {
+	return &replica{store: store, state: new(rules.State), changed: make(chan struct{})}
+}
+
+// current returns the copy as it is, which may be behind the log.
+func (r *replica) current() *rules.State {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+// trouble says why the copy may be more than a moment behind the log.
+func (r *replica) trouble() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case !r.heard.IsZero() && time.Since(r.heard) <= freshFor:
+		return nil
+	case r.failure != nil:
+		return storeError(r.failure)
+	}
+	return wire.Errorf(wire.NotReady, "the raw store, which holds the catalog, does not answer this controller; start it, or check --raw-url")
+}
+
+// storeError words a failure of the store for the controller's callers, who may try another controller.
+func storeError(err error) error {
+	return wire.Errorf(wire.NotReady, "the controller cannot use the raw store, which holds the catalog: %v", err)
+}
+
+// await returns once the copy meets a condition, or the context ends.
+func (r *replica) await(ctx context.Context, met func(*rules.State) bool) {
+	for {
+		r.mu.Lock()
+		state, changed := r.state, r.changed
+		r.mu.Unlock()
+		if met(state) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// follow keeps the copy up to date until the context ends. It fails only on a record that this release cannot read.
+func (r *replica) follow(ctx context.Context, log *slog.Logger) error {
+	answers := true
+	for ctx.Err() == nil {
+		timeout := freshFor
+		if r.current().Position().IsZero() {
+			timeout = loadTimeout
+		}
+		err := r.fetch(ctx, followWait, timeout)
+		if errors.As(err, new(unreadableError)) {
+			return err
+		}
+		if answers != (err == nil) && ctx.Err() == nil {
+			answers = err == nil
+			log.Info("The catalog's log", "reachable", answers, "err", err)
+		}
+		if err != nil {
+			await.Sleep(ctx, retryAfter)
+		}
+	}
+	return nil
+}
+
+// read returns a copy with every record that was committed before the call.
+func (r *replica) read(ctx context.Context) (*rules.State, error) {
+	err := r.fetch(ctx, 0, storeTimeout)
+	if err != nil {
+		return nil, storeError(err)
+	}
+	return r.current(), nil
+}
+
+// fetch applies the records that follow the copy. If there are none, the store first waits for one.
+// A log that lacks the copy's position has written a gap for it, and the copy is then built afresh.
+func (r *replica) fetch(ctx context.Context, wait, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		old := r.current()
+		base := old
+		changes, err := r.store.FollowCatalog(ctx, base.Position(), wait)
+		if wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten) {
+			base = new(rules.State)
+			changes, err = r.store.FollowCatalog(ctx, base.Position(), 0)
+		}
+		if err != nil {
+			r.mu.Lock()
+			r.failure = err
+			r.mu.Unlock()
+			return err
+		}
+		next, err := base.Apply(changes)
+		if err != nil {
+			return unreadableError{err}
+		}
+		if r.advance(old, next) {
+			return nil
+		}
+	}
+}
+
+// advance replaces the copy, unless another call has done so first. It reports whether the copy is now at next's position.
+func (r *replica) advance(old, next *rules.State) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.state == old && next != old {
+		r.state = next
+		close(r.changed)
+		r.changed = make(chan struct{})
+	}
+	r.heard, r.failure = time.Now(), nil
+	return r.state.Position() == next.Position()
+}

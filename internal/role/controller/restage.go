@@ -1,0 +1,43 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+// Void queries are staged again once every node has had rollCall to show its position and report, and all those
+// in the catalog have, or after longestRollCall.
+const rollCall, longestRollCall = 3 * time.Second, rules.DownAfter + 5*time.Second
+
+// restageWhenNeeded is the duty that gives the queries of a void generation a new one, after a gap or an upgrade.
+func (c *controller) restageWhenNeeded(ctx context.Context) {
+	var (
+		gap     string
+		waiting vigil
+	)
+	for await.Sleep(ctx, 250*time.Millisecond) {
+		state, leads := c.leading()
+		catalog := state.Catalog()
+		if !leads || catalog.Restage == 0 || catalog.Gap != gap || !canServe(catalog) {
+			gap, waiting = catalog.Gap, vigil{}
+			continue
+		}
+		waited := waiting.look()
+		if waited < rollCall || waited < longestRollCall && !c.reports.within(recent).Whole(catalog) {
+			continue
+		}
+		reason := fmt.Sprintf("generation %d is void", catalog.Restage)
+		err := guard.Run(func() error { return c.replan(ctx, state.Installed(catalog.Restage), reason, nil, nil) })
+		if err != nil && !errors.Is(err, rules.ErrOvertaken) {
+			c.warn(ctx, "Cannot stage the queries again", err)
+			c.replanFailure.Store(new(fmt.Sprintf("%s, and no new plan could be staged: %v", reason, err)))
+		}
+		waiting = vigil{}
+	}
+}
