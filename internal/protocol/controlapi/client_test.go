@@ -20,8 +20,6 @@ import (
 type replicas struct {
 	mu    sync.Mutex
 	calls []string
-	// backlog is how long the first call that a starved replica finishes takes. Later ones reuse its connection.
-	backlog time.Duration
 }
 
 func (r *replicas) RoundTrip(ctx context.Context, to wire.Peer, method string, _ []byte) ([]byte, error) {
@@ -36,13 +34,8 @@ func (r *replicas) RoundTrip(ctx context.Context, to wire.Peer, method string, _
 		return nil, errors.New("connection refused")
 	case "stale":
 		return nil, wire.Errorf(wire.NotReady, "the catalog is old")
-	case "busy":
-		return nil, wire.Errorf(wire.Busy, "too many")
-	case "starved":
-		if !await.Sleep(ctx, r.backlog) {
-			return nil, ctx.Err()
-		}
-		r.backlog = 0
+	case "foreign":
+		return nil, wire.Errorf(wire.OtherStore, "another store")
 	case "strict":
 		return nil, wire.Errorf(wire.Invalid, "no")
 	}
@@ -68,11 +61,8 @@ func TestClient(t *testing.T) {
 		"moves on for an impatient caller": {
 			urls: []string{"paused", "up"}, deadline: time.Millisecond, calls: []string{"paused" + ping, "up" + ping},
 		},
-		"leaves a busy replica, but not in the same call": {
-			urls: []string{"busy", "up"}, calls: []string{"busy" + ping, "up" + ping},
-		},
-		"stays away for a while from a busy controller": {
-			urls: []string{"busy", "up"}, deadline: time.Nanosecond, calls: []string{"busy" + ping}, failure: "too many",
+		"leaves a controller of another cluster": {
+			urls: []string{"foreign", "up"}, calls: []string{"foreign" + ping, "up" + ping, "up" + ping},
 		},
 		"takes a refusal as the answer": {
 			urls: []string{"strict", "up"}, calls: []string{"strict" + ping, "strict" + ping}, failure: "no",
@@ -113,50 +103,4 @@ func TestClient(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAgentsAskASilentControllerSeldomAndOnceAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const agents = 100
-		r := &replicas{}
-		var running sync.WaitGroup
-		for i := range agents {
-			running.Go(func() {
-				c := &Client{Transport: r, URLs: []string{"paused", "paused", "paused"}}
-				for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); {
-					ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-					_, err := Ask(ctx, c, Enrol, EnrolRequest{Agent: strconv.Itoa(i)})
-					cancel()
-					assert.True(t, wire.Is(err, wire.Unavailable))
-				}
-			})
-		}
-		time.Sleep(time.Minute)
-		r.mu.Lock()
-		r.calls = nil
-		r.mu.Unlock()
-		running.Wait()
-		r.mu.Lock()
-		calls := len(r.calls)
-		r.mu.Unlock()
-		require.InDelta(t, 2.5, float64(calls)/agents, 1, "calls in the second minute; with no pauses there would be 30")
-		time.Sleep(5 * time.Minute) // The last calls outlast their callers.
-	})
-}
-
-func TestAnAgentWhoseCallTimesOutKeepsItsPlace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := &replicas{backlog: 18 * time.Second}
-		c := &Client{Transport: r, URLs: []string{"starved"}}
-		for began := time.Now(); ; {
-			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-			_, err := Ask(ctx, c, Enrol, EnrolRequest{})
-			if cancel(); err == nil {
-				require.Equal(t, 18*time.Second, time.Since(began))
-				break
-			}
-			require.Less(t, time.Since(began), time.Minute, "it never gets in")
-		}
-		require.Len(t, r.calls, 2, "the first call, and one repeat for a current reply")
-	})
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -122,5 +123,33 @@ func TestStatusSetsRealFiguresBesidePredictedOnes(t *testing.T) {
 		var text strings.Builder
 		require.NoError(c, status.WriteText(&text))
 		require.Regexp(c, `1/1 +1000 B \(.*\) +6.8 KiB \(.*\) +1 +sum by`, text.String())
+	})
+}
+
+func TestAQueryThatNeedsNoOtherSummaryBuildsNothing(t *testing.T) {
+	serving(t, func(c *cluster) {
+		more := summing("a", "b")
+		more.IfChanged, more.Queries = true, append(more.Queries, plan.Query{Name: "twice", Expr: "2 * sum by (k) (a)"})
+		require.EqualValues(c, 1, ask(c, admin.InstallMethod, more).Generation)
+	})
+}
+
+func TestAPlanOfAnEarlierReleaseIsMadeAgainOnceTheClusterIsUp(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.stop("g0", "g1")
+		c.stop(replicas...)
+		earlier := *c.state().Installed(1)
+		earlier.Plan = new(*earlier.Plan)
+		earlier.Plan.Version--
+		c.appendRecord(c.state().Propose(0, 0, func(ch *rules.Change) error { return ch.Keep(ch.Basis(), &earlier) }))
+
+		c.start(replicas...)
+		time.Sleep(time.Minute)
+		require.Equal(c, []plan.State{plan.Active}, c.states(), "no aggregator has started")
+
+		c.addAggregators("g0", "g1")
+		time.Sleep(time.Minute)
+		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
+		require.Equal(c, plan.Version, c.plan(plan.Active).Version)
 	})
 }

@@ -1,323 +1,235 @@
 package rules
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
-	"github.com/pellucid-freight/terrace/internal/role/controller/store"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 // world commits changes to a State, by way of their encoding.
 type world struct {
 	*State
-	t   require.TestingT
-	now int64
-	// epochs has those that each source has had, in order.
-	epochs map[plan.Source][]uint64
+	t       testing.TB
+	records []storeapi.CatalogRecord
 }
 
-func newWorld(t require.TestingT) *world {
-	return &world{State: NewState(), t: t, now: 1000, epochs: map[plan.Source][]uint64{}}
-}
+func newWorld(t testing.TB) *world { return &world{State: new(State), t: t} }
 
-// epoch counts a source's epochs, which must have risen. Their own numbers follow the clock.
-func (w *world) epoch(s plan.Source) int {
-	w.epochs[s] = slices.Compact(append(w.epochs[s], w.enrolment(s).Epoch))
-	require.True(w.t, slices.IsSorted(w.epochs[s]))
-	return len(w.epochs[s])
+func (w *world) add(r storeapi.CatalogRecord) {
+	r.Position.Seq = uint64(len(w.records) + 1)
+	w.records = append(w.records, r)
+	next, err := w.Apply(storeapi.CatalogChanges{Records: []storeapi.CatalogRecord{r}})
+	require.NoError(w.t, err)
+	w.State = next
 }
 
 func (w *world) do(edit func(*Change)) {
-	writes, err := w.Propose(w.now, edit)
+	record, err := w.Propose(1000, 1, func(c *Change) error {
+		edit(c)
+		return nil
+	})
 	require.NoError(w.t, err)
-	require.NoError(w.t, w.Apply(store.Update{Revision: w.Revision() + 1, Writes: writes}))
-}
-
-func (w *world) enrol(r controlapi.EnrolRequest) (name string) {
-	if r.URL == "" {
-		r.URL = r.Agent
+	if record != nil {
+		w.add(storeapi.CatalogRecord{Data: record})
 	}
-	w.do(func(c *Change) { name = c.Enrol(r) })
-	return name
 }
 
-func (w *world) claim(agent string, at plan.Position, sources ...plan.Source) {
-	w.enrol(controlapi.EnrolRequest{Agent: agent, Position: at, Claim: sources})
+func (w *world) gap() { w.add(storeapi.CatalogRecord{Gap: &objectlog.Gap{ID: fmt.Sprint(len(w.records))}}) }
+
+func (w *world) next(metric string) *Installed {
+	p := &plan.Plan{Generation: w.Basis().Last + 1, ID: uint64(len(w.records) + 1000)}
+	return &Installed{Plan: p, Intent: Intent{Queries: []plan.Query{{Name: metric, Expr: "sum(" + metric + ")"}}}}
 }
 
-func (w *world) release(agent string, at plan.Position, sources ...plan.Source) {
-	w.enrol(controlapi.EnrolRequest{Agent: agent, Position: at, Release: sources})
+func (w *world) stage(metric string) {
+	w.do(func(c *Change) { require.NoError(w.t, c.Stage(c.Basis(), w.next(metric), "")) })
 }
 
-// idle lets hours pass in which nobody writes a marker.
-func (w *world) idle(hours int) {
-	for range hours {
-		w.now += int64(hour)
-		w.do(func(c *Change) { c.Grow(c.Age(), time.Hour) })
+func (w *world) activate() { w.do(func(c *Change) { c.Activate(c.Basis().Staged) }) }
+
+func (w *world) kept() controlapi.Kept {
+	kept, err := w.Kept(w.Basis().Wanted())
+	require.NoError(w.t, err)
+	return kept
+}
+
+func TestAGapVoidsEveryGenerationInUseAndKeepsTheNewestQueries(t *testing.T) {
+	w := newWorld(t)
+	w.stage("a")
+	w.activate()
+	w.stage("b")
+	w.activate()
+	w.stage("c")
+	admitted := w.Basis()
+	for range 2 {
+		w.gap()
+		require.Equal(t, Basis{Last: 3, Restage: 3}, w.Basis())
+		require.Zero(t, w.Catalog().InUse())
+		require.Zero(t, w.Catalog().Partial())
+		require.Equal(t, w.Position(), w.Published())
+	}
+	require.EqualValues(t, 2, w.Previous())
+	w.do(func(c *Change) { require.ErrorIs(t, c.Stage(admitted, w.next("d"), ""), ErrOvertaken) })
+}
+
+func TestAGenerationThatHasAgedOutIsNotTakenForLost(t *testing.T) {
+	w := newWorld(t)
+	w.stage("old")
+	kept := w.kept()
+	for range keptGenerations {
+		w.stage("new")
+	}
+	w.gap()
+	w.do(func(c *Change) { require.NoError(t, c.TakeBack(kept)) })
+	require.Zero(t, w.Lost())
+}
+
+func TestAReportOfAnotherPlanWithTheSameNumberCountsForNothing(t *testing.T) {
+	key := plan.Summary{Engines: []string{"e"}}
+	p := &plan.Plan{Summaries: []*plan.Summary{&key}, ID: 5}
+	p.SetGeneration(2)
+	catalog := &plan.Catalog{Nodes: []plan.Node{{ID: "e", Tier: plan.Engine}}}
+	for id, ready := range map[uint64]bool{4: false, 5: true} {
+		said := controlapi.GenerationReport{Generation: 2, ID: id, Summaries: []controlapi.SummaryReport{{Key: key.Key, Ready: true}}}
+		require.Equal(t, ready, Assess(p, catalog, Reports{"e": {Generations: []controlapi.GenerationReport{said}}}).Ready())
+	}
+}
+
+func TestLargePlansLeaveASnapshotThatFitsInACall(t *testing.T) {
+	w := newWorld(t)
+	large := func(bytes int) *Installed {
+		g := w.next("a")
+		g.Report = make([]byte, bytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(g.Report) // It never fails.
+		return g
+	}
+	for range 8 {
+		w.do(func(c *Change) { require.NoError(t, c.Stage(c.Basis(), large(maxInstalledBytes-1<<16), "")) })
+	}
+	snapshot, err := w.Snapshot()
+	require.NoError(t, err)
+	require.Less(t, len(snapshot), keptBytes+1<<20)
+	w.do(func(c *Change) { require.True(t, wire.Is(c.Stage(c.Basis(), large(maxInstalledBytes), ""), wire.TooLarge)) })
+}
+
+func TestARepeatedAbortDoesNothing(t *testing.T) {
+	w := newWorld(t)
+	for _, metric := range []string{"a", "b"} {
+		w.stage(metric)
 		w.do(func(c *Change) {
-			c.Expire(c.Expired())
-			for _, p := range c.Probes() {
-				c.Probed(p)
-			}
+			aborted, err := c.Abort(0, "token")
+			require.NoError(t, err)
+			require.EqualValues(t, 1, aborted)
 		})
 	}
+	require.EqualValues(t, 2, w.Basis().Staged)
 }
 
-func (w *world) owner(s plan.Source) string {
-	return fmt.Sprintf("%s/%d", w.enrolment(s).Owner, w.epoch(s))
-}
-
-func TestOwnership(t *testing.T) {
-	const s = "host=s"
-	w := newWorld(t)
-	w.claim("a", 10, s)
-	first := w.enrolment(s).Claims[0]
-	require.Equal(t, plan.Claim{Member: "a", Since: 10, Added: 1000}, first)
-	require.Equal(t, "a/1", w.owner(s))
-	w.release("a", 20, s)
-	require.Equal(t, "a/1", w.owner(s))
-	w.claim("a", 30, s)
-	require.Equal(t, "a/1", w.owner(s), "nobody else could have written")
-	first.Resumed = plan.Resumption{Since: 30, Added: w.Catalog().Position}
-	require.Equal(t, first, w.enrolment(s).Claims[0])
-	w.claim("b", 5, s)
-	require.Equal(t, "/1", w.owner(s))
-	w.release("b", 6, s)
-	require.Equal(t, "a/2", w.owner(s))
-	w.release("a", 40, s)
-	w.claim("b", 7, s)
-	require.Equal(t, "b/3", w.owner(s))
-	require.Len(t, w.Roster(0).Members, 2)
-	require.Empty(t, w.Roster(1).Sources, "the source stays out of b's home")
-}
-
-func TestADelayedReleaseDoesNotUndoALaterClaim(t *testing.T) {
-	w := newWorld(t)
-	w.claim("a", 10, "host=s")
-	w.claim("a", 20, "host=s") // its release at 20 had timed out
-	w.release("a", 20, "host=s")
-	require.Len(t, w.Enrolled("a", nil).Held, 1)
-	w.release("a", 21, "host=s")
-	require.Empty(t, w.Enrolled("a", nil).Held)
-}
-
-func TestWhichMemberAnAgentIs(t *testing.T) {
-	w := newWorld(t)
-	as := func(disk, url string) string {
-		return w.enrol(controlapi.EnrolRequest{Agent: "a", Member: disk, URL: url, Claim: []plan.Source{"host=s"}})
-	}
-	require.Equal(t, "a", as("", "here"))
-	before := w.Catalog()
-	require.Equal(t, "a", as("", "here"), "a lost disk")
-	require.Equal(t, before, w.Catalog())
-	require.Equal(t, "a", as("a", "there"), "a moved disk")
-	require.Greater(t, w.Roster(0).Position, before.Position)
-	require.Equal(t, "there", w.Roster(0).Members[0].URL)
-	require.Equal(t, "a~2", as("", "here"), "the first may still run")
-	require.Equal(t, "a~2", as("", "here"), "a retry")
-	require.Equal(t, "b", w.enrol(controlapi.EnrolRequest{Agent: "b", Member: "a"}), "another agent's disk")
-}
-
-func TestExpiry(t *testing.T) {
-	w := newWorld(t)
-	w.claim("a", 1, "host=s")
-	require.Equal(t, "a/1", w.owner("host=s"))
-	w.idle(50)
-	w.claim("a", 1) // a sign of life
-	w.idle(51)
-	require.Len(t, w.Enrolled("a", nil).Held, 1)
-	w.idle(1)
-	require.Empty(t, w.Enrolled("a", nil).Held)
-	released := w.now
-	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil, "life") })
-	w.idle(51)
-	require.Len(t, w.Roster(0).Members, 1)
-	w.idle(1)
-	require.Empty(t, w.Roster(0).Members)
-	require.EqualValues(t, w.now, w.Roster(0).Position)
-	w.idle(35*24 + 1 - 52)
-	require.Equal(t, []plan.Enrolment{{Source: "host=s", Epoch: 1, Ended: plan.Position(released)}}, w.Roster(0).Sources)
-	require.Zero(t, w.Catalog().Forgotten)
-	w.idle(1)
-	require.Empty(t, w.Roster(0).Sources)
-	require.EqualValues(t, w.now, w.Roster(0).Position)
-	require.Equal(t, released+maxAhead, w.Catalog().Forgotten)
-
-	w.idle(24)
-	w.claim("b", 1, "host=s")
-	require.Len(t, w.Roster(0).Sources, 1, "it is still pinned")
-	require.Equal(t, "b/2", w.owner("host=s"))
-	w.idle(39 * 24)
-	require.Empty(t, w.members)
-	require.Empty(t, w.sources)
-}
-
-func TestTheOldestRetiredSourcesLeaveAFullRoster(t *testing.T) {
-	w := newWorld(t)
-	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil, "life") })
-	var newer []plan.Source
-	for i := range maxRetired {
-		newer = append(newer, plan.Source(fmt.Sprint("host=", i)))
-	}
-	w.claim("a", 1, append(newer, "host=oldest")...)
-	w.release("a", 2, "host=oldest")
-	released := w.Catalog().Position
-	w.idle(1)
-	w.release("a", 3, newer...)
-	w.idle(54)
-	require.Len(t, w.Roster(0).Sources, maxRetired)
-	require.EqualValues(t, int64(released)+maxAhead, w.Catalog().Forgotten)
-}
-
-func TestAnOlderCatalogKeepsNoRetiredSource(t *testing.T) {
-	w := newWorld(t)
-	w.claim("a", 1, "host=s")
-	w.release("a", 2, "host=s")
-	w.idle(52)
-	require.Empty(t, w.Roster(0).Sources)
-	require.NotZero(t, w.Catalog().Forgotten)
-}
-
-func TestADeputyRefillsWheneverAnotherMayHaveWritten(t *testing.T) {
-	const s = "host=s"
-	w := newWorld(t)
-	deputy := func() string { return fmt.Sprintf("%s/%d", w.enrolment(s).Deputy, w.epoch(s)) }
-	silent := func(newest plan.Position, d time.Duration) {
-		silence := Silence{Member: "old", Newest: newest, For: d}
-		w.do(func(c *Change) { c.Lull(silence, c.Unsettled(silence)) })
-	}
-	w.claim("old", 1, s)
-	silent(10, time.Hour)
-	require.Equal(t, "old/1", w.owner(s), "alone, it stays the owner")
-	w.claim("new", 1, s)
-	silent(10, time.Minute)
-	require.Equal(t, "/1", deputy())
-	silent(10, DormantAfter)
-	require.Equal(t, "new/2", deputy())
-	require.Equal(t, "/2", w.owner(s), "an older aggregator sees a shared source")
-	require.Len(t, w.Enrolled("old", nil).Held, 1)
-	require.Equal(t, "new", w.CopyOf(s).Name, "the deputy's copy is audited")
-
-	silent(11, 0)
-	silent(11, DormantAfter)
-	require.Equal(t, "/2", deputy(), "it has come back once")
-	silent(11, dormantAgainAfter)
-	require.Equal(t, "new/3", deputy())
-	w.claim("old", 11, s)
-	require.Equal(t, "/3", deputy())
-	silent(12, dormantAgainAfter)
-	require.Equal(t, "new/4", deputy())
-	w.release("old", 13, s)
-	require.Equal(t, "/5", deputy())
-	require.Equal(t, "new/5", w.owner(s))
-}
-
-func TestALongHistoryKeepsClaimsLonger(t *testing.T) {
-	w := newWorld(t)
-	w.claim("a", 1, "host=s")
-	p := &plan.Plan{Generation: 1, Summaries: []*plan.Summary{{History: int64(7 * 24 * hour), Reach: int64(24 * hour)}}}
-	w.do(func(c *Change) { require.NoError(t, c.Stage(Basis{}, &Installed{Plan: p}, "")) })
-	w.do(func(c *Change) { require.ErrorIs(t, c.Stage(Basis{}, &Installed{Plan: p}, ""), ErrOvertaken) })
-	w.idle(8 * 24)
-	require.Len(t, w.Enrolled("a", nil).Held, 1)
-	w.idle(2)
-	require.Empty(t, w.Enrolled("a", nil).Held)
-}
-
-// TestRostersKeepTheirPromises checks what readers of rosters rely on, against a model of who may have written.
-func TestRostersKeepTheirPromises(t *testing.T) {
-	sources := []plan.Source{"host=x", "host=y", "host=z"}
-	rapid.Check(t, func(t *rapid.T) {
-		w := newWorld(t)
-		shardOf, writers := map[plan.Source]int{}, map[string]string{}
-		for at := range plan.Position(40) {
-			w.now += rapid.Int64Range(-50, 50).Draw(t, "clock step")
-			before := map[int]*plan.Roster{}
-			for _, shard := range w.Catalog().Shards {
-				before[shard.ID] = w.Roster(shard.ID)
-			}
-			position := w.Catalog().Position
-			agent, source := rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "agent"), rapid.SampledFrom(sources).Draw(t, "source")
-			r := controlapi.EnrolRequest{Agent: agent, Member: agent, URL: rapid.SampledFrom([]string{"u", "u", "u", "v"}).Draw(t, "url"), Position: at}
-			switch rapid.IntRange(0, 2).Draw(t, "action") {
-			case 0:
-				r.Claim = []plan.Source{source}
-				w.enrol(r)
-			case 1:
-				r.Release = []plan.Source{source}
-				w.enrol(r)
-			case 2: // a commit that loses its race leaves no trace
-				r.Claim = sources
-				_, err := w.Propose(w.now, func(c *Change) { c.Enrol(r) })
-				require.NoError(t, err)
-				require.Equal(t, position, w.Catalog().Position)
-			}
-			for _, shard := range w.Catalog().Shards {
-				roster := w.Roster(shard.ID)
-				if old := before[shard.ID]; old == nil || old.Position != roster.Position {
-					require.Greater(t, roster.Position, position)
-					require.Equal(t, w.Catalog().Position, roster.Position)
-				} else {
-					require.Equal(t, old, roster, "a roster changes only with its position")
-				}
-				for _, e := range roster.Sources {
-					if _, seen := shardOf[e.Source]; !seen {
-						shardOf[e.Source] = shard.ID
-					}
-					require.Equal(t, shardOf[e.Source], shard.ID)
-					// Once a second member may have written in an epoch, that epoch never has an owner again.
-					epoch := fmt.Sprint(e.Source, e.Epoch)
-					for _, c := range e.Claims {
-						if c.Released == 0 && writers[epoch] == "" {
-							writers[epoch] = c.Member
-						} else if c.Released == 0 && writers[epoch] != c.Member {
-							writers[epoch] = "several"
-						}
-					}
-					if e.Owner != "" {
-						require.Equal(t, writers[epoch], e.Owner)
-					} else {
-						require.Greater(t, len(slices.DeleteFunc(e.Claims, func(c plan.Claim) bool { return c.Released != 0 })), 1)
-					}
-				}
-			}
+// Controllers that load the log at different times must agree, and no proposal may touch the state that it is made from.
+func TestASnapshotAndItsRecordsBuildTheSameState(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+		var snapshot *storeapi.CatalogRecord
+		var offered []controlapi.Kept
+		steps := []func(){
+			w.gap, w.activate,
+			func() { w.stage(fmt.Sprint("m", random.IntN(3))) },
+			func() { w.do(func(c *Change) { c.Register(aggregator("east", random.IntN(3))) }) },
+			func() { w.do(func(c *Change) { c.MarkDown(aggregator("east", random.IntN(3)).ID) }) },
+			func() { w.do(func(c *Change) { c.PlaceShards(shardsIn(random.IntN(5), "east")) }) },
+			func() { w.do(func(c *Change) { c.RemoveAgent(fmt.Sprint(random.IntN(3)), 1) }) },
+			func() {
+				other := newWorld(t)
+				other.do(func(c *Change) { c.NumberPast(random.Uint64N(30)) })
+				other.stage("lost")
+				offered = append(offered, other.kept())
+				offered[len(offered)-1].Generation.ID = random.Uint64()
+				w.do(func(c *Change) { require.NoError(t, c.TakeBack(offered[random.IntN(len(offered))])) })
+			},
 		}
-	})
+		w.stage("first")
+		for range 100 {
+			before := w.State
+			saved, err := before.Snapshot()
+			require.NoError(t, err)
+			steps[random.IntN(len(steps))]()
+			after, err := before.Snapshot()
+			require.NoError(t, err)
+			require.Equal(t, saved, after)
+			if snapshot == nil || random.IntN(20) == 0 {
+				snapshot = &storeapi.CatalogRecord{Position: before.Position(), Data: saved}
+			}
+			loaded, err := new(State).Apply(storeapi.CatalogChanges{Snapshot: snapshot, Records: w.records[snapshot.Position.Seq:]})
+			require.NoError(t, err)
+			want, _ := w.Snapshot()
+			got, _ := loaded.Snapshot()
+			require.Equal(t, want, got, "seed %d", seed)
+			require.LessOrEqual(t, len(w.Catalog().Generations), keptGenerations)
+			require.NotNil(t, w.Installed(w.Basis().Wanted()))
+		}
+	}
 }
 
 func FuzzApply(f *testing.F) {
-	writes, err := NewState().Propose(1, func(c *Change) {
-		c.Enrol(controlapi.EnrolRequest{Agent: "a", URL: "u", Claim: []plan.Source{"host=s"}})
-	})
+	w := newWorld(f)
+	w.do(func(c *Change) { c.Register(aggregator("east", 0)) })
+	w.stage("a")
+	snapshot, err := w.Snapshot()
 	require.NoError(f, err)
-	for _, w := range writes {
-		f.Add(w.Key, w.Value, 3)
+	carried, err := CarriedRecord([]plan.Query{{Name: "a", Expr: "a"}}, 3)
+	require.NoError(f, err)
+	for _, record := range [][]byte{w.records[0].Data, w.records[1].Data, snapshot, carried} {
+		_, body, err := controlapi.OpenRecord(record)
+		require.NoError(f, err)
+		plain, err := snappy.Decode(nil, body)
+		require.NoError(f, err)
+		f.Add(plain, uint(3))
 	}
-	f.Fuzz(func(t *testing.T, key string, value []byte, flip int) {
-		apply := func(value []byte) error {
-			return NewState().Apply(store.Update{Writes: []store.Write{{Key: key, Value: value}}})
+	f.Fuzz(func(t *testing.T, body []byte, flip uint) {
+		apply := func(record []byte) (*State, error) {
+			return new(State).Apply(storeapi.CatalogChanges{Records: []storeapi.CatalogRecord{{Data: record}, {Gap: &objectlog.Gap{}}}})
 		}
-		if apply(value) == nil && len(value) > 0 {
-			damaged := slices.Clone(value)
-			damaged[uint(flip)%uint(len(value))] ^= 1
-			require.ErrorIs(t, apply(damaged), store.ErrDamaged)
+		_, _ = apply(body)
+		_, _ = apply(controlapi.SealRecord(0, body))
+		record := controlapi.SealRecord(0, snappy.Encode(nil, body))
+		state, err := apply(record)
+		if err != nil {
+			return
 		}
+		state.Previous()
+		_, err = state.Snapshot()
+		require.NoError(t, err)
+		damaged := slices.Clone(record)
+		damaged[flip%uint(len(record))] ^= 1
+		_, err = apply(damaged)
+		require.ErrorIs(t, err, controlapi.ErrDamaged)
 	})
 }
 
 func TestEveryRecordThatIsWrittenCanBeRead(t *testing.T) {
-	for _, written := range []*Installed{{Text: "a label value of \xff"}, {Readers: make([][]int, 200_000)}} {
+	for _, written := range []*Installed{{Text: "a label value of \xff"}, {Readers: make([][]int, 200_000)}, {Report: make([]byte, 1<<20)}} {
 		value, err := encode(written)
 		require.NoError(t, err)
 		read, err := decode[Installed](value)
 		require.NoError(t, err)
 		require.Equal(t, written, read)
 	}
+}
+
+func TestARecordOfALaterFormatAsksForAnUpgrade(t *testing.T) {
+	record := []byte{controlapi.Format + 1, 0, 0, 0, 0, 0, 0, 0, 0}
+	_, err := open(binary.BigEndian.AppendUint32(record, durable.Checksum(record)))
+	require.ErrorContains(t, err, "upgrade this node")
 }
