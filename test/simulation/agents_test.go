@@ -97,7 +97,7 @@ func (s *story) mustAskAgents() (pull.Stats, time.Duration) {
 }
 
 func (s *story) writeNow(agent, host int) {
-	s.writeOne(s.all("agent")[agent], s.sent, sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
+	s.writeOne(s.all("agent")[agent], sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
 }
 
 func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {

@@ -99,7 +99,7 @@ func (s *story) oldPanes() (source, receiver *machine) {
 }
 
 // repair writes a late sample into the panes of the first burst.
-func (s *story) repair() { s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000}) }
+func (s *story) repair() { s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000}) }
 
 func TestCopiesMoveWithNoNewGenerationAndNoWorkForAgents(t *testing.T) {
 	tell(t, func(s *story) {

@@ -42,7 +42,7 @@ func withCuts(t *testing.T, engines int, script func(*cutStory)) {
 		s.grow("agent", cutHosts)
 		s.grow("engine", engines)
 		for host := range cutHosts {
-			s.writeOne(s.all("agent")[host], s.sent, sample{host, time.Now().UnixMilli() / interval * interval})
+			s.writeOne(s.all("agent")[host], sample{host, time.Now().UnixMilli() / interval * interval})
 		}
 		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: planHistory.Milliseconds()}})
 		require.NoError(s.t, s.wait(s.all("engine")[0]))

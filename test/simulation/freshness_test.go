@@ -36,7 +36,7 @@ func TestARulerSeesAWriteHoweverLateItCame(t *testing.T) {
 		asker, holder, _ := s.threeEngines()
 		for i, m := range []*machine{asker, holder, asker, holder} {
 			at := time.Now().Add(-time.Duration(1+3*i) * time.Minute).Truncate(time.Minute).UnixMilli()
-			s.writeOne(s.all("agent")[0], s.sent, sample{1, at})
+			s.writeOne(s.all("agent")[0], sample{1, at})
 			s.evaluateRule(m, at)
 		}
 	})

@@ -1,7 +1,12 @@
 package simulation
 
 import (
-	"context"
+	"bytes"
+"context"
+"io"
+"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+"net/http/httptest"
+"github.com/fxamacker/cbor/v2"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -19,6 +24,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
 var errReset = errors.New("connection reset")
@@ -37,10 +45,11 @@ type network struct {
 	blocked map[[2]string]bool
 	// rough is the share of messages that are lost, repeated or held back.
 	rough float64
+	// roughBucket is that share of the requests to a bucket. fullBucket fails the writes to a folder.
+	roughBucket float64
+	fullBucket bool
 	// slow has the nodes that are alive, but take their time.
 	slow map[string]slowness
-	// unheralded loses each call by which a controller has a node read the catalog at once, so nodes hear of claims only as they poll.
-	unheralded bool
 	// script, unless nil, may meddle with each call.
 	script func(message) fate
 	// trace, unless nil, gets a line for each call.
@@ -74,7 +83,13 @@ type fate struct {
 // life is one run of one node, from its start to its crash.
 type life struct {
 	net      *network
+	// id is its machine's, and identity what its certificate says. They differ for a clone.
 	id       string
+	identity wire.Identity
+	// disk is the one that an agent runs on.
+	disk *memdisk.Disk
+	// mux has the routes of a raw node.
+	mux http.ServeMux
 	ctx      context.Context
 	end      context.CancelFunc
 	handlers sync.Map
@@ -155,7 +170,6 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 		if n.script != nil {
 			scripted = n.script(message{l.id, to, method, body})
 		}
-		scripted.loseRequest = scripted.loseRequest || n.unheralded && strings.HasSuffix(method, "/herald")
 	})
 	stated := http.Header{}
 	schedule.Send(ctx, stated)
@@ -253,84 +267,58 @@ func (l *life) RoundTrip(ctx context.Context, to wire.Peer, method string, reque
 		if !ok {
 			return nil, errors.New("starting")
 		}
-		return handler.(wire.Handler)(ctx, request)
+		if to.ID != "" && to.ID != callee.identity.ID {
+			return nil, errors.New("the certificate is another node's")
+		}
+		return handler.(wire.Handler)(wire.WithCaller(ctx, l.identity), request)
 	})
 }
 
-// markerWrite is the method of a write to the raw store that has a marker.
-const markerWrite = "write with a marker"
+// dialer carries a node's HTTP requests to the raw nodes, each as one call.
+type dialer struct{ from *life }
 
-// rawClient reaches the raw store over the network.
-type rawClient struct {
-	from  *life
-	store *rawclient.Memory
-	// sharded makes the store keep a request's series one at a time, as a distributed one does.
-	sharded bool
+// response is an HTTP response on its way.
+type response struct {
+	Status          int
+	Header, Trailer http.Header
+	Body            []byte
 }
 
-// remote runs f at the raw store, and returns what the first delivery gave.
-func remote[T any](ctx context.Context, c rawClient, method string, body []byte, f func(context.Context) (T, error)) (result T, err error) {
-	var mu sync.Mutex
-	var results []T
-	reply, err := c.from.call(ctx, "raw", method, body, func(ctx context.Context, _ *life) ([]byte, error) {
-		value, err := f(ctx)
-		mu.Lock()
-		defer mu.Unlock()
-		results = append(results, value)
-		return []byte{byte(len(results) - 1)}, err
+// RoundTrip implements http.RoundTripper.
+func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return nil, err
+	}
+	method := strings.TrimPrefix(r.URL.Path, "/peer/v1/")
+	reply, err := d.from.call(r.Context(), r.URL.Host, method, body, func(ctx context.Context, callee *life) ([]byte, error) {
+		request := r.Clone(wire.WithCaller(ctx, d.from.identity))
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		return callee.serveHTTP(request)
 	})
 	if err != nil {
-		return result, err
+		return nil, errors.Join(errReset, r.Context().Err()) // A wire.Error would pass for the node's own answer.
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	return results[reply[0]], nil
+	var got response
+	err = wire.Decoder.Unmarshal(reply, &got)
+	return &http.Response{
+		StatusCode: got.Status, Header: got.Header, Trailer: got.Trailer,
+		Body: io.NopCloser(bytes.NewReader(got.Body)), ContentLength: int64(len(got.Body)),
+	}, err
 }
 
-func (c rawClient) Write(ctx context.Context, series []rawclient.Series, marker *rawclient.Marker) ([]rawclient.Refusal, error) {
-	if c.sharded && len(series) > 0 && marker != nil {
-		refusals, err := c.Write(ctx, series, nil)
-		if err == nil {
-			_, err = c.Write(ctx, nil, marker)
+func (l *life) serveHTTP(r *http.Request) (_ []byte, err error) {
+	defer func() {
+		cause := recover()
+		if cause == any(http.ErrAbortHandler) {
+			err = errReset
+		} else if cause != nil {
+			panic(cause)
 		}
-		return refusals, err
-	}
-	method := "write"
-	if marker != nil && !strings.HasSuffix(marker.Writer, rawclient.IntentWriter("")) { // no reader follows an intent
-		method = markerWrite
-	}
-	return remote(ctx, c, method, rawclient.Encode(series), func(ctx context.Context) ([]rawclient.Refusal, error) {
-		return c.store.Write(context.WithoutCancel(ctx), series, marker)
-	})
-}
-
-func (c rawClient) Markers(ctx context.Context, writer string, after plan.Position) ([]rawclient.Marker, error) {
-	return remote(ctx, c, "markers "+writer+time.UnixMilli(int64(after)).String(), nil, func(ctx context.Context) ([]rawclient.Marker, error) {
-		return c.store.Markers(ctx, writer, after)
-	})
-}
-
-func (c rawClient) Querier(from, to int64) (storage.Querier, error) {
-	q, err := c.store.Querier(from, to)
-	return rawQuerier{q, c, from, to}, err
-}
-
-type rawQuerier struct {
-	storage.Querier
-	client   rawClient
-	from, to int64
-}
-
-func (q rawQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	set, err := remote(ctx, q.client, fmt.Sprint("read", q.from, q.to, matchers), nil, func(ctx context.Context) (storage.SeriesSet, error) {
-		now, err := q.client.store.Querier(q.from, q.to)
-		if err != nil {
-			return nil, err
-		}
-		return now.Select(ctx, sorted, hints, matchers...), nil
-	})
-	if err != nil {
-		return storage.ErrSeriesSet(err)
-	}
-	return set
+	}()
+	recorder := httptest.NewRecorder()
+	l.mux.ServeHTTP(recorder, r)
+	result := recorder.Result()
+	defer result.Body.Close()
+	return cbor.Marshal(response{result.StatusCode, result.Header, result.Trailer, recorder.Body.Bytes()})
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // So many groups, with few on each agent, have a summary split on the aggregators and spread over the engines.
@@ -60,9 +60,9 @@ func (s *story) spread(expr string) *plan.Summary {
 
 // writeServices gives each of 40 services a sample, in one write.
 func (s *story) writeServices(at int64, value float64) {
-	var all []rawclient.Series
+	var all []series.Series
 	for service := range 40 {
-		all = append(all, rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "h0", "service", fmt.Sprint(service)), Samples: []rawclient.Sample{{T: at, F: value}}})
+		all = append(all, series.Series{Labels: labels.FromStrings("__name__", "x", "host", "h0", "service", fmt.Sprint(service)), Samples: []series.Sample{{T: at, F: value}}})
 	}
 	life, agent, _ := s.process(s.all("agent")[0])
 	_, err := agent.Write(life.ctx, all)

@@ -81,10 +81,10 @@ func TestOneMergeServesBothCopies(t *testing.T) {
 		s.meddle(func(m message) fate {
 			return fate{loseRequest: m.from == second.id && m.method == pull.ShardPanes.Name}
 		})
-		s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
+		s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
 		time.Sleep(25 * time.Second)
 		for host, agent := range s.all("agent") {
-			s.writeOne(agent, s.sent, sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
+			s.writeOne(agent, sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
 		}
 		time.Sleep(25 * time.Second)
 		require.Zero(s.t, s.count(oldPanesFromMerger, func() { s.reviewBursts(s.sent, s.bursts) }))
@@ -94,7 +94,7 @@ func TestOneMergeServesBothCopies(t *testing.T) {
 func TestAMergerKeepsNothingPastItsFloors(t *testing.T) {
 	inRegion(t, func(s *story, _ *machine) {
 		for host, agent := range s.all("agent") {
-			s.writeOne(agent, s.sent, sample{host, s.bursts[0] - 70_000})
+			s.writeOne(agent, sample{host, s.bursts[0] - 70_000})
 			s.reviewBursts(s.sent, s.bursts)
 		}
 	})
@@ -134,7 +134,7 @@ func TestLosingAMergerCostsLittleLagAndNoRefusal(t *testing.T) {
 				for second := range 120 {
 					now := time.Now().UnixMilli()
 					if host := second % 10; host < 4 {
-						s.writeOne(s.all("agent")[host], s.sent, sample{host, now - now%interval})
+						s.writeOne(s.all("agent")[host], sample{host, now - now%interval})
 					}
 					// The healthy lag is up to 20 s, so this allows a loss 10 s more.
 					r := query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: 30 * time.Second, Origin: query.FromSummary}
@@ -161,7 +161,7 @@ func TestALateHostCostsOnlyItsOwnShard(t *testing.T) {
 	for name, cool := range map[string]func(*story) int{
 		"after a restart": func(s *story) int { restartAll(s, func() {}); return 1 },
 		"after an unseen write": func(s *story) int {
-			restartAll(s, func() { s.writeOne(s.all("agent")[1], s.sent, sample{1, s.bursts[1] - 70_000}) })
+			restartAll(s, func() { s.writeOne(s.all("agent")[1], sample{1, s.bursts[1] - 70_000}) })
 			s.reviewBursts(s.sent, s.bursts)
 			return 1
 		},
@@ -188,8 +188,8 @@ func TestALateHostCostsOnlyItsOwnShard(t *testing.T) {
 					return false
 				}, func() {
 					// The second sample is in the windows of every host's burst.
-					s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
-					s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[1] - 80_000})
+					s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
+					s.writeOne(s.all("agent")[0], sample{0, s.bursts[1] - 80_000})
 					s.reviewBursts(s.sent, s.bursts)
 				})
 				require.Len(s.t, evaluated, want)

@@ -148,7 +148,7 @@ func (s *story) wakeADormantWriter() {
 	s.meddle(func(m message) fate {
 		return fate{loseRequest: strings.HasPrefix(m.from, "controller") && strings.HasPrefix(m.method, "markers")}
 	})
-	s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
+	s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
 	s.reviewBursts(s.sent, s.bursts)
 	s.meddle(nil)
 	time.Sleep(time.Minute)

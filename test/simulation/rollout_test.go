@@ -34,7 +34,7 @@ func TestNoPlannedAnswerNeedsRawDuringARollout(t *testing.T) {
 			tell(t, func(s *story) {
 				s.grow("engine", 4)
 				write := func(host int, ago time.Duration) {
-					s.writeOne(s.all("agent")[0], s.sent, sample{host, time.Now().Add(-ago).UnixMilli() / interval * interval})
+					s.writeOne(s.all("agent")[0], sample{host, time.Now().Add(-ago).UnixMilli() / interval * interval})
 				}
 				write(0, history)
 				write(1, 0)

@@ -13,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
@@ -51,15 +51,15 @@ func (s twoRegions) report(agents []*machine, at time.Time, v float64) {
 
 // send writes a metric for each host of one agent, through another.
 func (s twoRegions) send(of, through *machine, metric string, at time.Time, v float64) {
-	var series []rawclient.Series
+	var all []series.Series
 	for host := range hostsPerAgent {
-		series = append(series, rawclient.Series{
+		all = append(all, series.Series{
 			Labels:  labels.FromStrings("__name__", metric, "host", fmt.Sprint(of.id, "-", host)),
-			Samples: []rawclient.Sample{{T: at.UnixMilli(), F: v}},
+			Samples: []series.Sample{{T: at.UnixMilli(), F: v}},
 		})
 	}
 	life, agent, _ := s.process(through)
-	refusals, err := agent.Write(life.ctx, series)
+	refusals, err := agent.Write(life.ctx, all)
 	require.NoError(s.t, err)
 	require.Empty(s.t, refusals)
 }

@@ -27,7 +27,7 @@ func TestSlownessPasses(t *testing.T) {
 					defer stop()
 					for host := range 2 * hostsPerUnit {
 						rng := rand.New(rand.NewPCG(uint64(host), 0))
-						s.clients.Go(func() { s.send(writing, rng, s.sent, host) })
+						s.clients.Go(func() { s.send(writing, rng, host) })
 					}
 					defer s.clients.Wait()
 					engine := s.all("engine")[0]

@@ -19,7 +19,7 @@ func (s *story) scrape(hosts ...int) {
 		time.Sleep(time.Until(time.Now().Truncate(interval * time.Millisecond).Add(interval * time.Millisecond)))
 		at := time.Now().UnixMilli()
 		for _, host := range hosts {
-			s.writeOne(s.all("agent")[host], s.sent, sample{host, at})
+			s.writeOne(s.all("agent")[host], sample{host, at})
 		}
 	}
 }

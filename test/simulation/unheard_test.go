@@ -21,7 +21,7 @@ import (
 func TestSummariesOutlastControllersThatDieJustAfterAClaim(t *testing.T) {
 	tell(t, func(s *story) {
 		s.burst(0, 0)
-		s.writeOne(s.all("agent")[1], s.sent, sample{1, time.Now().Truncate(time.Minute).UnixMilli()})
+		s.writeOne(s.all("agent")[1], sample{1, time.Now().Truncate(time.Minute).UnixMilli()})
 		s.outlastControllers()
 	})
 }
@@ -34,7 +34,7 @@ func TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach(t *testing.T) {
 				s.sever(true, c, m)
 			}
 		}
-		s.writeOne(s.all("agent")[1], s.sent, sample{1, time.Now().Truncate(time.Minute).UnixMilli()})
+		s.writeOne(s.all("agent")[1], sample{1, time.Now().Truncate(time.Minute).UnixMilli()})
 		for range 24 {
 			time.Sleep(5 * time.Second)
 			for _, m := range s.all("engine") {
@@ -58,7 +58,7 @@ func TestAClaimInTheMiddleOfARoundRewindsItsCursor(t *testing.T) {
 			return fate{holdRequest: written}
 		})
 		<-asked
-		s.writeOne(s.all("agent")[0], s.sent, sample{1, s.bursts[0] - 70_000})
+		s.writeOne(s.all("agent")[0], sample{1, s.bursts[0] - 70_000})
 		close(written)
 		s.meddle(nil)
 		time.Sleep(time.Minute)

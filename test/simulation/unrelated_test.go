@@ -10,7 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
@@ -33,7 +33,7 @@ func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
 		life, agent, _ := s.process(s.all("agent")[0])
 		for i := range int64(10) {
 			now := time.Now().Truncate(interval * time.Millisecond).UnixMilli()
-			late := rawclient.Series{Labels: labels.FromStrings("__name__", "unrelated", "host", "h0"), Samples: []rawclient.Sample{{T: now - 120_000 - i*3_600_000}}}
+			late := series.Series{Labels: labels.FromStrings("__name__", "unrelated", "host", "h0"), Samples: []series.Sample{{T: now - 120_000 - i*3_600_000}}}
 			s.sent.sent(0, []int64{now})
 			_, err := agent.Write(life.ctx, append(seriesOf(0, []int64{now}), late))
 			require.NoError(s.t, err)
@@ -42,7 +42,7 @@ func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
 		}
 		require.Zero(s.t, repairs.Load())
 
-		s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
+		s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
 		s.reviewBursts(s.sent, s.bursts)
 		require.NotZero(s.t, repairs.Load())
 	})

@@ -18,7 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // wideGraph is a graph of over 100,000 points, which two engines hold and a third does not.
@@ -69,11 +69,11 @@ func (g *wideGraph) timeOf(step int) int64 { return g.end - int64(wideSteps-1-st
 
 // write sends a sample of each series for some steps.
 func (g *wideGraph) write(from, to int) {
-	all := make([]rawclient.Series, wideSeries)
+	all := make([]series.Series, wideSeries)
 	for i := range all {
 		all[i].Labels = labels.FromStrings("__name__", "w", "host", "h0", "service", fmt.Sprintf("%03d", i))
 		for step := from; step < to; step++ {
-			all[i].Samples = append(all[i].Samples, rawclient.Sample{T: g.timeOf(step) - 1000 + int64(len(g.acked)), F: wideValue(i, step, len(g.acked))})
+			all[i].Samples = append(all[i].Samples, series.Sample{T: g.timeOf(step) - 1000 + int64(len(g.acked)), F: wideValue(i, step, len(g.acked))})
 		}
 	}
 	life, agent, _ := g.process(g.all("agent")[0])

@@ -26,6 +26,21 @@ var steadyRuntime = []edit{
 	{"runtime/proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
 	{"runtime/proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"},
 	{"runtime/rand.go", "func maps_rand() uint64 {\n\treturn rand()", "func maps_rand() uint64 {\n\treturn 0"},
+	{"runtime/alg.go", "hashkey[i] = uintptr(bootstrapRand())", "hashkey[i] = uintptr(i+1) * 0x7f4a7c15"},
+	{"runtime/alg.go", "key[i] = bootstrapRand()", "key[i] = uint64(i+1) * 0x9e3779b97f4a7c15"},
+	{"hash/maphash/maphash_runtime.go", "return runtime_rand()", "return 0x9e3779b97f4a7c15"},
+	// A goroutine keeps the processor while it is in a system call, as a raw node is for its scratch files.
+	{"runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif now != 0 { return 0 }"},
+	// Random numbers follow from the simulated time, and from how many were drawn at that time.
+	{"math/rand/v2/rand.go", `"math/bits"`, `"math/bits"; "time"`},
+	{"math/rand/v2/rand.go", "func (runtimeSource) Uint64() uint64 {\n\treturn runtime_rand()", `var drawnAt int64
+		var draws PCG
+		func (runtimeSource) Uint64() uint64 {
+			if now := time.Now().UnixNano(); now != drawnAt {
+				drawnAt = now
+				draws.Seed(uint64(now), uint64(now)*0x9e3779b97f4a7c15)
+			}
+			return draws.Uint64()`},
 	// A mutex changes its order of waiters once one has waited a millisecond of real time.
 	{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1 << 60"},
 	// A context cancels its children in the order they were made, and not in that of their addresses.
