@@ -42,7 +42,7 @@ func (w *world) askAgents(ctx context.Context, m *machine, h *history, minutes i
 		Kind: plan.Sum, Input: "sum_over_time(g[1m])", Metrics: []string{"g"}, Grouping: plan.Grouping{Labels: []string{"service"}},
 		Grid: pane.Grid{interval}, Reach: 60_000, Tier: plan.Agent,
 	}
-	p := &plan.Plan{SourceLabels: fleet.Catalog.SourceLabels, Summaries: []*plan.Summary{s}}
+	p := &plan.Plan{SourceLabels: plan.DefaultSourceLabels(), Summaries: []*plan.Summary{s}}
 	end := s.Grid.Next(asked.UnixMilli())
 	r := query.Request{Start: end - minutes*60_000, End: end, Step: interval}
 	results, stats := fleet.Ask(ctx, p, []pull.Want{{Span: s.Grid.Snap(pane.Span{From: r.Start, To: r.End})}}, nil)
@@ -103,7 +103,7 @@ func (s *story) writeNow(agent, host int) {
 func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
 	// Each prepares for a write of host 0, and returns the agent that takes it.
 	for name, prepare := range map[string]func(*story) int{
-		"new claim": func(*story) int { return 1 },
+		"new writer": func(*story) int { return 1 },
 		"dormant writer": func(s *story) int {
 			s.isolate(s.all("agent")[0])
 			for range 5 {
@@ -126,8 +126,7 @@ func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
 				s.burst(0, 0)
 				agent := prepare(s)
 				s.meddle(func(m message) fate {
-					return fate{loseRequest: m.method == pull.ShardChanges.Name || strings.HasPrefix(m.from, "controller") && strings.HasPrefix(m.method, "markers") ||
-						strings.HasPrefix(m.from, "aggregator") && m.method == "controller/catalog"}
+					return fate{loseRequest: m.method == pull.ShardChanges.Name || strings.HasPrefix(m.from, "aggregator") && m.method == "controller/catalog"}
 				})
 				time.Sleep(interval * time.Millisecond)
 				s.writeNow(agent, 0)

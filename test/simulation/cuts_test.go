@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/xfail"
@@ -118,16 +119,7 @@ func (s *story) requireFresh(engines []*machine, length time.Duration) {
 
 // tryToWrite sends a host's sample to the agent of its number, once, in the background.
 func (s *story) tryToWrite(host int, at int64) {
-	life, agent, _ := s.process(s.all("agent")[host])
-	if agent == nil {
-		return
-	}
-	s.sent.sent(host, []int64{at})
-	s.running.Go(func() {
-		if _, err := agent.Write(life.ctx, seriesOf(host, []int64{at})); err == nil {
-			s.sent.acknowledged(host, []int64{at})
-		}
-	})
+	s.running.Go(func() { _ = s.write(s.all("agent")[host], []sample{{host, at}}, nil) })
 }
 
 func (s *story) status() admin.Status {
@@ -176,26 +168,29 @@ func TestAnAggregatorWithoutTheStoreHandsOverADeadAgentsShard(t *testing.T) {
 	})
 }
 
-// The shard's rounds need no store, since both writers of its shared source answer. Only its panes do.
+// The shard's agent is dead, so its panes need the store. If only reads fail, its rounds still work.
 func TestAnAggregatorWithoutTheStoreHandsOverAShardWhosePanesNeedIt(t *testing.T) {
 	for name, cut := range map[string]func(s *story, victim *machine){
 		"dropped": func(s *story, victim *machine) { s.block([]*machine{victim}, s.all("raw")) },
+		"only reads": func(s *story, victim *machine) {
+			s.meddle(func(m message) fate { return fate{loseRequest: m.from == victim.id && m.method == storeapi.ReadMethod} })
+		},
 		"refused": func(s *story, victim *machine) {
-			s.meddle(func(m message) fate { return fate{loseRequest: m.from == victim.id && m.to == "raw"} })
+			s.meddle(func(m message) fate { return fate{loseRequest: m.from == victim.id && m.to == "raw-0"} })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
-				s.useEmbeddedStore()
 				s.burst(0, 0)
 				time.Sleep(time.Minute)
+				s.crash(s.all("agent")[0], s.rng)
 				var victim *machine
 				s.count(func(m message) bool {
 					if standInRead(m) {
 						victim = s.machine(m.from)
 					}
 					return false
-				}, func() { s.burst(1, 0) })
+				}, func() { s.rebuild(29 * time.Hour) })
 
 				cut(s, victim)
 				s.installHistory(s.rng, time.Hour)
@@ -220,7 +215,7 @@ func TestEnginesShareARoundThatFails(t *testing.T) {
 		now := time.Now().UnixMilli()
 		r := query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: cutLag, Origin: query.FromSummary}
 		for _, id := range c.holders() {
-			require.ErrorContains(c.t, c.answer(c.machine(id), shapes[0], r, c.sent), "nor does the raw store")
+			require.ErrorContains(c.t, c.answer(c.machine(id), shapes[0], r, c.sent), "raw store")
 		}
 	})
 }
@@ -257,7 +252,7 @@ func TestACutOffMergerLeavesTheRegionToTheNext(t *testing.T) {
 // One node of each role loses its calls to all nodes of another role, or theirs to it.
 func TestNoOneWayCutOfOneNodeTakesSummariesAway(t *testing.T) {
 	calls := map[string][]string{
-		"agent":      {"raw", "controller"},
+		"agent":      {"raw"},
 		"aggregator": {"agent", "aggregator", "raw", "controller"},
 		"engine":     {"aggregator", "engine", "raw", "controller"},
 		"controller": {"agent", "aggregator", "engine", "raw"},
@@ -274,10 +269,31 @@ func TestNoOneWayCutOfOneNodeTakesSummariesAway(t *testing.T) {
 			t.Run(fmt.Sprintf("any %s to one %s", caller, callee), func(t *testing.T) {
 				withCuts(t, 3, func(c *cutStory) {
 					c.block(c.all(caller), []*machine{c.oneOf(callee)})
+					if callee == "raw" && (caller == "aggregator" || caller == "engine") {
+						c.requireDatedGraphs() // No round can do without the log.
+						return
+					}
 					c.requireFresh(c.all("engine"), time.Minute)
 				})
 			})
 		}
+	}
+}
+
+// requireDatedGraphs lets summaries grow old, and requires that every engine still draws them, rightly and with their age.
+func (s *story) requireDatedGraphs() {
+	time.Sleep(2 * time.Minute)
+	for _, m := range s.all("engine") {
+		r := lastHalfHour()
+		r.Start = r.End - 5*60_000
+		a, err := m.engine.Queries.Query(s.ctx, r)
+		require.NoError(s.t, err, m.id)
+		require.True(s.t, a.Outdated || a.Origin != query.FromSummary)
+		if a.Outdated {
+			r.MaxLag = time.Hour
+		}
+		require.NoError(s.t, s.sent.check(shapes[0], r, a, time.Now(), 0))
+		a.Close()
 	}
 }
 

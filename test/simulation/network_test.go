@@ -2,31 +2,24 @@ package simulation
 
 import (
 	"bytes"
-"context"
-"io"
-"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
-"net/http/httptest"
-"github.com/fxamacker/cbor/v2"
+	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
+	"github.com/fxamacker/cbor/v2"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/internal/storage/memstore"
-	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 )
 
 var errReset = errors.New("connection reset")
@@ -47,7 +40,7 @@ type network struct {
 	rough float64
 	// roughBucket is that share of the requests to a bucket. fullBucket fails the writes to a folder.
 	roughBucket float64
-	fullBucket bool
+	fullBucket  bool
 	// slow has the nodes that are alive, but take their time.
 	slow map[string]slowness
 	// script, unless nil, may meddle with each call.
@@ -82,14 +75,14 @@ type fate struct {
 
 // life is one run of one node, from its start to its crash.
 type life struct {
-	net      *network
+	net *network
 	// id is its machine's, and identity what its certificate says. They differ for a clone.
 	id       string
 	identity wire.Identity
 	// disk is the one that an agent runs on.
 	disk *memdisk.Disk
 	// mux has the routes of a raw node.
-	mux http.ServeMux
+	mux      http.ServeMux
 	ctx      context.Context
 	end      context.CancelFunc
 	handlers sync.Map

@@ -34,12 +34,14 @@ func (s *story) machine(id string) *machine {
 
 // inRegion tells a story of one region with three aggregators and four shards of one host each. Two engines hold its summary.
 // It also passes the aggregator that merges that summary.
-func inRegion(t *testing.T, script func(s *story, merger *machine)) {
+func inRegion(t *testing.T, script func(s *story, merger *machine)) { inRegionOf(t, 4, script) }
+
+func inRegionOf(t *testing.T, shards int, script func(s *story, merger *machine)) {
 	tell(t, func(s *story) {
 		s.grow("aggregator", 3)
 		s.grow("agent", 4)
 		s.twoEngines(false)
-		for host := 1; host < 4; host++ {
+		for host := 1; host < shards; host++ {
 			s.burst(host, host)
 		}
 		time.Sleep(10 * time.Minute)
@@ -101,16 +103,14 @@ func TestAMergerKeepsNothingPastItsFloors(t *testing.T) {
 }
 
 func TestAMergerWhoseCatalogLagsMergesANewShard(t *testing.T) {
-	inRegion(t, func(s *story, merger *machine) {
+	inRegionOf(t, 3, func(s *story, merger *machine) {
 		s.meddle(func(m message) fate {
 			return fate{loseRequest: m.from == merger.id && m.method == controlapi.Catalog.Name}
 		})
-		s.grow("agent", 5)
-		s.burst(4, 4)
-		_, _, engine := s.process(s.all("engine")[0])
-		fleet, err := engine.Fleet(s.ctx)
+		s.burst(3, 3)
+		head, err := s.admin.Head(s.ctx, 0)
 		require.NoError(s.t, err)
-		require.Len(s.t, fleet.Catalog.Shards, 5)
+		require.Len(s.t, head.Shards, 4)
 	})
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
 
 // count returns how many of the calls during f pass a test.
@@ -26,8 +28,13 @@ func (s *story) count(test func(message) bool, f func()) int64 {
 	return n.Load()
 }
 
+// readsSamples reports whether a call reads the store, and is no mere probe.
+func readsSamples(m message) bool {
+	return m.method == storeapi.ReadMethod && !bytes.Contains(m.body, []byte(storewatch.Probe.Value))
+}
+
 func standInRead(m message) bool {
-	return strings.HasPrefix(m.from, "aggregator") && strings.HasPrefix(m.method, "read")
+	return strings.HasPrefix(m.from, "aggregator") && readsSamples(m)
 }
 
 // isolate lets an agent reach the raw store alone. It goes on acknowledging writes.
@@ -48,18 +55,14 @@ func (s *story) requireServed(burst int64) {
 func TestALongerPlanServesARetiredSourcesTime(t *testing.T) {
 	tell(t, func(s *story) {
 		s.burst(0, 0)
-		s.lull(s.rng, 59*time.Hour, nil) // its claim is released, and then removed
+		s.lull(s.rng, 59*time.Hour, nil) // its headers are forgotten
 		s.burst(0, 1)
 		s.rebuild(100 * time.Hour)
 		s.requireServed(s.bursts[0])
 
 		// It turns out to have a sample from after its end, which no agent wrote.
 		later := s.bursts[0] + 2*time.Hour.Milliseconds()
-		s.sent.sent(0, []int64{later - 60_000})
-		_, err := s.raw.Write(s.ctx, seriesOf(0, []int64{later - 60_000}), nil)
-		require.NoError(s.t, err)
-		time.Sleep(3 * time.Minute)
-		s.sent.acknowledged(0, []int64{later - 60_000})
+		s.writeOne(nil, sample{0, later - 60_000})
 		time.Sleep(time.Minute)
 		s.requireServed(later)
 	})
@@ -73,12 +76,12 @@ func TestASilentHostCostsNoReadsOfSamplesUntilItWrites(t *testing.T) {
 		time.Sleep(20 * time.Minute)
 		wait := func() { time.Sleep(10 * time.Minute) }
 		require.Zero(s.t, s.count(standInRead, wait))
-		require.LessOrEqual(s.t, s.count(func(m message) bool { return m.to == silent.id && m.method == pull.AgentChanges.Name }, wait), int64(2))
+		require.LessOrEqual(s.t, s.count(func(m message) bool { return m.to == silent.id }, wait), int64(2))
 		s.burst(0, 0)
 	})
 }
 
-func TestASilentHostWithNoClaimsIsLeftAlone(t *testing.T) {
+func TestALongSilentHostIsLeftAlone(t *testing.T) {
 	tell(t, func(s *story) {
 		gone := s.all("agent")[0]
 		s.burst(0, 0)
@@ -86,7 +89,7 @@ func TestASilentHostWithNoClaimsIsLeftAlone(t *testing.T) {
 		s.crash(gone, s.rng)
 		time.Sleep(10 * time.Minute)
 		require.Zero(s.t, s.count(func(m message) bool {
-			return strings.HasPrefix(m.from, "aggregator") && (m.to == gone.id || m.to == "raw")
+			return strings.HasPrefix(m.from, "aggregator") && (m.to == gone.id || readsSamples(m))
 		}, func() { time.Sleep(10 * time.Minute) }))
 		s.start(gone)
 		s.burst(0, 0)
@@ -114,22 +117,9 @@ func TestAMovedHostIsSummarisedByItsNewAgent(t *testing.T) {
 	})
 }
 
-// useEmbeddedStore starts the agents again, on a store that keeps each request whole.
-func (s *story) useEmbeddedStore() {
-	s.sharded = false
-	for _, m := range s.all("agent") {
-		s.restart(m, 0)
-	}
-}
-
 func TestADormantWriterWakes(t *testing.T) {
-	t.Run("on a foreign store", func(t *testing.T) { tell(t, (*story).wakeADormantWriter) })
-	t.Run("on the embedded store", func(t *testing.T) {
-		tell(t, func(s *story) {
-			s.useEmbeddedStore()
-			s.wakeADormantWriter()
-		})
-	})
+	t.Run("on a bucket", func(t *testing.T) { tellOn(t, inBucket, (*story).wakeADormantWriter) })
+	t.Run("on a folder", func(t *testing.T) { tell(t, (*story).wakeADormantWriter) })
 }
 
 func (s *story) wakeADormantWriter() {
@@ -140,17 +130,10 @@ func (s *story) wakeADormantWriter() {
 		s.burst(1, 0)
 	}
 	standInReads := s.count(standInRead, func() { s.rebuild(30 * time.Hour) })
-	if !s.sharded { // On any other store an owner copies and marks what others have written, every three minutes, and so does not stay dormant.
-		require.Zero(s.t, standInReads, "the second agent deputises")
-	}
+	require.Zero(s.t, standInReads, "the second agent is asked")
 
-	// The controller does not hear of its write either.
-	s.meddle(func(m message) fate {
-		return fate{loseRequest: strings.HasPrefix(m.from, "controller") && strings.HasPrefix(m.method, "markers")}
-	})
 	s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
 	s.reviewBursts(s.sent, s.bursts)
-	s.meddle(nil)
 	time.Sleep(time.Minute)
 	s.rebuild(30 * time.Hour)
 }

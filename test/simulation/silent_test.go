@@ -12,8 +12,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -51,8 +50,8 @@ func TestAStoppedAgentIsNotReadyAndOnceRemovedNotLate(t *testing.T) {
 	})
 }
 
-// No stand-in can answer for it, so no round of its shard ends.
-func TestAStoppedAgentIsLateWhileTheStoreRefusesItsMarkers(t *testing.T) {
+// No stand-in can answer for it, so its shard gives no panes.
+func TestAStoppedAgentIsLateWhileTheStoreRefusesItsSamples(t *testing.T) {
 	tell(t, func(s *story) {
 		late := func() []string {
 			status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
@@ -62,7 +61,7 @@ func TestAStoppedAgentIsLateWhileTheStoreRefusesItsMarkers(t *testing.T) {
 		gone := s.all("agent")[1]
 		s.scrape(0, 1)
 		s.meddle(func(m message) fate {
-			return fate{loseRequest: m.from != gone.id && strings.HasPrefix(m.method, "markers "+gone.id)}
+			return fate{loseRequest: standInRead(m)}
 		})
 		s.crash(gone, s.rng)
 		s.scrape(0)
@@ -74,7 +73,7 @@ func TestAStoppedAgentIsLateWhileTheStoreRefusesItsMarkers(t *testing.T) {
 }
 
 func TestAStoppedAgentWhoseHostHasMovedIsLateAndCanBeRemoved(t *testing.T) {
-	for name, after := range map[string]time.Duration{"shared": 30 * time.Second, "deputised": 5 * time.Minute} {
+	for name, after := range map[string]time.Duration{"just now": 30 * time.Second, "minutes ago": 5 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
 				late := func() []string {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
@@ -147,14 +148,23 @@ func (w *world) stall(stalled bool, nodes ...*machine) {
 	w.holdPaths()
 }
 
-// ownerOf reads a log's claim from the bucket, which disturbs no node. It returns the first raw node if there is no owner.
-func (w *world) ownerOf(log int) *machine {
+// claimOf reads a log's claim from the bucket, which disturbs no node.
+func (w *world) claimOf(log int) objectlog.Status {
 	opened, err := objectlog.Open(w.ctx, w.bucket)
 	require.NoError(w.t, err)
 	status, err := opened.Peek(w.ctx, log)
 	require.NoError(w.t, err)
-	nodes := w.all("raw")
-	return nodes[max(0, slices.IndexFunc(nodes, func(m *machine) bool { return m.id == status.Owner.ID }))]
+	return status
+}
+
+// ownerOf returns the first raw node if the log has no owner.
+func (w *world) ownerOf(log int) *machine {
+	owner, nodes := w.claimOf(log).Owner, w.all("raw")
+	return nodes[max(0, slices.IndexFunc(nodes, func(m *machine) bool { return m.id == owner.ID }))]
+}
+
+func (w *world) newAdmin() *storeapi.Client {
+	return w.storeClient(w.newLife("admin", "admin", wire.Identity{Role: wire.Admin, ID: "admin"}), nil)
 }
 
 // storeFault starts a fault of the store that must lose nothing.
@@ -287,4 +297,18 @@ func (w *world) gaps() (gaps []objectlog.Gap) {
 		gaps = append(gaps, log.Gaps...)
 	}
 	return gaps
+}
+
+// hostIn returns the first host whose source is in a log.
+func (w *world) hostIn(log int) (host int) {
+	for logOf(host, w.layout.logs) != log {
+		host++
+	}
+	return host
+}
+
+// requestOf decodes a call to the store.
+func requestOf[Request any](m message) (request storeapi.Envelope[Request]) {
+	_ = wire.Decoder.Unmarshal(m.body, &request)
+	return request
 }

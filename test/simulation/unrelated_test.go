@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
@@ -30,14 +30,10 @@ func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
 			return fate{}
 		})
 		// Each write also has a punctual sample of the planned metric, as a sender's batch would.
-		life, agent, _ := s.process(s.all("agent")[0])
 		for i := range int64(10) {
 			now := time.Now().Truncate(interval * time.Millisecond).UnixMilli()
 			late := series.Series{Labels: labels.FromStrings("__name__", "unrelated", "host", "h0"), Samples: []series.Sample{{T: now - 120_000 - i*3_600_000}}}
-			s.sent.sent(0, []int64{now})
-			_, err := agent.Write(life.ctx, append(seriesOf(0, []int64{now}), late))
-			require.NoError(s.t, err)
-			s.sent.acknowledged(0, []int64{now})
+			require.NoError(s.t, s.write(s.all("agent")[0], []sample{{0, now}}, []series.Series{late}))
 			time.Sleep(15 * time.Second)
 		}
 		require.Zero(s.t, repairs.Load())

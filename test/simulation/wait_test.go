@@ -7,19 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/role/controller"
 	"github.com/pellucid-freight/terrace/internal/role/engine"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 // sever cuts or mends the link between two machines.
@@ -93,10 +89,7 @@ func TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan(t *testing.T) {
 		const expr = "sum(sum_over_time(m[7d]))"
 		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: expr, History: time.Hour.Milliseconds(), Forms: []plan.Form{{Expr: expr, Steps: []int64{60_000}}}}})
 		require.NoError(s.t, s.wait(s.all("engine")[0]))
-		for _, m := range s.all("controller") {
-			s.crash(m, s.rng)
-		}
-		s.serveControllers(controller.Options{RawRetention: 72 * time.Hour})
+		require.NoError(s.t, s.admin.SetRetention(s.ctx, 72*time.Hour))
 		time.Sleep(time.Minute)
 		require.ErrorContains(s.t, s.wait(s.all("engine")[0]), "served from raw at all times")
 		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
@@ -105,39 +98,23 @@ func TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan(t *testing.T) {
 	})
 }
 
-func TestWaitOutlastsTheRestAfterAnAbandonedCatalog(t *testing.T) {
+func TestWaitOutlastsTheLossOfThePlan(t *testing.T) {
 	tell(t, func(s *story) {
 		s.burst(0, 0)
-		for _, m := range s.all("controller") {
-			s.crash(m, s.rng)
-		}
-		time.Sleep(time.Minute)
-		lost := time.Now().UnixMilli() // a change that only the lost disks had
-		_, err := s.raw.Write(s.ctx, nil, &rawclient.Marker{Writer: plan.CatalogWriter, Position: plan.Position(lost), Changed: pane.Span{From: 1}})
-		require.NoError(s.t, err)
-		s.serveControllers(controller.Options{AbandonCatalog: lost, AgentCores: 1e9})
+		before := s.copyStore()
+		s.rebuild(time.Hour)
+		s.revert(s.rng, before, objectlog.Catalog)
+		s.startRawNodes()
 		time.Sleep(time.Minute)
 		s.installHistory(s.rng, time.Hour)
 
 		engine := s.all("engine")[0]
-		require.ErrorContains(s.t, s.wait(engine), "serves nothing before")
-		for began := time.Now(); s.wait(engine) != nil; {
-			require.Less(s.t, time.Since(began), 15*time.Minute)
-		}
+		require.NoError(s.t, s.wait(engine))
 		now := time.Now().UnixMilli()
 		a, err := engine.engine.Queries.Query(s.ctx, query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: 2 * time.Minute, Origin: query.FromSummary})
 		require.NoError(s.t, err)
 		a.Close()
 	})
-}
-
-// serveControllers starts the controllers, which have stopped, with other options.
-func (s *story) serveControllers(options controller.Options) {
-	for _, m := range s.all("controller") {
-		l := s.newLife(m.id, m.address())
-		n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: s.log, Metrics: prometheus.NewRegistry()}
-		s.running.Go(func() { _ = controller.Serve(l.ctx, n, rawClient{l, s.raw, s.sharded}, s.catalog, options) })
-	}
 }
 
 func TestAStartingEngineHoldsQueriesUntilItCanAnswer(t *testing.T) {

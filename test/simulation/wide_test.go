@@ -16,9 +16,9 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // wideGraph is a graph of over 100,000 points, which two engines hold and a third does not.
