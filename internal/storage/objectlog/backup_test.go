@@ -85,6 +85,10 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 		assert.Equal(t, restoredAt.UnixMilli()+600_000, gaps[0].To)
 		assert.NoError(t, o.Contains(t.Context(), kept))
 		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)
+		assert.Equal(t, gaps, o.gaps(t), "the restore's gap stands for the lost epoch")
+		require.NoError(t, o.ClearGap(t.Context(), gaps[0].ID))
+		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)
+		assert.Empty(t, o.gaps(t), "a late node brings no warning back")
 
 		catalog, err := takeLog(t.Context(), w, objectlog.Catalog, objectlog.Options{})
 		require.NoError(t, err)

@@ -61,7 +61,7 @@ type storedGap struct {
 	Nonce uint64 `cbor:",omitempty"`
 	// Stranded is the segments that followed a damaged one. They are kept until the gap is cleared.
 	Stranded []segmentRange `cbor:",omitempty"`
-	// ClearedAt is the Seq of the record that cleared the gap, or 0.
+	// ClearedAt is the Seq of the record that cleared the gap, or 0. A gap that another stands for is cleared from the start.
 	ClearedAt uint64 `cbor:",omitempty"`
 }
 
@@ -112,6 +112,11 @@ func (g storedGap) explains(lost RecordID) bool {
 	return g.Cause == LostEpoch && g.Nonce == lost.Nonce && lost.Time <= g.To
 }
 
+// warnsOf reports whether the gap is a restore's that is still open, and covers every sample of a lost record.
+func (g storedGap) warnsOf(lost RecordID) bool {
+	return g.Cause == Restored && g.ClearedAt == 0 && lost.Time <= g.Written
+}
+
 func gapIndex(gaps []storedGap, id string) int {
 	return slices.IndexFunc(gaps, func(g storedGap) bool { return g.ID == id })
 }
@@ -125,7 +130,9 @@ func (l *Log) openGaps() []Gap {
 		}
 	}
 	for _, g := range l.newGaps {
-		open = append(open, g.Gap)
+		if g.ClearedAt == 0 {
+			open = append(open, g.Gap)
+		}
 	}
 	return open
 }
@@ -156,6 +163,10 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, l.manifest.forkTime(lost))
 	gap.Nonce = lost.Nonce
 	gap.To = max(gap.To, lost.Time+GapAfter.Milliseconds())
+	if slices.ContainsFunc(l.gaps, func(g storedGap) bool { return g.warnsOf(lost) }) {
+		// The epoch is noted all the same, so that a late node does not bring the warning back once that is cleared.
+		gap.ClearedAt = l.head.Seq
+	}
 	return l.enqueueGap(gap)
 }
 
@@ -181,7 +192,9 @@ func (l *Log) enqueueGap(gap *storedGap) (*Pending, error) {
 		return nil, err
 	}
 	l.newGaps = append(l.newGaps, queuedGap{storedGap: *gap, pending: pending})
-	l.reportGap(gap.Gap)
+	if gap.ClearedAt == 0 {
+		l.reportGap(gap.Gap)
+	}
 	return pending, nil
 }
 
