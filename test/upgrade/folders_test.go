@@ -39,7 +39,7 @@ func TestTerraceUpOpensAFolderWholeThoughTheUpgradeIsKilled(t *testing.T) {
 		s.install(lastPlan)
 		s.terrace("wait")
 		before := s.show()
-		require.Contains(t, before.metadata["data"], "jobs_total")
+		require.Contains(t, before.metadata.Data, "jobs_total")
 		s.requireRefused("is running", "upgrade", s.data())
 		s.stop()
 
@@ -73,10 +73,11 @@ func TestTerraceUpOpensAFolderWholeThoughTheUpgradeIsKilled(t *testing.T) {
 
 // killUpgrades kills terrace up ever later in its upgrade, until one has ended. No raw node starts in between.
 func (s *site) killUpgrades() {
+	s.killUpgrade("Reading the logs", 0)
 	kills := 0
-	for delay := time.Millisecond; ; delay += delay/2 + time.Millisecond {
+	for delay := time.Duration(0); ; delay += delay/4 + 2*time.Millisecond {
 		s.requireRefused("terrace upgrade", "raw", "--data", s.data("raw"), "--listen", "127.0.0.1:0")
-		s.killUpgradeAfter(delay)
+		s.killUpgrade("with external labels", delay) // It says so just before its first write.
 		unfinished, _ := filepath.Glob(s.data("raw", "store", "upgrading", "*"))
 		_, err := os.Stat(s.data("raw", "upgraded"))
 		if err == nil && len(unfinished) == 0 {
@@ -88,17 +89,21 @@ func (s *site) killUpgrades() {
 	require.Positive(s, kills)
 }
 
-func (s *site) killUpgradeAfter(delay time.Duration) {
+// killUpgrade kills terrace up some time after it has printed a text.
+func (s *site) killUpgrade(text string, delay time.Duration) {
 	up := exec.CommandContext(s.Context(), s.config.Binary, "up", "--data", s.data(), "--agents", "2", "--aggregators", "1", "--engines", "1")
 	up.SysProcAttr = rig.DieWithParent()
 	output, err := up.StderrPipe()
 	require.NoError(s, err)
 	require.NoError(s, up.Start())
-	line, _ := bufio.NewReader(output).ReadString('\n')
+	printed := ""
+	for lines := bufio.NewScanner(output); !strings.Contains(printed, text) && lines.Scan(); {
+		printed += lines.Text() + "\n"
+	}
 	time.Sleep(delay)
 	require.NoError(s, up.Process.Kill())
-	require.ErrorContains(s, up.Wait(), "killed")
-	require.Contains(s, line, "Upgrading")
+	require.ErrorContains(s, up.Wait(), "killed", printed)
+	require.Contains(s, printed, text)
 }
 
 func TestTerraceStartOpensTheFolderOfAKilledCluster(t *testing.T) {

@@ -241,7 +241,7 @@ func (s *site) ask(expr string, at time.Time, source string) (a answer) {
 type shown struct {
 	// samples are by the text of their labels.
 	samples  map[string][]any
-	metadata map[string]any
+	metadata struct{ Data map[string]any }
 }
 
 func (s *site) show() shown {
