@@ -156,7 +156,7 @@ func (r *Router) soundFirst(ids []string) []string {
 // beginTrial offers a round, in the background, to the aggregators that might serve a shard better than the one that has
 // just answered. One takes the shard over if it is prompt.
 func (r *Router) beginTrial(ctx context.Context, request ShardChangesRequest, current answered[ShardChangesReply], listed []string) {
-	candidates := listed[:slices.Index(listed, current.id)]
+	candidates, _ := r.splitChoked(ctx, listed[:slices.Index(listed, current.id)])
 
 	r.mu.Lock()
 	defer r.mu.Unlock()

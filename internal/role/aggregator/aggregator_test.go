@@ -1,16 +1,14 @@
 package aggregator
 
 import (
-	"log/slog"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/test/storetest"
 )
 
 func TestAnAggregatorTakesOnFewShardsThatAreNotItsOwn(t *testing.T) {
@@ -19,13 +17,11 @@ func TestAnAggregatorTakesOnFewShardsThatAreNotItsOwn(t *testing.T) {
 	for id := range mostGuests + 1 {
 		shards = append(shards, plan.Shard{ID: id, Aggregators: []string{"other"}})
 	}
-	saved := statefile.File[catalog.State](filepath.Join(t.TempDir(), "catalog"))
-	require.NoError(t, saved.Save(catalog.State{Catalog: &plan.Catalog{Shards: shards}}))
 	a := &Aggregator{
-		self: plan.Node{ID: "self"}, follower: catalog.NewFollower(nil, nil, saved, slog.New(slog.DiscardHandler)),
+		self: plan.Node{ID: "self"}, follower: followerOf(t, &plan.Catalog{Shards: shards}), store: storetest.Start(t, store.Config{}).Admin(),
 		merged: pull.NewPool(0, 0), shards: map[int]*shard{},
 	}
-	serve := func(id int) error { _, err := a.shard(id); return err }
+	serve := func(id int) error { _, err := a.shard(t.Context(), id); return err }
 
 	for id := range mostGuests {
 		require.NoError(t, serve(id))
