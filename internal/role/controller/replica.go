@@ -92,11 +92,14 @@ func (r *replica) await(ctx context.Context, met func(*rules.State) bool) {
 func (r *replica) follow(ctx context.Context, log *slog.Logger) error {
 	answers := true
 	for ctx.Err() == nil {
-		timeout := freshFor
+		wait, timeout := followWait, freshFor
+		if r.trouble() != nil {
+			wait = 0
+		}
 		if r.current().Position().IsZero() {
 			timeout = loadTimeout
 		}
-		err := r.fetch(ctx, followWait, timeout)
+		err := r.fetch(ctx, wait, timeout)
 		if errors.As(err, new(unreadableError)) {
 			return err
 		}

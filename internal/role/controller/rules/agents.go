@@ -32,17 +32,6 @@ func (r Reports) Serving() map[int]Served {
 	return serving
 }
 
-// AgentBudget returns the least summary memory among the agents that answer, or 0 if no aggregator knows.
-func (r Reports) AgentBudget() (least int64) {
-	for _, shard := range r.Serving() {
-		least = LeastBudget(least, shard.AgentBudget)
-	}
-	return least
-}
-
-// LeastBudget returns the smaller of two budgets, where 0 stands for unknown.
-func LeastBudget(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
 // RemoveAgent has an agent count no more, until it writes after the given time by the raw store's clock.
 func (c *Change) RemoveAgent(id string, lastWrite int64) {
 	catalog := &c.head.Catalog

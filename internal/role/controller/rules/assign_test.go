@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 )
 
 func aggregator(region string, i int) plan.Node {
@@ -22,7 +21,7 @@ func regions(t *testing.T) *world {
 	w.do(func(c *Change) {
 		for _, region := range []string{"east", "north", "west"} {
 			for i := range 8 {
-c.Register(aggregator(region, i))
+				c.Register(aggregator(region, i))
 			}
 		}
 		c.PlaceShards(shardsIn(96, "east", "north", "west"))

@@ -46,7 +46,9 @@ func (w *world) do(edit func(*Change)) {
 	}
 }
 
-func (w *world) gap() { w.add(storeapi.CatalogRecord{Gap: &objectlog.Gap{ID: fmt.Sprint(len(w.records))}}) }
+func (w *world) gap() {
+	w.add(storeapi.CatalogRecord{Gap: &objectlog.Gap{ID: fmt.Sprint(len(w.records))}})
+}
 
 func (w *world) next(metric string) *Installed {
 	p := &plan.Plan{Generation: w.Basis().Last + 1, ID: uint64(len(w.records) + 1000)}
@@ -121,7 +123,9 @@ func TestLargePlansLeaveASnapshotThatFitsInACall(t *testing.T) {
 	snapshot, err := w.Snapshot()
 	require.NoError(t, err)
 	require.Less(t, len(snapshot), keptBytes+1<<20)
-	w.do(func(c *Change) { require.True(t, wire.Is(c.Stage(c.Basis(), large(maxInstalledBytes), ""), wire.TooLarge)) })
+	w.do(func(c *Change) {
+		require.True(t, wire.Is(c.Stage(c.Basis(), large(maxInstalledBytes), ""), wire.TooLarge))
+	})
 }
 
 func TestARepeatedAbortDoesNothing(t *testing.T) {
