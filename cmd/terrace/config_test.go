@@ -31,12 +31,12 @@ func TestConfigFilesAsPeopleSaveThem(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"http://a", "http://b"}, parsed.Agent.Controllers)
 		require.Equal(t, "007", parsed.Agent.Node.Region)
-		require.Equal(t, "http://raw", parsed.Agent.Raw.URL)
+		require.Equal(t, []string{"http://raw"}, parsed.Agent.RawURL)
 		require.Equal(t, 8*units.MiB, parsed.Agent.Config.Memory, "a flag wins")
 	}
-	parsed, err := parseWith(t, "controller", "data: /d\ncluster:\n  a: http://a:1\n  b: http://b:1\n")
+	parsed, err := parseWith(t, "raw", "data: /d\naggregators:\n  eu: 2\n  us: 3\n")
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"a": "http://a:1", "b": "http://b:1"}, parsed.Controller.Config.Cluster)
+	require.Equal(t, map[string]int{"eu": 2, "us": 3}, parsed.Raw.Config.Aggregators)
 }
 
 func TestBadConfigFiles(t *testing.T) {
@@ -68,7 +68,7 @@ func FuzzConfig(f *testing.F) {
 	f.Add("a: &a [*a]\n<<: {id: *a}")
 	f.Fuzz(func(t *testing.T, text string) {
 		if parsed, err := parseWith(t, "agent", text); err == nil {
-			require.NotNil(t, parsed.Agent.Controllers)
+			require.NotNil(t, parsed.Agent.RawURL)
 		}
 	})
 }

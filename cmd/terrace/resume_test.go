@@ -22,18 +22,18 @@ func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
 		require.NoError(t, err)
 		return flags.Up
 	}
-	first := up("--raw-url", "http://a", "--raw-tenant", "t", "--http-config", "h", "--shared-log", "--stagger", "0s", "--retention", "15d", "--query-port", "9090")
+	first := up("--raw-url", "http://a", "--engine-disk", "1GiB", "--http-config", "h", "--shared-log", "--stagger", "0s", "--retention", "15d", "--query-port", "9090")
 	require.Equal(t, 15*24*time.Hour, first.Retention)
 	require.Equal(t, first, up())
 
 	t.Setenv("TERRACE_RAW_URL", "http://b")
 	changed := first
-	changed.Raw.URL, changed.Raw.Tenant, changed.HTTPConfig, changed.SharedLog = "http://b", "", "", false
-	require.Equal(t, changed, up("--raw-tenant=", "--http-config=", "--shared-log=false"))
+	changed.RawURL, changed.EngineDisk, changed.HTTPConfig, changed.SharedLog = "http://b", "", "", false
+	require.Equal(t, changed, up("--engine-disk=", "--http-config=", "--shared-log=false"))
 	require.Equal(t, changed, up())
 
 	changed.Retention, changed.QueryPort = 0, 0
-	require.Equal(t, changed, up("--retention=", "--query-port=", "--abandon-catalog="))
+	require.Equal(t, changed, up("--retention=", "--query-port="))
 	require.ErrorContains(t, (&upCommand{Retention: time.Hour}).Validate(), "set it to that or more")
 
 	up("--demo", "--queries", "q", "--replace-store", "id")
