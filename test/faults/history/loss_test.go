@@ -173,6 +173,11 @@ func lost(w *world, store rollback, away harm) harm {
 			call(away.begin)
 			w.lose(store.lose)
 		},
+		during: func() {
+			if store.runsOn && away.mend == nil {
+				w.awaitWholeStore(time.Now())
+			}
+		},
 		mend: func() {
 			store.restart()
 			if away.mend != nil {

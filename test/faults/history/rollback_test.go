@@ -24,6 +24,8 @@ import (
 type rollback struct {
 	// mark notes the state to go back to, lose goes back, and restart starts any node that had to end for that.
 	mark, lose, restart func()
+	// runsOn says that no node ends, so the store is back as soon as it has gone back.
+	runsOn bool
 }
 
 // rawRestored takes a folder back to a snapshot of its disk.
@@ -51,7 +53,8 @@ func backupRestored(w *world, _ *trial.Host) rollback {
 		stopped = w.all("raw")
 	}
 	return rollback{
-		mark: func() { run("backup", w.Location, backup) },
+		runsOn: stopped == nil,
+		mark:   func() { run("backup", w.Location, backup) },
 		lose: func() {
 			w.Must(w.Stop(syscall.SIGKILL, stopped...))
 			run("restore", "--replace", backup, w.Location)
