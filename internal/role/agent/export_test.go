@@ -1,0 +1,12 @@
+package agent
+
+import "github.com/prometheus/prometheus/storage"
+
+// Querier reads the agent's copy, whatever the holdings say of it.
+func (a *Agent) Querier(from, to int64) (q storage.Querier, err error) {
+	err = a.local.use(func(store Samples) error {
+		q, err = store.Querier(from, to)
+		return err
+	})
+	return q, err
+}

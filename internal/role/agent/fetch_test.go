@@ -1,0 +1,224 @@
+package agent_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+)
+
+// wide is a scrape of a host with so many series.
+func wide(host string, n int, more ...string) (all []series.Series) {
+	for i := range n {
+		all = append(all, point("c", host, now(), float64(i), append(more, "n", fmt.Sprint(i))...))
+	}
+	return all
+}
+
+func TestPanesAreRightAfterAnyRestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		restart func(m *machine, old *memdisk.Disk)
+		fetches bool
+	}{
+		"clean":   {func(m *machine, _ *memdisk.Disk) { m.stop(); m.boot() }, false},
+		"crash":   {func(m *machine, _ *memdisk.Disk) { m.reboot(nil) }, false},
+		"state":   {func(m *machine, _ *memdisk.Disk) { m.stop(); m.disk.CorruptFile("state", m.rng); m.boot() }, false},
+		"log":     {func(m *machine, _ *memdisk.Disk) { m.crash(); m.corruptLog(); m.boot() }, true},
+		"empty":   {func(m *machine, _ *memdisk.Disk) { m.reboot(memdisk.New()) }, true},
+		"old":     {func(m *machine, old *memdisk.Disk) { m.reboot(old) }, true},
+		"samples": {func(m *machine, _ *memdisk.Disk) { m.stop(); m.disk.CorruptSamples(); m.boot() }, true},
+		"running": {func(m *machine, _ *memdisk.Disk) { m.disk.CorruptSamples(); m.gives("one", now()) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, w *world) {
+				m := w.machine("a")
+				m.write(run("one", ago(2*time.Hour), now()))
+				m.steady("one", 6*time.Minute)
+				old := m.disk.Snapshot()
+				m.steady("one", 2*time.Minute)
+				c.restart(m, old)
+				m.steady("one", 2*time.Minute)
+				m.requireGives("one", now())
+				m.requireGives("one", ago(time.Hour))
+				m.requireLevel("one")
+				require.Equal(t, c.fetches, m.metric("samples_refilled_total") > 0)
+				require.Zero(t, m.metric("samples_resent_total"))
+				require.Empty(t, w.store.Gaps())
+			})
+		})
+	}
+}
+
+func (m *machine) corruptLog() {
+	files, err := m.disk.Mount(nil).List()
+	require.NoError(m.t, err)
+	m.disk.CorruptFile(files[0], m.rng)
+}
+
+func TestAnEmptyDiskTakesWritesAndServesNewPanesFirst(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(24*time.Hour), now()))
+		m.setIntercept(func(method string, call func() error) error {
+			if method == storeapi.ReadMethod {
+				time.Sleep(10 * time.Second)
+			}
+			return call()
+		})
+		m.reboot(memdisk.New())
+		m.steady("one", time.Minute)
+		require.Zero(t, w.reads(), "nothing is fetched until it is asked for")
+		require.False(t, m.gives("one", ago(20*time.Hour)))
+		require.EqualValues(t, 1, m.metric("sources_refilling"))
+		pass(11 * time.Second)
+		require.True(t, m.gives("one", now()))
+		require.False(t, m.gives("one", ago(20*time.Hour)))
+		m.steady("one", 3*time.Minute)
+		require.True(t, m.gives("one", ago(20*time.Hour)))
+		require.Zero(t, m.metric("sources_refilling"))
+	})
+}
+
+func TestHistoryFromBeforeTheAgentIsNotTakenForBlank(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.store.Write(run("one", ago(3*time.Hour), ago(time.Hour)))
+		m := w.machine("a")
+		m.steady("one", time.Minute)
+		require.False(t, m.gives("one", ago(2*time.Hour)))
+		m.requireLevel("one")
+	})
+}
+
+func TestARulerCostsOnlyItsOwnSamples(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m, ruler := w.machine("a"), w.machine("ruler")
+		const rounds = 60
+		for range rounds {
+			m.write(wide("one", 200)...)
+			pass(5 * time.Second)
+			ruler.write(point("c", "one", now(), 1, "rule", "r"))
+			pass(10 * time.Second)
+			m.write(point("c", "one", now()-1, 1))
+			require.True(t, m.gives("one", now()))
+		}
+		require.EqualValues(t, rounds, m.metric("samples_refilled_total"))
+	})
+}
+
+func TestAnAgentDeclinesASourceThatIsMostlyAnothers(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m, ruler := w.machine("a"), w.machine("ruler")
+		m.write(wide("one", 500)...)
+		ruler.write(point("c", "one", now(), 1, "rule", "r"))
+		for range 3 {
+			require.False(t, ruler.gives("one", now()))
+			pass(scrape)
+		}
+		reply, err := ruler.panes(ruler.request("one", now()))
+		require.NoError(t, err)
+		require.Equal(t, []plan.Source{"host=one"}, reply.Declined)
+		require.Zero(t, ruler.metric("samples_refilled_total"))
+	})
+}
+
+func TestEitherAgentOfAPairAnswersForBothReplicas(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.machine("a"), w.machine("b")
+		for round := range 40 {
+			if round < 20 {
+				a.write(wide("one", 100, "__replica__", "x")...)
+			}
+			pass(time.Second)
+			b.write(wide("one", 100, "__replica__", "y")...)
+			pass(scrape - time.Second)
+			a.requireGives("one", now())
+		}
+		a.requireLevel("one")
+		b.requireLevel("one")
+	})
+}
+
+func TestASourceThatTheStoreWithholdsHoldsUpNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		w.store.Write(run("theirs", ago(time.Hour), now()), run("one", ago(time.Hour), now()))
+		m.steady("one", time.Minute)
+		request := m.request("one", now())
+		request.Sources = append(request.Sources, m.request("theirs", now()).Sources...)
+		reply, err := m.panes(request)
+		require.NoError(t, err)
+		require.Equal(t, []plan.Source{"host=theirs"}, reply.Declined)
+		m.requireLevel("one")
+	})
+}
+
+func TestAWriteDuringASlowFetchIsNotMissed(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.store.Write(run("one", ago(time.Hour), now()))
+		m := w.machine("a")
+		m.steady("one", time.Minute)
+		m.setIntercept(func(method string, call func() error) error {
+			if method == storeapi.ReadMethod {
+				defer time.Sleep(10 * time.Second)
+			}
+			return call()
+		})
+		require.False(t, m.gives("one", now()))
+		pass(time.Second)
+		m.setIntercept(nil)
+		w.store.Write(point("c", "one", ago(10*time.Minute)+1, 7))
+		require.False(t, m.gives("one", now()))
+		pass(15 * time.Second)
+		m.requireGives("one", ago(9*time.Minute))
+	})
+}
+
+func TestACloneBesideItsOriginalIsJustASecondWriter(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.steady("one", 6*time.Minute)
+		clone := w.machine("a", func(clone *machine) { clone.disk = m.disk.Snapshot() })
+		for range 8 {
+			m.steady("one", scrape)
+			clone.write(point("c", "one", now(), 1, "of", "clone"))
+			require.True(t, m.gives("one", now()))
+			require.True(t, clone.gives("one", now()))
+		}
+		require.Empty(t, w.store.Gaps())
+	})
+}
+
+func TestProgressAndSizesWaitForARefill(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.steady("one", 2*time.Minute)
+		asked := m.request("one", now())
+		request := pull.ProgressRequest{Agent: "a", Cut: asked.Cut, Sources: asked.Sources}
+		measure := pull.MeasureRequest{Summaries: sums(1, 0, 0).Summaries, Sources: []plan.Source{"host=one"}}
+		want, err := m.agent.Progress(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, want.Progress, 1)
+
+		m.reboot(memdisk.New())
+		_, err = m.agent.Measure(t.Context(), measure)
+		require.True(t, wire.Is(err, wire.NotReady))
+		pass(time.Second)
+		got, err := m.agent.Progress(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, want.Progress, got.Progress)
+		sizes, err := m.agent.Measure(t.Context(), measure)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, sizes.Sizes[0].Groups())
+
+		_, err = m.agent.Progress(t.Context(), pull.ProgressRequest{Agent: "b"})
+		require.True(t, wire.Is(err, wire.Unavailable))
+	})
+}
