@@ -30,18 +30,16 @@ func TestACopiedClusterAnswersOnceItIsUp(t *testing.T) {
 }
 
 func TestReadsDoNotWaitMinutesForADeadAgentAfterALoss(t *testing.T) {
-	xfail.OnRequest(t, "after a loss, raw reads are refused for 5 minutes if an agent is dead")
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2}), time.Now().Add(-time.Minute)
 	all, store := c.writeCounted(0, "before", at)+c.writeCounted(1, "before", at), c.Nodes().Of("raw")
 	c.awaitCounted(at, all, false)
 	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
-	time.Sleep(3 * time.Second) // for some pulses
 	all += c.writeCounted(0, "after", at)
 	c.Pause(c.Agents[1].ID)
 	c.together(store, rig.Disk.Restore)
 	require.NoError(t, AwaitUntil(time.Now().Add(time.Minute), "it is answered", func() error {
-		_, err := c.askCounted("store", at, all)
+		_, _, err := c.askCounted("store", at, all)
 		return err
 	}))
 }

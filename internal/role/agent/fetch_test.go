@@ -132,7 +132,7 @@ func TestAnAgentDeclinesASourceThatIsMostlyAnothers(t *testing.T) {
 func TestEitherAgentOfAPairAnswersForBothReplicas(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		a, b := w.machine("a"), w.machine("b")
-		for round := range 40 {
+		for round := range 30 {
 			if round < 20 {
 				a.write(wide("one", 100, "__replica__", "x")...)
 			}

@@ -72,10 +72,10 @@ func (j journal) shortened(most int) journal {
 	const leastAge = 60_000
 	now := j[len(j)-1].Position.Time
 	for len(j) > most {
-		best, least := 0, math.Inf(1)
-		for i := range len(j) - 1 {
+		best, least := 1, math.Inf(1)
+		for i := 1; i < len(j)-1; i++ { // The first entry stays, since it says when the second began.
 			end := j[i+1].Position.Time
-			length := end - j[max(i-1, 0)].Position.Time
+			length := end - j[i-1].Position.Time
 			cost := float64(length) / float64(max(now-end, 0)+leastAge)
 			if cost < least {
 				best, least = i, cost

@@ -74,11 +74,14 @@ func (a *Agent) provide(ctx context.Context, q ask) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, promptPatience)
 	defer cancel()
 	err = a.fetchPromptly(ctx, q)
+	if errors.Is(err, errDeclined) { // That has cut short a read of other sources too.
+		err = a.fetchPromptly(ctx, q)
+	}
 	g, short, surveyErr := a.survey(q)
 	switch {
 	case surveyErr != nil:
 		return g, surveyErr
-	case len(short.behind) > 0 && len(g.declined) == 0:
+	case len(short.behind) > 0:
 		return g, wire.Errorf(wire.NotReady, "%v", errors.Join(errBehind, err))
 	}
 	a.mu.Lock()
@@ -87,9 +90,6 @@ func (a *Agent) provide(ctx context.Context, q ask) (grant, error) {
 		for _, source := range sources {
 			a.want(a.holdings.Sources[source], short.times)
 		}
-	}
-	for _, sources := range short.behind {
-		g.declined = append(g.declined, sources...)
 	}
 	return g, nil
 }

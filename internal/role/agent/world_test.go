@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -150,8 +151,10 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 		_ = resp.Body.Close()
 	}
 	refusal := httptest.NewRecorder()
-	wire.WriteError(refusal, wire.Errorf(wire.Unavailable, "%v", err))
-	return refusal.Result(), nil
+	refusal.Header().Set("Content-Type", "application/cbor")
+	refusal.WriteHeader(http.StatusInternalServerError)
+	failure = cbor.NewEncoder(refusal).Encode(wire.Errorf(wire.Unavailable, "%v", err))
+	return refusal.Result(), failure
 }
 
 func (m *machine) boot() {

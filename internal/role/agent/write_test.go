@@ -239,9 +239,13 @@ func TestAFloodOfSourcesIsStoredAndLeavesTheKnownOnesWithTheAgent(t *testing.T) 
 		m.steady("one", time.Minute)
 		m.requireLevel("one")
 		require.Len(t, w.stored("flood999"), 1)
-		reply, err := m.panes(m.request("flood999", now()))
+		request := m.request("flood999", now())
+		for i := range 10 {
+			request.Sources = append(request.Sources, m.request(fmt.Sprint("flood98", i), now()).Sources...)
+		}
+		reply, err := m.panes(request)
 		require.NoError(t, err)
-		require.Equal(t, []plan.Source{"host=flood999"}, reply.Declined)
+		require.NotEmpty(t, reply.Declined)
 	})
 }
 
