@@ -35,6 +35,7 @@ func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
 			t.Parallel()
 			cluster := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: c.args})
 			cluster.Write(0, c.series(0))
+			cluster.Wait() // An aggregator states its room in a round.
 			taken := 1
 			require.NoError(t, Await("a refusal", func() error {
 				for taken < 100*c.each {

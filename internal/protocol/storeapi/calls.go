@@ -121,6 +121,8 @@ type ConfirmRequest struct {
 	Cut       objectlog.Position
 	Positions []objectlog.Position
 	Copies    []Copy
+	// Room is what an aggregator has for one of the log's shards.
+	Room *header.Room `cbor:",omitempty"`
 }
 
 // Copy describes an agent's samples of one source.

@@ -1,12 +1,16 @@
 package aggregator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/test/storetest"
 )
@@ -29,4 +33,31 @@ func TestAnAggregatorTakesOnFewShardsThatAreNotItsOwn(t *testing.T) {
 	require.ErrorContains(t, serve(mostGuests), "already serves 8 shards")
 	require.NoError(t, serve(0), "a guest that it has")
 	require.NoError(t, serve(own))
+}
+
+func TestTheStoreRefusesNewSourcesThatAnAggregatorHasNoRoomFor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const ceiling = 4 << 20
+		w.memory = memory.New(ceiling)
+		w.restart()
+		w.raw.Write(sample("x", "known", w.at, 1))
+		w.round()
+
+		var flood []series.Series
+		for i := range 2000 {
+			flood = append(flood, sample("y", fmt.Sprint(i), w.at, 1))
+		}
+		appended, err := w.raw.Admin().Append(w.Context(), storeapi.Write{Series: append(flood, sample("x", "known", w.at, 2, "n", "2"))})
+		require.NoError(w, err)
+		require.NotEmpty(w, appended.Refusals)
+		require.Contains(w, fmt.Sprint(appended.Refusals[0]), "memory ceiling of self")
+		w.round()
+		require.InDelta(w, ceiling/rosterShare, w.shards[0].rosterBytes(), 2048)
+		require.EqualValues(w, 3, w.sum())
+
+		w.memory = memory.New(4 * ceiling)
+		w.restart()
+		w.round()
+		w.raw.Write(flood...)
+	})
 }

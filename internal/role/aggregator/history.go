@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 type history struct {
 	store *storeapi.Client
 	log   int
+	// room, unless nil, is stated with each call.
+	room func() *header.Room
 
 	mu          sync.Mutex
 	head        confirmed
@@ -57,11 +60,10 @@ type question struct {
 }
 
 // begin starts the history. It is called once, before any other method.
-func (h *history) begin(at objectlog.Position) confirmed {
+func (h *history) begin(at objectlog.Position) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.head = confirmed{position: at, forgottenBefore: math.MinInt64}
-	return h.head
 }
 
 func (h *history) newest() confirmed {
@@ -70,11 +72,11 @@ func (h *history) newest() confirmed {
 	return h.head
 }
 
-// endsAt reports whether nothing after a position is reflected.
+// endsAt reports whether the last call gave a position for the head, and nothing after it is reflected.
 func (h *history) endsAt(position objectlog.Position) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.head.position == position && len(h.unconfirmed) == 0 && h.lost == nil
+	return h.head.number > 0 && h.head.position == position && len(h.unconfirmed) == 0 && h.lost == nil
 }
 
 // reflect takes in a position that something has been read at. It must be called before what was read is used.
@@ -208,6 +210,9 @@ func (h *history) confirm(request storeapi.ConfirmRequest, own int) (reply store
 	// Whoever asked first, rounds wait for it.
 	ctx, cancel := context.WithTimeout(schedule.With(context.Background(), schedule.Urgent), storeTimeout)
 	defer cancel()
+	if h.room != nil {
+		request.Room = h.room()
+	}
 	reply, err = h.store.Confirm(ctx, h.log, request)
 	if err != nil {
 		return reply, h.check(err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // When many aggregators restart together, the first one back is the only one that engines can reach, and after a longer
@@ -71,4 +72,33 @@ func (a *Aggregator) share(catalog *plan.Catalog) int {
 		return (shards + aggregators - 1) / aggregators
 	}
 	return max(within(func(string) bool { return true }), within(func(region string) bool { return region == a.self.Region }))
+}
+
+// rosterShare divides the ceiling into what the sources of all shards may count.
+const rosterShare = 4
+
+// roomFor returns what a shard's sources may grow to. A flood in one shard leaves each of the others some room.
+func (a *Aggregator) roomFor(id int) *header.Room {
+	limit := a.account.Usage().Ceiling / rosterShare
+	if limit == 0 {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	left := limit
+	for _, s := range a.shards {
+		if s.id != id {
+			left -= s.rosterBytes()
+		}
+	}
+	return &header.Room{Shard: id, Bytes: max(left, limit/int64(2*max(1, len(a.shards)))), Aggregator: a.self.ID}
+}
+
+func (s *shard) rosterBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.roster == nil {
+		return 0
+	}
+	return s.roster.bytes
 }

@@ -28,7 +28,9 @@ type roster struct {
 	contributors []*contributor
 	// forgottenBefore is the time before which the log has deleted its samples.
 	forgottenBefore int64
-	pool            *pull.Pool
+	// bytes is the sum of header.SourceBytes.
+	bytes int64
+	pool  *pull.Pool
 }
 
 // extent covers the times and metrics of some samples. The zero value covers none.
@@ -125,6 +127,7 @@ func (r *roster) add(name plan.Source, span pane.Span, metrics pane.Metrics) *so
 		metrics = r.sources[n-1].metrics
 	}
 	src := &source{name: name, extent: extent{true, span, metrics}}
+	r.bytes += header.SourceBytes(name)
 	r.sources, r.byName[name] = append(r.sources, src), src
 	return src
 }
@@ -194,7 +197,9 @@ func (r *roster) forget(before int64) bool {
 	r.sources = slices.DeleteFunc(r.sources, func(src *source) bool { return src.span.To < before })
 	maps.DeleteFunc(r.byName, func(_ plan.Source, src *source) bool { return src.span.To < before })
 	hinted := map[*agent]bool{}
+	r.bytes = 0
 	for _, src := range r.sources {
+		r.bytes += header.SourceBytes(src.name)
 		for _, h := range src.hints {
 			hinted[h.agent] = true
 		}

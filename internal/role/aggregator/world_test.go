@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/durable/memdir"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -52,9 +53,11 @@ func inFirstLog(host string) string {
 type world struct {
 	*testing.T
 	*Aggregator
-	raw    *storetest.Store
-	plan   *plan.Plan
-	env    Env
+	raw  *storetest.Store
+	plan *plan.Plan
+	env  Env
+	// memory is that of the next aggregator to start.
+	memory *memory.Account
 	agents map[string]*testAgent
 	// at is a grid time shortly before the start, and cursor the engine's.
 	at     int64
@@ -92,7 +95,7 @@ func followerOf(t testing.TB, c *plan.Catalog, plans ...*plan.Plan) *catalog.Fol
 }
 
 func (w *world) restart() {
-	n := &node.Node{ID: "self", Peers: handlers{}, Transport: w, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	n := &node.Node{ID: "self", Memory: w.memory, Peers: handlers{}, Transport: w, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	w.Aggregator = New(n, w.env, Config{Memory: units.GiB, Disk: units.GiB})
 }
 

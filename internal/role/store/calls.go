@@ -95,6 +95,13 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 	if err != nil {
 		return reply, err
 	}
+	if request.Room != nil && log.samples != nil {
+		err = wire.CheckCaller(ctx, wire.Identity{Role: wire.Aggregator, ID: request.Room.Aggregator})
+		if err != nil {
+			return reply, err
+		}
+		log.samples.SetRoom(*request.Room)
+	}
 	reply.Usable, err = confirmCopies(ctx, log, request)
 	applied := log.objects.Applied()
 	reply.Head, reply.Gaps = applied.Position, applied.Gaps

@@ -269,11 +269,11 @@ func (l *Log) homeOf(j *judge, writer header.Writer) home {
 	if j.home != nil {
 		return *j.home
 	}
-	minShards := max(l.config.MinShards(writer.Region), defaultMinShards)
+	minShards := l.minShards(writer.Region)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	h := l.placement.choose(writer, minShards)
-	l.placement.note(h)
+	l.placement.note(j.name, h)
 	return h
 }
 

@@ -34,6 +34,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // Config tunes a Log. A zero field means its default.
@@ -101,6 +102,7 @@ type Log struct {
 	queuedBytes int64
 	judges      map[plan.Source]*judge
 	placement   *placement
+	rooms       map[int]header.Room
 	// untidy has the sources with segments to merge.
 	untidy map[plan.Source]bool
 	// unsavedBytes is the size of the records since the last roll-up. rollUps counts those since the last cut.
@@ -165,6 +167,7 @@ func (l *Log) begin(s *state) {
 	// An import whose record is not in the log by now has failed.
 	s.Staged = nil
 	l.placement = newPlacement(l.number, l.logs, s)
+	l.rooms = map[int]header.Room{}
 	l.period = s.Cut + 1
 	for _, src := range s.sources.all() {
 		l.noteUntidy(src)

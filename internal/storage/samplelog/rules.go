@@ -19,6 +19,8 @@ type rules struct {
 	resources    *Resources
 	sourceLabels plan.SourceLabels
 	mending      bool
+	// lackOfRoom says why the writer's shard cannot take a new source, or returns "".
+	lackOfRoom func(plan.Source) string
 	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
 	// clockLead is how far the owner's is ahead of that.
 	now, clockLead int64
@@ -30,6 +32,7 @@ func (l *Log) rulesFor(w Write) *rules {
 	limits := l.limits.Load()
 	now := time.Now()
 	r := &rules{Limits: limits, resources: l.resources, sourceLabels: l.sourceLabels, mending: w.Mending, now: now.UnixMilli(), byOwner: limits.around(now), byWriter: pane.Span{To: -1}}
+	r.lackOfRoom = func(name plan.Source) string { return l.lackOfRoom(w.Writer, name) }
 	if !w.Clock.IsZero() {
 		r.byWriter = limits.around(w.Clock)
 		r.clockLead = min(max(now.Sub(w.Clock), 0), limits.Past).Milliseconds()
@@ -71,6 +74,8 @@ func (t *trial) limitOn(s *knownSeries, name labels.Labels, isNew, activates boo
 		return ""
 	case j.home == nil && !r.resources.hasRoomForSource():
 		return fmt.Sprintf("the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", j.name)
+	case j.home == nil && r.lackOfRoom(j.name) != "":
+		return r.lackOfRoom(j.name)
 	case isNew && j.counted >= r.SeriesPerSource:
 		cause = fmt.Sprintf("the source %.200q is at its series limit of %d; send fewer series, or raise the limit", j.name, r.SeriesPerSource)
 	case isNew && j.perMetric[s.metric] >= r.SeriesPerMetric:

@@ -1,6 +1,11 @@
 package samplelog
 
-import "github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+import (
+	"fmt"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
 
 const (
 	// shardWriters is how many writers have one shard as their home before another is made.
@@ -16,6 +21,8 @@ type placement struct {
 	homes map[founder]int
 	// writers counts those of each shard, by region and then by shard.
 	writers map[string]map[int]int
+	// bytes has the sum of header.SourceBytes for each shard.
+	bytes map[int]int64
 	// next is the id of the next new shard.
 	next int
 	// removals is that of the state that it was derived from.
@@ -25,12 +32,12 @@ type placement struct {
 type founder struct{ id, region string }
 
 func newPlacement(next, logs int, s *state) *placement {
-	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, next: next, removals: s.removals}
+	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, bytes: map[int]int64{}, next: next, removals: s.removals}
 	for _, shard := range s.shards {
 		p.addWriters(shard.region, shard.id, 0)
 	}
 	for _, src := range s.sources.all() {
-		p.note(src.home)
+		p.note(src.name, src.home)
 	}
 	return p
 }
@@ -62,8 +69,9 @@ func (p *placement) choose(w header.Writer, minShards int) home {
 	return chosen
 }
 
-// note takes in a home that a record has.
-func (p *placement) note(h home) {
+// note takes in a new source.
+func (p *placement) note(name plan.Source, h home) {
+	p.bytes[h.shard] += header.SourceBytes(name)
 	writers := 0
 	if _, known := p.homes[founder{h.founder, h.region}]; !known {
 		p.homes[founder{h.founder, h.region}] = h.shard
@@ -79,3 +87,28 @@ func (p *placement) addWriters(region string, shard, count int) {
 	p.writers[region][shard] += count
 	p.next = max(p.next, shard+p.logs)
 }
+
+// SetRoom limits the sources of one of the log's shards.
+func (l *Log) SetRoom(room header.Room) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.placement.bytes[room.Shard] > 0 {
+		l.rooms[room.Shard] = room
+	}
+}
+
+// lackOfRoom says why a writer's shard cannot take a new source, or returns "".
+func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) string {
+	minShards := l.minShards(writer.Region)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	shard := l.placement.choose(writer, minShards).shard
+	room, limited := l.rooms[shard]
+	if !limited || l.placement.bytes[shard]+header.SourceBytes(name) <= room.Bytes {
+		return ""
+	}
+	return fmt.Sprintf("the source %.200q is new, and the sources of shard %d have their share of the memory ceiling of %.200s; send fewer, or raise its --max-memory",
+		name, shard, room.Aggregator)
+}
+
+func (l *Log) minShards(region string) int { return max(l.config.MinShards(region), defaultMinShards) }

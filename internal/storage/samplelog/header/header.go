@@ -73,6 +73,17 @@ type Source struct {
 	Mended, MendedAt int64
 }
 
+// SourceBytes is what a source counts towards its shard's Room: about what an aggregator keeps of a live one.
+func SourceBytes(name plan.Source) int64 { return 1024 + 2*int64(len(name)) }
+
+// Room is how much a shard's aggregator can keep of its sources. The log's owner refuses new ones past that.
+// It is not stored, and a shard has no such limit until an aggregator has stated one.
+type Room struct {
+	Shard      int
+	Bytes      int64
+	Aggregator string
+}
+
 // Shard is a fixed set of one log's sources.
 type Shard struct {
 	// ID is unique in the store. Its remainder by the number of logs is the shard's log.
