@@ -47,7 +47,7 @@ func TestSeriesWithNoSourceLabelCountOnce(t *testing.T) {
 	require.Equal(t, map[string]string{"__name__": "c", "job": "dealt"}, stored[0].Metric)
 }
 
-func TestACopyOfAnAgentsFolderIsAnotherMember(t *testing.T) {
+func TestACopyOfAnAgentsFolderLosesNoSample(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, `count(c)`)}}), pastMinute()
 	steady := func(host, n string) prompb.TimeSeries {
@@ -57,8 +57,7 @@ func TestACopyOfAnAgentsFolderIsAnotherMember(t *testing.T) {
 	c.Wait()
 	original, copied, address := c.Node(c.Agents[0].ID), t.TempDir(), LoopbackAddress()+":9201"
 	require.NoError(t, original.Restart(c.Context(), syscall.SIGTERM, func() error { return original.Disk.CopyTo(rig.Disk(copied)) }))
-	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address,
-		"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", c.RawQuery)
+	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address, "--raw-url", c.RawQuery)
 	require.NoError(t, Await("the copy starts", func() error { return Ready("http://" + address) }))
 	c.Agents = append(c.Agents, c.Agents[0])
 	c.Agents[1].Write = "http://" + address + "/api/v1/write"

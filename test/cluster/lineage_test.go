@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/xfail"
@@ -47,6 +48,13 @@ func (c *Cluster) together(nodes rig.Nodes, change func(rig.Disk) error) {
 	for _, n := range nodes {
 		require.NoError(c.t, n.Kill(c.Context()))
 	}
+}
+
+func (c *Cluster) status() admin.Status {
+	c.t.Helper()
+	status, err := admin.Client{URL: c.Query[0]}.Status(c.Context())
+	require.NoError(c.t, err)
+	return status
 }
 
 func (c *Cluster) logs(id string) string {
@@ -81,12 +89,10 @@ func TestNodesDropWhatARestoredCatalogHasLost(t *testing.T) {
 	c.together(c.core(), rig.Disk.BackUp)
 	c.Write(1, constant("requests", "new", 100, at))
 	c.install("sum(requests)")
-	for _, n := range c.Nodes() {
-		require.NotContains(t, c.logs(n.ID), "dropping all that was derived", "a restart loses nothing")
-	}
+	require.Empty(t, c.status().Problems, "a restart loses nothing")
 
 	c.together(c.core(), rig.Disk.Restore)
-	// The catalog lacks this claim, and gives the lost generation's number to the next plan.
+	// The catalog lacks that install, and may give its number to the next plan.
 	c.Write(1, constant("errors", "new", 4, at.Add(-time.Hour)), constant("errors", "new", 4, at))
 	require.NoError(t, Await("a plan is installed", func() error {
 		_, err := c.Terrace("plan", "install", QueryFile(t, "sum(errors)"))
@@ -95,6 +101,57 @@ func TestNodesDropWhatARestoredCatalogHasLost(t *testing.T) {
 	c.Wait()
 	require.InDelta(t, 7, c.Value("sum(errors)", at, "summary"), 0)
 	require.InDelta(t, 4, c.Value("sum(errors)", at.Add(-time.Hour), "summary"), 0)
+}
+
+func TestARestoreServesItsOwnQueriesAndCanBeRolledForward(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(disk)")}}), pastMinute()
+	c.Write(0, constant("disk", "web", 1, at), constant("requests", "web", 500, at))
+	c.Wait()
+	restore := c.backUpStore()
+	c.install("sum(requests)")
+	restore(c.Nodes().Of("controller")...)
+	c.Wait()
+	status := c.status()
+	require.EqualValues(t, 3, status.Active, "no admin is needed")
+	require.EqualValues(t, 2, status.LostGeneration)
+	text, err := c.Terrace("status")
+	require.NoError(t, err)
+	require.Contains(t, string(text), "terrace store clear-gap "+status.Store.Logs[0].Gaps[0].ID)
+	c.run("store", "clear-gap", "--all", "--url", c.RawQuery)
+	c.Wait()
+	require.InDelta(t, 1, c.Value("sum(disk)", at, "summary"), 0)
+
+	_, err = c.Terrace("plan", "rollback")
+	require.NoError(t, err)
+	c.Wait()
+	require.InDelta(t, 500, c.Value("sum(requests)", at, "summary"), 0)
+	require.Empty(t, c.status().Problems)
+}
+
+func TestHostsWriteAndSummariesGoOnWithNoControllerAndADeadAgent(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(orders)")}, Agents: 3, Aggregators: 2}), pastMinute()
+	c.Write(0, constant("orders", "known", 1, at.Add(-time.Hour)))
+	c.Write(1, constant("orders", "dead", 10, at))
+	c.Wait()
+	shards := c.status().Shards
+	for _, id := range append(c.IDs("controller"), c.Agents[1].ID) {
+		c.Pause(id)
+	}
+	c.Write(0, constant("orders", "known", 1, at), constant("orders", "new", 100, at))
+	c.Write(2, constant("orders", "in-a-new-shard", 1000, at))
+	c.Wait()
+	require.InDelta(t, 1111, c.Value("sum(orders)", at, "summary"), 0)
+
+	require.NoError(t, c.ResumeAll())
+	require.NoError(t, Await("the new shard is listed", func() error {
+		status, err := admin.Client{URL: c.Query[0]}.Status(t.Context())
+		if err == nil && status.Shards != shards+1 {
+			err = fmt.Errorf("there are %d shards, after %d", status.Shards, shards)
+		}
+		return err
+	}))
 }
 
 func TestNodesFollowAnEmptyCoreOnlyWhenTold(t *testing.T) {
@@ -126,62 +183,55 @@ func TestNodesFollowAnEmptyCoreOnlyWhenTold(t *testing.T) {
 	}))
 }
 
-func TestACopyOfAnAgentAtTheSameURLTakesNoWrites(t *testing.T) {
+// The copy is a writer like any other, and its original's samples are only a cache.
+func TestACopyOfAnAgentAtTheSameURLLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	c, at := Start(t, rig.Config{}), pastMinute()
-	c.Write(0, constant("orders", "web", 7, at))
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(orders)")}}), pastMinute()
+	order := func(n string, value float64) prompb.TimeSeries {
+		return Series(at, at, func(time.Duration) float64 { return value }, "__name__", "orders", "host", "web", "n", n)
+	}
+	c.Write(0, order("first", 1))
 	original, copied, address := c.Node(c.Agents[0].ID), t.TempDir(), LoopbackAddress()+":9201"
 	require.NoError(t, original.Restart(c.Context(), syscall.SIGTERM, func() error { return original.Disk.CopyTo(rig.Disk(copied)) }))
-	c.Write(0, constant("later", "web", 1, at))
+	c.Write(0, order("later", 10))
+	c.Wait()
 	require.NoError(t, original.Pause())
-	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address, "--advertise", original.URL,
-		"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", c.RawQuery)
-	require.NoError(t, Await("the copy starts", func() error { return Ready("http://" + address) }))
+	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address, "--advertise", original.URL, "--raw-url", c.RawQuery)
 	c.Agents[0].Write = "http://" + address + "/api/v1/write"
-	status, text := c.sendOnce(c.Context(), 0, constant("unheard", "web", 1, at))
-	require.Equal(t, http.StatusServiceUnavailable, status)
-	require.Contains(t, text, "does not reach itself")
+	c.Write(0, order("unheard", 100))
 	require.NoError(t, original.Resume())
-	require.NoError(t, Await("the copy finds its original", func() error {
-		status, text := c.sendOnce(c.Context(), 0, constant("unheard", "web", 1, at))
-		if require.Equal(t, http.StatusServiceUnavailable, status); !strings.Contains(text, "give each its own --advertise") {
-			return errors.New(text)
-		}
-		return nil
-	}))
+	c.Wait()
+	require.InDelta(t, 111, c.Value("sum(orders)", at, "summary"), 0)
 }
 
-func TestACopyOfTheStoreTakesNoWritesAndGivesNoAnswers(t *testing.T) {
+// Each of two running copies is a valid store until a node meets both.
+func TestAnAgentThatMeetsACopyOfTheStoreMendsItAndAnswersWarn(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), pastMinute()
-	c.Write(0, constant("orders", "web", 7, at))
-	store, copied, host := c.Nodes().Of("raw")[0], t.TempDir(), LoopbackAddress()
-	require.NoError(t, store.Restart(c.Context(), syscall.SIGTERM, func() error { return store.Disk.CopyTo(rig.Disk(copied)) }))
-	c.Write(0, constant("orders", "since", 1, at))
-	Spawn(t, "raw", "--id", store.ID, "--data", copied, "--listen", host+":8500")
-	for role, port := range map[string]string{"agent": ":9201", "engine": ":9090"} {
-		Spawn(t, role, "--id", "astray-"+role, "--data", t.TempDir(), "--listen", host+port,
-			"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", "http://"+host+":8500")
+	store, copied, host, folder := c.Nodes().Of("raw")[0], t.TempDir(), LoopbackAddress(), t.TempDir()
+	startAgent := func(raw string) *rig.Child {
+		return Spawn(t, "agent", "--id", "astray", "--data", folder, "--listen", host+":9201", "--raw-url", raw)
 	}
-	named := func(text string) error {
-		if !strings.Contains(text, "give every node the same --raw-url") {
-			return errors.New(text)
+	c.Agents[0].Write = "http://" + host + ":9201/api/v1/write"
+	agent := startAgent(c.RawQuery)
+	c.Write(0, constant("orders", "web", 7, at))
+	require.NoError(t, store.Restart(c.Context(), syscall.SIGTERM, func() error { return store.Disk.CopyTo(rig.Disk(copied)) }))
+	for _, id := range c.IDs("controller") {
+		c.Pause(id)
+	}
+	require.NoError(t, agent.Stop(syscall.SIGTERM))
+	Spawn(t, "raw", "--id", store.ID, "--data", copied, "--listen", host+":8500")
+	agent = startAgent("http://" + host + ":8500")
+	c.Write(0, constant("orders", "astray", 1, at))
+	require.NoError(t, agent.Stop(syscall.SIGTERM))
+	startAgent(c.RawQuery)
+	require.NoError(t, Await("the cluster's store has the write, and warns", func() error {
+		status, response := c.Try(c.RawQuery, load.Instant("sum(orders)", at))
+		if status != http.StatusOK || response.Data.Result[0].Value.V != 8 || len(response.Warnings) == 0 {
+			return fmt.Errorf("it answers %d: %+v", status, response)
 		}
 		return nil
-	}
-	c.Agents = append(c.Agents, c.Agents[0])
-	c.Agents[1].Write = "http://" + host + ":9201/api/v1/write"
-	require.NoError(t, Await("the agent names the cause", func() error {
-		status, text := c.sendOnce(c.Context(), 1, constant("orders", "astray", 1, at))
-		require.Contains(t, []int{0, http.StatusServiceUnavailable}, status)
-		return named(text)
 	}))
-	require.NoError(t, Await("the engine names the cause", func() error {
-		status, response := c.Try("http://"+host+":9090", load.Instant("sum(orders)", at))
-		require.Equal(t, http.StatusServiceUnavailable, status)
-		return named(response.Error)
-	}))
-	require.InDelta(t, 8, c.Value("sum(orders)", at, "store"), 0)
 }
 
 func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {
@@ -224,27 +274,4 @@ func TestAnEmptiedStoreRefusesItsOwnClientsWithoutAController(t *testing.T) {
 	require.NoError(t, Await("the store starts", func() error { return Ready(c.RawQuery) }))
 	status, _ := c.Try(c.RawQuery, load.Instant("sum(orders)", at))
 	require.Equal(t, http.StatusServiceUnavailable, status)
-}
-
-func TestACopyOfTheStoreTakesNoWritesWithoutAController(t *testing.T) {
-	xfail.OnRequest(t, "while no controller answers, an agent takes a copy of the embedded store for the cluster's")
-	c, at := Start(t, rig.Config{}), pastMinute()
-	store, copied, host, folder := c.Nodes().Of("raw")[0], t.TempDir(), LoopbackAddress(), t.TempDir()
-	startAgent := func(raw string) *rig.Child {
-		return Spawn(t, "agent", "--id", "astray", "--data", folder, "--listen", host+":9201", "--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", raw)
-	}
-	c.Agents[0].Write = "http://" + host + ":9201/api/v1/write"
-	agent := startAgent(c.RawQuery)
-	c.Write(0, constant("orders", "web", 7, at))
-	require.NoError(t, store.Restart(c.Context(), syscall.SIGTERM, func() error { return store.Disk.CopyTo(rig.Disk(copied)) }))
-	require.NoError(t, agent.Stop(syscall.SIGTERM))
-	for _, id := range c.IDs("controller") {
-		c.Pause(id)
-	}
-	Spawn(t, "raw", "--id", store.ID, "--data", copied, "--listen", host+":8500")
-	startAgent("http://" + host + ":8500")
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
-		status, _ := c.sendOnce(c.Context(), 0, constant("later", "web", 1, time.Now()))
-		require.NotEqual(t, http.StatusNoContent, status)
-	}
 }

@@ -23,7 +23,7 @@ func TestARunningClusterMovesToNewCertificatesAndANewAuthority(t *testing.T) {
 	dir, urls := filepath.Join(data, "certs"), publicURLs(t, c)
 	at := time.Now().Add(-5 * time.Minute).Truncate(time.Minute)
 	hosts := 0
-	writeNewHost := func() { // which needs every role, and a majority of the replicas
+	writeNewHost := func() { // which needs every role but the controller
 		hosts++
 		c.Write(0, Steady(at, at, "__name__", "jobs", "host", fmt.Sprint("h", hosts)))
 		c.Wait()
@@ -81,9 +81,12 @@ func TestARunningClusterMovesToNewCertificatesAndANewAuthority(t *testing.T) {
 			return nil
 		}))
 	}
-	// The replica that comes back has only new links, and is needed for a majority.
+	// The controller that comes back has only new links, and is the only one left to lead.
 	require.NoError(t, c.Node("controller-0").Kill(c.Context()))
 	awaitStatus("all replicas", func(status string) bool { return !strings.Contains(status, "is not serving") })
 	c.Pause("controller-1")
+	c.Pause("controller-2")
 	writeNewHost()
+	_, err := c.Terrace("plan", "install", "--rebuild", "--certs", filepath.Join(dir, "admin"), QueryFile(t, "sum(jobs)"))
+	require.NoError(t, err)
 }

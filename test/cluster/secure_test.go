@@ -16,18 +16,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/launch"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
@@ -134,7 +137,7 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 
 	t.Log("A node speaks only for itself.")
 	for to, methods := range map[string][]string{
-		"controller-0": {admin.InstallMethod.Name, admin.InstallMethod.Name + "/forwarded", admin.DrainMethod.Name, "controller/admit", "controller/admit/forwarded", controlapi.Report.Name},
+		"controller-0": {admin.InstallMethod.Name, admin.InstallMethod.Name + "/forwarded", admin.DrainMethod.Name, controlapi.Catalog.Name, controlapi.Offer.Name, controlapi.Report.Name},
 		"agent-1":      {pull.AgentPanes.Name, pull.AgentPrepare.Name},
 		"aggregator-0": {pull.ShardPrepare.Name},
 	} {
@@ -145,42 +148,34 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 			require.True(t, wire.Is(err, wire.Denied), "%s on the public port: %v", method, err)
 		}
 	}
-	_, err = controlapi.Enrol.Call(ctx, agent, controller, controlapi.EnrolRequest{Agent: "agent-1", URL: peer("agent-0").URL})
-	require.ErrorContains(t, err, "cannot act as agent agent-1")
-	enrolled, err := controlapi.Enrol.Call(ctx, agent, controller, controlapi.EnrolRequest{Agent: "agent-0", Member: "agent-1", URL: peer("agent-0").URL})
-	require.NoError(t, err)
-	require.Equal(t, "agent-0", enrolled.Member)
 	_, err = controlapi.Report.Call(ctx, aggregator, controller, controlapi.NodeReport{Node: plan.Node{ID: "aggregator-0", Tier: plan.Engine, URL: "x"}})
 	require.True(t, wire.Is(err, wire.Denied), err)
 	_, err = pull.AgentPanes.Call(ctx, aggregator, wire.Peer{ID: "agent-1", URL: peer("agent-0").URL}, pull.PanesRequest{})
 	require.ErrorContains(t, err, "is agent agent-0, not agent agent-1")
 
-	t.Log("The raw store takes only a writer's own markers.")
-	own, err := rawclient.Dial(rawclient.Config{URL: peer("raw").URL, Secure: agentsOwn.SecureTo(wire.Raw)})
-	require.NoError(t, err)
-	stranger, err := rawclient.Dial(rawclient.Config{URL: public["raw"]})
-	require.NoError(t, err)
-	mark := func(store *rawclient.Remote, writer string) error {
-		_, err := store.Write(ctx, nil, &rawclient.Marker{Writer: writer, Position: plan.Position(time.Now().UnixMilli()), Changed: pane.Span{From: 1, To: 2}})
+	t.Log("The raw store takes writes only in the writer's own name, and the catalog only from controllers.")
+	storeAs := func(address string, client *http.Client) *storeapi.Client {
+		store, err := storeapi.NewClient(storeapi.Config{Addresses: []string{address}, HTTP: client, Patience: time.Second})
+		require.NoError(t, err)
+		return store
+	}
+	write := func(store *storeapi.Client, writer string) error {
+		sample := series.Series{Labels: labels.FromStrings("__name__", "own", "host", "b"), Samples: []series.Sample{{T: at.UnixMilli(), F: 1}}}
+		_, err := store.Append(ctx, storeapi.Write{Writer: header.Writer{ID: writer}, Series: []series.Series{sample}})
 		return err
 	}
-	require.NoError(t, mark(own, "agent-0~9"))
-	require.ErrorContains(t, mark(own, "agent-1"), "403")
-	require.ErrorContains(t, mark(own, plan.CatalogWriter), "403")
-	require.ErrorContains(t, mark(stranger, "agent-0"), "403")
+	own := storeAs(peer("raw").URL, agent.Client)
+	require.NoError(t, write(own, "agent-0"))
+	require.ErrorContains(t, write(own, "agent-1"), "cannot act as agent agent-1")
+	require.True(t, wire.Is(write(storeAs(public["raw"], http.DefaultClient), "agent-0"), wire.Denied))
+	for _, store := range []*storeapi.Client{own, storeAs(peer("raw").URL, aggregator.Client)} {
+		_, err = store.AppendCatalog(ctx, objectlog.Position{}, []byte("x"))
+		require.True(t, wire.Is(err, wire.Denied), err)
+		require.True(t, wire.Is(store.SnapshotCatalog(ctx, objectlog.Position{}, []byte("x")), wire.Denied))
+		require.True(t, wire.Is(store.ClearGap(ctx, objectlog.Gap{ID: "x"}), wire.Denied))
+	}
 	status, _ = request(t, http.DefaultClient, http.MethodPost, public["raw"]+"/api/v1/write?direct=true")
 	require.Equal(t, http.StatusForbidden, status)
-
-	t.Log("Only controllers reach the replicas' port.")
-	var layout struct{ Ports map[string]int }
-	data, err := os.ReadFile(filepath.Join(c.Config.Dir, "data", "cluster.json"))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(data, &layout))
-	members := fmt.Sprintf("https://127.0.0.1:%d/members", layout.Ports["controller-0/replica"])
-	status, _ = request(t, agent.Client, http.MethodGet, members)
-	require.Zero(t, status)
-	status, text := request(t, node.PeerClient(credential(wire.Controller, "controller-1")), http.MethodGet, members)
-	require.Equal(t, http.StatusOK, status, text)
 }
 
 func TestWebConfigGuardsWritesAndQueries(t *testing.T) {

@@ -62,11 +62,7 @@ func (f *Follower) poll(ctx context.Context, report controlapi.NodeReport) error
 }
 
 func (f *Follower) report(ctx context.Context, report controlapi.NodeReport) error {
-	store, err := f.store.StoreID(ctx)
-	if err != nil {
-		return err
-	}
-	report.Store, report.Highest = store, f.State().Highest
+	report.Highest = f.State().Highest
 	reply, err := ask(ctx, f, controlapi.Report, report)
 	if err != nil {
 		return err

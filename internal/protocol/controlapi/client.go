@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -35,6 +36,18 @@ type Client struct {
 
 	// preferred indexes the replica that answered last.
 	preferred atomic.Int64
+	store     atomic.Pointer[storeapi.Client]
+}
+
+// BelongTo has each call name the node's raw store, once it has met one. A controller of another store refuses those.
+func (c *Client) BelongTo(store *storeapi.Client) { c.store.Store(store) }
+
+func (c *Client) namingStore(ctx context.Context) context.Context {
+	store := c.store.Load()
+	if store == nil {
+		return ctx
+	}
+	return wire.WithStore(ctx, string(store.StoreID()))
 }
 
 // Ask calls a method on the controller.
@@ -44,6 +57,7 @@ func Ask[Request, Reply any](ctx context.Context, c *Client, m wire.Method[Reque
 
 // Unready returns why each controller that cannot serve cannot, by its address.
 func (c *Client) Unready(ctx context.Context) map[string]error {
+	ctx = c.namingStore(ctx)
 	failures := make([]error, len(c.URLs))
 	var calls sync.WaitGroup
 	for i, url := range c.URLs {
@@ -61,7 +75,7 @@ func (c *Client) Unready(ctx context.Context) map[string]error {
 
 // RoundTrip implements wire.Transport. It asks each replica at most once: the next when one fails or is slow.
 func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
-	wait := patienceFor(method)
+	ctx, wait := c.namingStore(ctx), patienceFor(method)
 	if len(c.URLs) == 0 {
 		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
 	}

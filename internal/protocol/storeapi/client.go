@@ -86,15 +86,8 @@ func NewClient(config Config) (*Client, error) {
 	return c, nil
 }
 
-// StoreID returns the id of the node's store. It asks a raw node only if the node has yet to meet one.
-func (c *Client) StoreID(ctx context.Context) (objectlog.StoreID, error) {
-	id := c.config.Binding.ID()
-	if id != "" {
-		return id, nil
-	}
-	layout, err := c.Layout(ctx)
-	return layout.Store, err
-}
+// StoreID returns the id of the node's store, which is empty until it has met one. Layout meets it.
+func (c *Client) StoreID() objectlog.StoreID { return c.config.Binding.ID() }
 
 // Layout returns the store's layout. Only the first call that succeeds asks a node.
 func (c *Client) Layout(ctx context.Context) (Layout, error) {

@@ -11,26 +11,25 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// checkStore refuses a node of another cluster.
-func (c *controller) checkStore(ctx context.Context, theirs objectlog.StoreID) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	own, err := c.store.StoreID(ctx)
-	if err != nil {
-		return storeError(err)
-	}
-	if theirs != own {
-		return wire.Errorf(wire.OtherStore, "the controller %s belongs to the raw store %s, and its caller to %.100s; check --controllers and --raw-url", c.self.ID, own, theirs)
-	}
-	return nil
+// ownCluster is a wire.Server that refuses the nodes of another cluster.
+type ownCluster struct{ *controller }
+
+func (o ownCluster) Serve(method string, handler wire.Handler) {
+	o.node.Peers.Serve(method, func(ctx context.Context, request []byte) ([]byte, error) {
+		own, theirs := string(o.store.StoreID()), wire.CallerStore(ctx)
+		if own != "" && theirs != "" && theirs != own {
+			return nil, wire.Errorf(wire.OtherStore, "the controller %s belongs to another cluster: its raw store is %s, and its caller's is %.100s; "+
+				"check --controllers and --raw-url, or give the nodes --replace-store=%s if theirs is gone for good", o.self.ID, own, theirs, own)
+		}
+		return handler(ctx, request)
+	})
 }
 
 // catalog answers a poll that finds nothing new from memory. It gives a follower another catalog only after the log
 // has judged the follower's position, and then from a read. So a follower never goes back, except across a gap.
 func (c *controller) catalog(ctx context.Context, r controlapi.CatalogRequest) (controlapi.CatalogReply, error) {
-	err := c.checkStore(ctx, r.Store)
-	if err != nil {
-		return controlapi.CatalogReply{}, err
+	if c.store.StoreID() == "" {
+		return controlapi.CatalogReply{}, errNoStore
 	}
 	state, err := c.stateFor(ctx, r)
 	if err != nil {
@@ -55,7 +54,7 @@ func (c *controller) stateFor(ctx context.Context, r controlapi.CatalogRequest) 
 	case trouble != nil || r.Have == state.Published():
 		return state, trouble
 	}
-	if r.Have != state.Published() && r.Have.Store == r.Store {
+	if r.Have != state.Published() && r.Have.Store == c.store.StoreID() {
 		err := c.show(ctx, r.Have)
 		if err != nil {
 			return nil, err

@@ -119,12 +119,6 @@ func (c *controller) resign(ctx context.Context) {
 // handler serves one method.
 type handler[Request, Reply any] func(context.Context, Request) (Reply, error)
 
-// forwarded is a call that one controller passes to the leader. It is not passed on again.
-type forwarded[Request any] struct {
-	Store   objectlog.StoreID
-	Request Request
-}
-
 // leaderError is the failure to reach a leader, as opposed to its answer.
 type leaderError struct{ error }
 
@@ -132,13 +126,12 @@ func (e leaderError) Unwrap() error { return e.error }
 
 // onLeader returns a handler that has the leader serve a method. It makes one attempt.
 func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], serve handler[Request, Reply]) handler[Request, Reply] {
-	forward := wire.Method[forwarded[Request], Reply]{Name: m.Name + "/forwarded"}
-	forward.Handle(c.node.Peers, func(ctx context.Context, f forwarded[Request]) (none Reply, _ error) {
-		state := c.replica.current()
-		if state.Leader() != c.self || state.Store() != f.Store {
+	forward := wire.Method[Request, Reply]{Name: m.Name + "/forwarded"} // It is not passed on again.
+	forward.Handle(ownCluster{c}, func(ctx context.Context, request Request) (none Reply, _ error) {
+		if c.replica.current().Leader() != c.self {
 			return none, wire.Errorf(notLeader, "%s does not lead", c.self.ID)
 		}
-		return serve(ctx, f.Request)
+		return serve(ctx, request)
 	})
 	return func(ctx context.Context, request Request) (none Reply, _ error) {
 		state := c.replica.current()
@@ -150,15 +143,15 @@ func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], 
 			return none, leaderError{errNoLeader}
 		}
 		// A paused leader would never answer.
-		calling, cancel := context.WithCancel(ctx)
+		calling, cancel := context.WithCancel(wire.WithStore(ctx, string(state.Store())))
 		defer cancel()
 		go func() {
 			c.replica.await(calling, func(s *rules.State) bool { return s.Leader() != leader })
 			cancel()
 		}()
-		reply, err := forward.Call(calling, c.node.Transport, wire.Peer{ID: leader.ID, URL: leader.URL}, forwarded[Request]{state.Store(), request})
+		reply, err := forward.Call(calling, c.node.Transport, wire.Peer{ID: leader.ID, URL: leader.URL}, request)
 		_, answered := errors.AsType[*wire.Error](err)
-		if err != nil && (!answered || wire.Is(err, notLeader) || wire.Is(err, wire.Unavailable)) {
+		if err != nil && (!answered || wire.Is(err, notLeader) || wire.Is(err, wire.OtherStore) || wire.Is(err, wire.Unavailable)) {
 			return none, leaderError{wire.Errorf(wire.NotReady, "the leading controller, %s, does not answer: %v", leader.ID, err)}
 		}
 		return reply, err

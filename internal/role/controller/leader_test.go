@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/test/storetest"
@@ -235,9 +236,18 @@ func TestAControllerStopsAtARecordThatItCannotRead(t *testing.T) {
 func TestNodesOfAnotherClusterAreRefused(t *testing.T) {
 	serving(t, func(c *cluster) {
 		before := c.state().Published()
-		stranger := controlapi.NodeReport{Node: plan.Node{ID: "user", URL: "x", Tier: plan.Engine}, Store: "another", Highest: 90}
-		require.ErrorContains(c, refusal(c, controlapi.Report, stranger), "check --controllers and --raw-url")
-		require.ErrorContains(c, refusal(c, controlapi.Catalog, controlapi.CatalogRequest{Store: "another"}), "check --controllers and --raw-url")
+		foreign := storetest.Start(c, store.Config{}).Admin()
+		_, err := foreign.Layout(c.Context())
+		require.NoError(c, err)
+		c.client.BelongTo(foreign)
+		for _, err := range []error{
+			refusal(c, controlapi.Report, controlapi.NodeReport{Node: plan.Node{ID: "user", URL: "x", Tier: plan.Engine}}),
+			refusal(c, controlapi.Catalog, controlapi.CatalogRequest{}),
+			refusal(c, admin.InstallMethod, summing("c")),
+			refusal(c, admin.DrainMethod, admin.DrainRequest{Node: "e0"}),
+		} {
+			require.ErrorContains(c, err, "belongs to another cluster")
+		}
 		time.Sleep(2 * time.Second)
 		require.Equal(c, before, c.state().Published())
 		require.Empty(c, c.store.Gaps())

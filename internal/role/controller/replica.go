@@ -25,6 +25,8 @@ const (
 	loadTimeout = 30 * time.Second
 )
 
+var errNoStore = wire.Errorf(wire.NotReady, "the raw store, which holds the catalog, does not answer this controller; start it, or check --raw-url")
+
 // replica is a controller's copy of the catalog's log.
 type replica struct {
 	store *storeapi.Client
@@ -63,7 +65,7 @@ func (r *replica) trouble() error {
 	case r.failure != nil:
 		return storeError(r.failure)
 	}
-	return wire.Errorf(wire.NotReady, "the raw store, which holds the catalog, does not answer this controller; start it, or check --raw-url")
+	return errNoStore
 }
 
 // storeError words a failure of the store for the controller's callers, who may try another controller.

@@ -58,8 +58,8 @@ func (r *reports) within(age time.Duration) rules.Reports {
 func (c *controller) relayReport(toLeader handler[controlapi.NodeReport, controlapi.ReportReply]) handler[controlapi.NodeReport, controlapi.ReportReply] {
 	return func(ctx context.Context, r controlapi.NodeReport) (controlapi.ReportReply, error) {
 		err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Role(r.Node.Tier), ID: r.Node.ID})
-		if err == nil {
-			err = c.checkStore(ctx, r.Store)
+		if err == nil && c.store.StoreID() == "" { // The node may be another cluster's.
+			err = errNoStore
 		}
 		if err == nil {
 			_, err = c.report(ctx, r)
