@@ -18,7 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 )
 
 // BenchmarkBesideHeavyQueries prints the times of a host's write, and of a stand-in's read of one host, while
@@ -26,7 +26,7 @@ import (
 func BenchmarkBesideHeavyQueries(b *testing.B) {
 	c, at := startTerrace(b), time.Now().Add(-15*time.Minute)
 	record(b, at.Add(-*history), at).send(b, c.WriteURLs()...)
-	store, err := rawclient.Dial(rawclient.Config{URL: c.RawQuery})
+	store, err := storeapi.NewClient(storeapi.Config{Addresses: []string{c.RawQuery}, HTTP: http.DefaultClient})
 	require.NoError(b, err)
 	heavy := "/api/v1/query?query=" + url.QueryEscape(`sum(last_over_time({host=~".+"}[3h]))`)
 
@@ -58,7 +58,7 @@ func BenchmarkBesideHeavyQueries(b *testing.B) {
 	}
 }
 
-func readHost(b *testing.B, store *rawclient.Remote, host int, at time.Time) {
+func readHost(b *testing.B, store *storeapi.Client, host int, at time.Time) {
 	q, err := store.Querier(at.Add(-10*time.Minute).UnixMilli(), at.UnixMilli())
 	require.NoError(b, err)
 	defer q.Close()

@@ -15,7 +15,7 @@ import (
 
 var (
 	hosts   = flag.Int("hosts", 20, "hosts of 1,500 series, which share up to 20 agents")
-	history = flag.Duration("history", 50*time.Minute, "how much data they have; what is over an hour old is late for Terrace, whose markers are of now")
+	history = flag.Duration("history", 50*time.Minute, "how much data they have")
 	binary  = flag.String("terrace", "", "a terrace binary to time in place of this tree's")
 )
 
