@@ -98,20 +98,20 @@ func (a *Agent) wipeSamples(cause error) (Samples, error) {
 	return a.opts.Disk.OpenSamples(a.layout.SourceLabels)
 }
 
-func (a *Agent) replay(record walRecord) {
+func (a *Agent) replay(record walRecord) error {
 	var kept []series.Series
 	for _, body := range record.Series {
 		part, err := remotewrite.Decode(body)
 		if err != nil {
-			return
+			return nil //nolint:nilerr // It counts as lost, like a torn one.
 		}
 		kept = append(kept, part...)
 	}
 	if a.hasOtherSourceLabels() {
-		a.addSamples(kept)
-		return
+		_, err := a.addSamples(kept)
+		return err
 	}
-	a.addWritten(kept, record.Receipts, func(header.Receipt) bool { return false })
+	return a.addWritten(kept, record.Receipts, func(header.Receipt) bool { return false })
 }
 
 func (a *Agent) hasOtherSourceLabels() bool {

@@ -22,8 +22,9 @@ var errNoRoom = errors.New("the agent's sources or its active series take a quar
 func (a *Agent) room() int64 { return a.opts.Account.Usage().Ceiling / roomShare }
 
 // addWritten adds to the copy the series of a write whose sources have receipts, with the beats that the logs gave them.
-// confirms is called for each receipt, under mu. The caller holds changing.
-func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) {
+// Those that find no room in memory are left to the raw store. confirms is called for each receipt, under mu.
+// The caller holds changing.
+func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) error {
 	kept = slices.DeleteFunc(slices.Concat(kept, replica.Beats(kept)), isEmpty)
 	sources, tallies := tallyBySource(a.layout.SourceLabels, kept)
 
@@ -50,7 +51,10 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 			batch = append(batch, s)
 		}
 	}
-	leftOut := a.addSamples(batch)
+	leftOut, err := a.addSamples(batch)
+	if err != nil {
+		return err
+	}
 	_, lacking := tallyBySource(a.layout.SourceLabels, leftOut)
 
 	a.mu.Lock()
@@ -61,10 +65,11 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 			h.follow(receipt)
 		}
 	}
+	return nil
 }
 
-// addSamples adds to the sample store, and returns the series that it could not take. The caller holds changing.
-func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series) {
+// addSamples adds to the sample store, and returns the series that it has no memory for. The caller holds changing.
+func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series, _ error) {
 	for i := range batch {
 		batch[i].Samples = asRead(batch[i].Samples)
 	}
@@ -85,11 +90,7 @@ func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series) {
 		a.warnOfCrowding(countSamples(leftOut))
 		return store.Add(fitting)
 	})
-	if err != nil {
-		a.metrics.uncopied.Add(float64(countSamples(batch) - countSamples(leftOut)))
-		return batch
-	}
-	return leftOut
+	return leftOut, err
 }
 
 func (a *Agent) warnOfCrowding(samples int) {

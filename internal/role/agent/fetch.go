@@ -222,7 +222,10 @@ func (f *fetch) add(batch []series.Series) error {
 	if err != nil {
 		return err
 	}
-	leftOut := f.addSamples(batch)
+	leftOut, err := f.addSamples(batch)
+	if err != nil {
+		return err
+	}
 	f.metrics.refilled.Add(float64(countSamples(batch) - countSamples(leftOut)))
 	if len(leftOut) == 0 {
 		return nil

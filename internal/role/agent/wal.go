@@ -128,7 +128,7 @@ func (w *wal) numbers() (numbers []uint64, _ error) {
 
 // replay visits the whole records of the files from a number on, oldest first. Later appends go to a new file.
 // A record that is lost breaks the chain of its sources' receipts, so its samples are fetched.
-func (w *wal) replay(from uint64, visit func(walRecord)) error {
+func (w *wal) replay(from uint64, visit func(walRecord) error) error {
 	numbers, err := w.numbers()
 	if err != nil {
 		return err
@@ -143,7 +143,10 @@ func (w *wal) replay(from uint64, visit func(walRecord)) error {
 		file, _ := w.disk.Read(walName(number))
 		records, _ := readFrames[walRecord](file)
 		for _, record := range records {
-			visit(record)
+			err := visit(record)
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -312,6 +313,9 @@ func (m *machine) gives(host string, t int64) bool {
 	require.NoError(m.t, err)
 	want := evaluator.Panes(m.t.Context(), m.store.Admin(), pull.SourcesOf(request.Sources), request.Wants)[0]
 	require.Nil(m.t, want.Err)
+	if m.request(host, t).Sources[0] != request.Sources[0] {
+		return true // Somebody has written since the cut, so either pane may have that or not.
+	}
 	if len(reply.Results[0].Blocks) == 0 {
 		reply.Results[0] = evaluator.Panes(m.t.Context(), storage.QueryableFunc(noSamples), nil, request.Wants)[0]
 	}
@@ -319,7 +323,10 @@ func (m *machine) gives(host string, t int64) bool {
 	require.NoError(m.t, err)
 	got, err := reply.Results[0].Blocks[0].MarshalBinary()
 	require.NoError(m.t, err)
-	require.Equal(m.t, wanted, got, "%s gave a pane of %s that is not the store's", m.id, host)
+	if !bytes.Equal(wanted, got) {
+		assert.Equal(m.t, m.stored(host), m.dump(m.agent, host, 0))
+		require.Failf(m.t, "wrong pane", "%s gave one of %s at %d that is not the store's", m.id, host, t)
+	}
 	return true
 }
 

@@ -145,15 +145,18 @@ func (a *Agent) keep(sent []series.Series, reply appended) error {
 	}
 
 	a.changing.MustEnter()
-	a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirms(reply, receipt) })
-	sync, err := a.wal.append(record)
+	err := a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirms(reply, receipt) })
+	var sync func() error
+	if err == nil {
+		sync, err = a.wal.append(record)
+	}
 	due := a.wal.isLarge()
 	a.changing.Leave()
 	if err == nil {
 		err = sync()
 	}
 	if err != nil {
-		err = fmt.Errorf("the agent cannot write to its disk; free some space, and retry: %w", err)
+		err = fmt.Errorf("the agent cannot write to its disk; retry, and free some space if this lasts: %w", err)
 	}
 	a.mu.Lock()
 	a.diskFailure = err
