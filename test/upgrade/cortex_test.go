@@ -143,10 +143,8 @@ func TestTheMoveFromTwoRingsOfCortex(t *testing.T) {
 		if release != peers.FirstRelease { // The first release wrote no pulses.
 			s.requireRefused("Cortex's ring 1", move...)
 		}
-		began := time.Now()
 		output, err := s.run(append(move, rings[1].dir)...)
 		require.NoError(t, err, output)
-		t.Log(time.Since(began), output)
 		require.Equal(t, files, fingerprint(t, rings[0].dir, rings[1].dir))
 
 		s.usePresentSource()

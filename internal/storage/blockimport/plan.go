@@ -93,6 +93,9 @@ type Block struct {
 	described bool
 }
 
+// Folder returns that of the server or tenant whose block it is.
+func (b Block) Folder() string { return b.origin.folder }
+
 // origin tells apart blocks that may be of different senders, though their labels are the same.
 type origin struct {
 	folder, tenant string

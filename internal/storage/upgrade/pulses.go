@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -29,8 +30,15 @@ const (
 // ringOf counts from 0, as the catalog does.
 func ringOf(stamp series.Sample) int { return max(0, int(int64(stamp.F)>>ringShift)-1) }
 
-// checkWhole returns a flaw for each part of the store that the catalog knows of, and the input lacks.
-func checkWhole(ctx context.Context, catalog oldCatalog, input *blockimport.Plan, from Folders) (flaws []flaw, _ error) {
+// ringInput is what the input has of one ring.
+type ringInput struct {
+	// pulses has the time of the newest in each folder of a server.
+	pulses []int64
+	// start is that of its oldest block.
+	start int64
+}
+
+func ringsOf(ctx context.Context, input *blockimport.Plan) (map[int]ringInput, error) {
 	pulses, err := input.NewestMarkers(ctx, pulseWriter)
 	if err != nil {
 		return nil, err
@@ -39,31 +47,43 @@ func checkWhole(ctx context.Context, catalog oldCatalog, input *blockimport.Plan
 	if err != nil {
 		return nil, err
 	}
-	for _, ring := range slices.Sorted(maps.Keys(catalog.Rings)) {
-		acknowledged := catalog.Rings[ring].Pulse
-		if acknowledged == 0 {
-			continue
-		}
-		copies := 0
-		for folder, pulse := range pulses {
-			if pulse.T >= acknowledged && ringOf(stamps[folder]) == ring {
-				copies++
-			}
-		}
-		if len(from.Cortex) == 0 && copies == 0 {
-			problem := fmt.Sprintf("the earlier store's folder lacks a write of %s, so it is an old copy, or not the cluster's store", timeText(acknowledged))
-			flaws = append(flaws, flaw{problem: problem, remedy: "give the right folders, or " + letAgentsMend, lacks: new(allUntilNow())})
-		}
-		if len(from.Cortex) > 0 && copies < cortexQuorum {
-			problem := fmt.Sprintf("only %d of the ingesters' folders of Cortex's ring %d have a write of %s", copies, ring, timeText(acknowledged))
-			flaws = append(flaws, flaw{problem: problem, remedy: "give those of all its replicas, or " + letAgentsMend, lacks: new(allUntilNow())})
+	rings := map[int]ringInput{}
+	for _, block := range input.Blocks { // The oldest is first.
+		number := ringOf(stamps[block.Folder()])
+		_, known := rings[number]
+		if !known {
+			rings[number] = ringInput{start: block.Span.From}
 		}
 	}
-	if catalog.OldestStamp != 0 && len(input.Blocks) > 0 {
-		oldest := input.Blocks[0].Span.From
-		if oldest > catalog.OldestStamp+retentionSlack.Milliseconds() {
-			problem := fmt.Sprintf("the earlier store went back to %s, and the folders begin at %s", timeText(catalog.OldestStamp), timeText(oldest))
-			flaws = append(flaws, flaw{problem: problem, remedy: "give each ring's bucket too", lacks: &pane.Span{From: catalog.OldestStamp, To: oldest}})
+	for _, server := range input.Logged {
+		number := ringOf(stamps[server.Dir])
+		ring := rings[number]
+		ring.pulses = append(ring.pulses, pulses[server.Dir].T)
+		rings[number] = ring
+	}
+	return rings, nil
+}
+
+// checkWhole returns a flaw for each part of the store that the catalog knows of, and the input lacks.
+func checkWhole(ctx context.Context, catalog oldCatalog, input *blockimport.Plan, from Folders) (flaws []flaw, _ error) {
+	rings, err := ringsOf(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range slices.Sorted(maps.Keys(catalog.Rings)) {
+		ring, acknowledged := rings[number], catalog.Rings[number].Pulse
+		copies := len(slices.DeleteFunc(ring.pulses, func(pulse int64) bool { return pulse < acknowledged }))
+		switch {
+		case acknowledged == 0:
+		case len(from.Cortex) == 0 && copies == 0:
+			problem := fmt.Sprintf("the earlier store's folder lacks a write of %s, so it is an old copy, or not the cluster's store", timeText(acknowledged))
+			flaws = append(flaws, flaw{problem: problem, remedy: "give the right folders, or " + letAgentsMend, lacks: new(allUntilNow())})
+		case len(from.Cortex) > 0 && copies < cortexQuorum:
+			problem := fmt.Sprintf("only %d of the ingesters' folders of Cortex's ring %d have a write of %s", copies, number, timeText(acknowledged))
+			flaws = append(flaws, flaw{problem: problem, remedy: "give those of all its replicas, or " + letAgentsMend, lacks: new(allUntilNow())})
+		case catalog.OldestStamp != 0 && ring.start > catalog.OldestStamp+retentionSlack.Milliseconds():
+			problem := fmt.Sprintf("the earlier store went back to %s, and the folders of ring %d begin at %s", timeText(catalog.OldestStamp), number, timeText(ring.start))
+			flaws = append(flaws, flaw{problem: problem, remedy: "give that ring's bucket too", lacks: &pane.Span{From: math.MinInt64, To: ring.start}})
 		}
 	}
 	return flaws, nil

@@ -229,10 +229,13 @@ func TestInputThatMayNotBeWholeIsRefusedOrBecomesAGap(t *testing.T) {
 		"two replicas of each ring":      {withRings(1, 1, 2, 2), ""},
 		"a ring is missing":              {withRings(1, 1, 1), "only 0 of the ingesters' folders of Cortex's ring 1"},
 		"two replicas were down":         {withRings(1, -1, -1, 2, 2, 2), "only 1 of the ingesters' folders of Cortex's ring 0"},
-		"the bucket is missing": {func(t *testing.T, c *oldCatalog) Folders {
-			c.OldestStamp = ago(30 * 24 * time.Hour)
-			return withRings(1, 1, 2, 2)(t, c)
-		}, "give each ring's bucket"},
+		"one ring's oldest blocks are missing": {func(t *testing.T, c *oldCatalog) Folders {
+			const age = 30 * 24 * time.Hour
+			c.OldestStamp = ago(age)
+			from := withRings(1, 1, 2, 2)(t, c)
+			from.Cortex = append(from.Cortex, runTSDB(t, t.TempDir(), marker(ringWriter, age, 1<<ringShift)))
+			return from
+		}, "the folders of ring 1 begin at"},
 		"a restored catalog": {func(t *testing.T, c *oldCatalog) Folders {
 			c.Catalog.Setbacks = map[int]any{0: nil}
 			return embedded(t, load("a", 0))
