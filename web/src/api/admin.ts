@@ -8,6 +8,8 @@ export type Tier = (typeof tiers)[number];
 export interface Status {
   time: number;
   leader: string;
+  /** Only the problems are known, since the controller has yet to reach the raw store. */
+  catalog_unknown?: boolean;
   active: number;
   staged: number;
   generations: Generation[];
@@ -21,7 +23,7 @@ export interface Status {
 
 export interface Generation {
   number: number;
-  state: "staged" | "active" | "retired" | "aborted";
+  state: "staged" | "active" | "retired" | "aborted" | "void";
   reason: string;
   installed: number;
   activated?: number;
@@ -117,7 +119,12 @@ const patience = 15_000;
 const get = <Reply>(route: string, signal: AbortSignal) =>
   call<Reply>(`api/terrace/v1/${route}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]) });
 
-export const getStatus = (signal: AbortSignal) => get<Status>("status", signal);
+/** Fails if the catalog is unknown. Its zeros would pass for an empty and healthy cluster. */
+export async function getStatus(signal: AbortSignal): Promise<Status> {
+  const status = await get<Status>("status", signal);
+  if (status.catalog_unknown) throw new Error(status.problems.map((p) => `${p.message}. ${p.remedy}`).join(" "));
+  return status;
+}
 
 export const getPlans = (signal: AbortSignal) => get<Plans>("plan", signal);
 

@@ -6,7 +6,7 @@ import { Problems } from "../ui/problems";
 import { numberColumn, Table, type Column } from "../ui/table";
 import { Changes } from "./changes";
 
-const stateTone = { active: "good", staged: "info", retired: "plain", aborted: "warn" } as const;
+const stateTone = { active: "good", staged: "info", retired: "plain", aborted: "warn", void: "warn" } as const;
 
 const State = ({ of }: { of: Generation }) => <Badge tone={stateTone[of.state]}>{of.state}</Badge>;
 
