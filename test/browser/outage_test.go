@@ -46,7 +46,7 @@ func TestWithNoAggregatorNothingIsKnownOfTheAgents(t *testing.T) {
 func TestAFrozenRawStoreShowsOnTheFleetPage(t *testing.T) {
 	b, c := openServing(t)
 	c.Pause("raw")
-	b.expect(section("Problems"), "The raw store does not answer")
+	b.expect(section("Problems"), "the raw store does not answer")
 }
 
 func TestALateAgentIsNotSaidToBeHarmless(t *testing.T) {
