@@ -106,6 +106,9 @@ func (c *Client) Layout(ctx context.Context) (Layout, error) {
 }
 
 func (c *Client) describe(ctx context.Context, node wire.Peer) (Layout, error) {
+	if c.config.Binding.replacement == "" {
+		ctx = wire.WithStore(ctx, string(c.StoreID()))
+	}
 	layout, err := Describe.Call(ctx, c.transport, node, wire.Empty{})
 	if err != nil {
 		return layout, err

@@ -27,11 +27,12 @@ func chargeReply(ctx context.Context, bytes int) error {
 	return memory.HoldOf(ctx).Add(replyCopies * int64(bytes))
 }
 
-func (n *Node) describe(context.Context, wire.Empty) (storeapi.Layout, error) {
+func (n *Node) describe(ctx context.Context, _ wire.Empty) (storeapi.Layout, error) {
 	k, err := n.currentKeeper()
 	if err != nil {
 		return storeapi.Layout{}, err
 	}
+	n.noteCaller(objectlog.StoreID(wire.CallerStore(ctx)), k.layout.Store)
 	return k.layout, nil
 }
 

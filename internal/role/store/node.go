@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -62,6 +63,8 @@ type Node struct {
 	metrics   *metrics
 	// client reaches all logs for users' requests.
 	client *storeapi.Client
+	// foreign is the last call from a node of another store, or nil.
+	foreign atomic.Pointer[foreignCall]
 
 	// ctx ends when the node does. Its cause is the failure, if there was one.
 	ctx     context.Context

@@ -92,6 +92,7 @@ func (n *Node) keeperOf(store objectlog.StoreID, log int) (*keeper, error) {
 	case err != nil:
 		return nil, err
 	case store != k.layout.Store:
+		n.noteCaller(store, k.layout.Store)
 		return nil, wire.Errorf(wire.OtherStore, "the caller belongs to the raw store %.40q, and %s serves the store %s; check the caller's addresses",
 			store, k.self.ID, k.layout.Store)
 	case log < objectlog.Catalog || log >= k.layout.Logs:

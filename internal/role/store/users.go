@@ -25,7 +25,7 @@ import (
 
 // serveUsers registers the Prometheus query API, Remote Read and Remote Write. Each covers all logs, whoever owns them.
 func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
-	shown := replica.View(n.client)
+	shown := n.unlessEmptied(replica.View(n.client))
 	answerer := query.New(nil, shown, n.config.Query, registry)
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, n.client.Metadata)
