@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestACopiedClusterAnswersOnceItIsUp(t *testing.T) {
