@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // These tests run a plan on the agents without the query layer, which would hide a failure by asking the raw store.
@@ -50,7 +51,10 @@ func (w *world) askAgents(ctx context.Context, m *machine, h *history, minutes i
 		return stats, results[0].Err
 	}
 	a := &query.Answer{Value: matrixOf(w.t, s, results[0].Blocks[0]), Origin: query.FromRaw, AsOf: asked.UnixMilli(), EvaluatedAt: end}
-	if err := h.check(shapes[0], r, a, asked, 0); err != nil {
+	for _, gap := range fleet.Gaps {
+		a.Annotations.Add(header.GapWarning{Gap: gap.Gap})
+	}
+	if err := h.check(shapes[0], r, a, asked, 0); err != nil && !w.t.Failed() {
 		w.t.Errorf("at %d, the agents of %s gave a wrong answer to %+v: %v", asked.UnixMilli(), m.id, r, err)
 	}
 	return stats, nil
