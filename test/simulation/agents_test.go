@@ -104,6 +104,14 @@ func (s *story) writeNow(agent, host int) {
 	s.writeOne(s.all("agent")[agent], sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
 }
 
+// writeNowEverywhere has each agent write the host of its number.
+func (s *story) writeNowEverywhere() {
+	for host := range s.all("agent") {
+		s.writeNow(host, host)
+	}
+	time.Sleep(time.Millisecond)
+}
+
 func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
 	// Each prepares for a write of host 0, and returns the agent that takes it.
 	for name, prepare := range map[string]func(*story) int{
@@ -143,17 +151,14 @@ func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
 
 func TestAQueryWaitsLittleForAPausedAgentAndALostAggregator(t *testing.T) {
 	inRegion(t, func(s *story, _ *machine) {
-		for host := range 4 {
-			s.writeNow(host, host)
-		}
 		s.meddle(func(m message) fate {
 			if m.method == pull.AgentAsk.Name {
 				return fate{delay: 80 * time.Millisecond}
 			}
 			return fate{}
 		})
-		time.Sleep(time.Millisecond)
 		for _, lost := range append(s.all("aggregator"), s.all("controller")...) {
+			s.writeNowEverywhere()
 			pause := func(paused bool) {
 				s.net.change(func() { s.net.paused[lost.id], s.net.paused["agent-1"] = paused, paused })
 			}
@@ -175,7 +180,7 @@ func TestAQueryThatLacksASourceIsRefused(t *testing.T) {
 	inRegion(t, func(s *story, _ *machine) {
 		s.writeNow(2, 2)
 		s.crash(s.all("agent")[2], s.rng)
-		s.meddle(func(m message) fate { return fate{loseRequest: standInRead(m)} })
+		s.meddle(func(m message) fate { return fate{refuse: standInRead(m)} })
 		_, err := s.askAgents(s.ctx, s.all("engine")[0], s.sent, 2)
 		require.True(s.t, wire.Is(err, wire.Unavailable), "%v", err)
 	})
@@ -183,6 +188,7 @@ func TestAQueryThatLacksASourceIsRefused(t *testing.T) {
 
 func TestAClientThatLeavesEndsItsQueryOnEveryTier(t *testing.T) {
 	inRegion(t, func(s *story, _ *machine) {
+		s.writeNowEverywhere()
 		var began, running atomic.Int64
 		for _, m := range s.all("agent") {
 			life, _, _ := s.process(m)

@@ -10,10 +10,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// No sample is written, so only the raw answer gives the wait a reason to stay for the next pane.
+// No recent sample is written, so only the raw answer gives the wait a reason to stay for the next pane.
 func TestAWaitOutlastsARawAnswer(t *testing.T) {
 	tell(t, func(s *story) {
 		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: time.Hour.Milliseconds()}})
+		s.writeOne(s.all("agent")[0], sample{0, time.Now().Add(-2 * time.Hour).Truncate(time.Minute).UnixMilli()})
 		time.Sleep(time.Minute)
 		engine := s.all("engine")[0]
 		s.pause(true, s.all("aggregator")...)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -22,7 +23,10 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 )
 
-var errReset = errors.New("connection reset")
+var (
+	errReset   = errors.New("connection reset")
+	errRefused = wire.Errorf(wire.Unavailable, "refused by the story")
+)
 
 // network carries calls. The fate of each follows from the seed, its ends, its contents and the time it was
 // sent, and never from the order in which goroutines happened to run. Each is delivered at its own nanosecond.
@@ -45,6 +49,8 @@ type network struct {
 	slow map[string]slowness
 	// script, unless nil, may meddle with each call.
 	script func(message) fate
+	// log, unless nil, gets each call as it ends.
+	log *slog.Logger
 	// trace, unless nil, gets a line for each call.
 	trace []string
 }
@@ -67,6 +73,8 @@ type fate struct {
 	delay time.Duration
 	// loseRequest and loseReply reset the connection before the call takes effect, or after.
 	loseRequest, loseReply bool
+	// refuse has the callee answer that it is unavailable.
+	refuse bool
 	// holdRequest and holdReply keep the request or the reply until they are closed.
 	holdRequest, holdReply <-chan struct{}
 	// midReply runs once the caller has the start of a reply that is sent in parts.
@@ -148,11 +156,17 @@ func (n *network) admitted(ctx context.Context, from, to string) bool {
 }
 
 // call runs serve at the far end. A request can take effect after its caller has given up or crashed, and twice.
-func (l *life) call(ctx context.Context, to, method string, body []byte, serve func(context.Context, *life) ([]byte, error)) ([]byte, error) {
+func (l *life) call(ctx context.Context, to, method string, body []byte, serve func(context.Context, *life) ([]byte, error)) (reply []byte, err error) {
 	if l.ctx.Err() != nil {
 		return nil, errReset
 	}
 	n := l.net
+	if n.log != nil {
+		began := time.Now()
+		defer func() {
+			n.log.Info("CALL", "from", l.id, "to", to, "method", method, "took", time.Since(began), "bytes", len(reply), "err", err)
+		}()
+	}
 	dice := n.dice(l.id, to, method, body)
 	type outcome struct {
 		reply []byte
@@ -164,6 +178,9 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			scripted = n.script(message{l.id, to, method, body})
 		}
 	})
+	if scripted.refuse {
+		serve = func(context.Context, *life) ([]byte, error) { return nil, errRefused }
+	}
 	stated := http.Header{}
 	schedule.Send(ctx, stated)
 	outcomes := make(chan outcome, 2)
@@ -289,6 +306,9 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		return callee.serveHTTP(request)
 	})
+	if err != nil && err.Error() == errRefused.Message {
+		return nil, err
+	}
 	if err != nil {
 		return nil, errors.Join(errReset, r.Context().Err()) // A wire.Error would pass for the node's own answer.
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 const hostsPerAgent = 6
@@ -253,7 +252,6 @@ func TestAMetricStaysSilentThroughARestartOfItsAggregator(t *testing.T) {
 		"a ruler goes on":     func(s twoRegions, m *machine) { s.send(m, s.east[0], "host:up:avg1h", time.Now(), 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			xfail.Always(t, "a new aggregator does not look for the stopped metrics of a live source whose agents all answer")
 			inTwoRegions(t, func(s twoRegions) {
 				run := func(agents []*machine, length time.Duration) {
 					for range length / (30 * time.Second) {

@@ -60,7 +60,8 @@ func TestAMeasurementNamesTheAgentThatItLeavesOut(t *testing.T) {
 	tell(t, func(s *story) {
 		s.burst(0, 0)
 		s.burst(1, 1)
-		s.slow(append(s.all("raw"), s.all("agent")[0]), slowness{most: 10 * time.Minute})
+		s.slow(s.all("agent")[:1], slowness{most: 10 * time.Minute})
+		s.delayed(10*time.Minute, standInRead)
 		planned, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.CheckMethod, admin.PlanRequest{Queries: s.someQueries(s.rng, 2)})
 		require.NoError(s.t, err)
 		require.Len(s.t, planned.Notes, 1)

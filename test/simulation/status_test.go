@@ -61,7 +61,7 @@ func TestAStoppedAgentIsLateWhileTheStoreRefusesItsSamples(t *testing.T) {
 		gone := s.all("agent")[1]
 		s.scrape(0, 1)
 		s.meddle(func(m message) fate {
-			return fate{loseRequest: standInRead(m)}
+			return fate{refuse: standInRead(m)}
 		})
 		s.crash(gone, s.rng)
 		s.scrape(0)

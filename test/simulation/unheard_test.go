@@ -56,6 +56,10 @@ func TestANewSourceInTheMiddleOfARoundIsNotMissed(t *testing.T) {
 					return fate{holdRequest: written}
 				})
 				s.writeNow(0, 2)
+				if method == storeapi.Sources.Name { // Only a new view of a shard reads its table.
+					s.restart(s.all("aggregator")[0], 0)
+					s.restart(s.all("aggregator")[1], 0)
+				}
 				select {
 				case <-asked:
 				case <-time.After(2 * time.Minute):
