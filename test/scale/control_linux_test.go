@@ -35,19 +35,11 @@ import (
 )
 
 var (
-	agents          = flag.Int("agents", 40_000, "how many agents enrol, in multiples of 400")
-	startsPerSecond = flag.Int("starts", 1600, "agents that start each second; the default is that of 40 machines")
-	claimsPerSecond = flag.Int("claims", 500, "agents that claim their source each second")
-	measuredHosts   = flag.Int("measured", 500, "hosts that are really measured, in multiples of 250; aggregators repeat their sizes")
+	agents        = flag.Int("agents", 40_000, "how many agents write, in multiples of 400")
+	measuredHosts = flag.Int("measured", 500, "hosts that are really measured, in multiples of 250; aggregators repeat their sizes")
 )
 
-func TestMain(m *testing.M) {
-	if os.Getenv(playAgents) == "" {
-		cluster.Main(m)
-	} else if err := playRegion(os.Stdin, os.Stdout); err != nil {
-		panic(err)
-	}
-}
+func TestMain(m *testing.M) { cluster.Main(m) }
 
 // measureHosts returns the dashboard's candidates as measured on each of the first hosts of the simulated fleet.
 func measureHosts(tb testing.TB, hosts int) (candidates []*plan.Summary, sizes [][]summary.Size) {
@@ -60,7 +52,7 @@ func measureHosts(tb testing.TB, hosts int) (candidates []*plan.Summary, sizes [
 	for host := range hosts {
 		measuring.Go(func() error {
 			raw := memstore.New()
-			_, err := raw.Write(tb.Context(), fleet.DefaultModel().Samples(host, host+1, now-150_000, now), nil)
+			_, err := raw.Write(tb.Context(), fleet.DefaultModel().Samples(host, host+1, now-150_000, now))
 			if err == nil {
 				sizes[host], err = evaluate.Measure(tb.Context(), raw, plan.DefaultSourceLabels(), nil, candidates, now)
 			}
@@ -90,10 +82,10 @@ func BenchmarkMergingSizes(b *testing.B) {
 	}
 }
 
-// TestTheControlPlaneOfAWholeFleet checks that nothing acknowledged is lost or misplaced, and logs what each step cost.
+// TestTheControlPlaneOfAWholeFleet checks that every agent is counted and every shard placed, and logs what each step cost.
 func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 	if os.Getenv("TERRACE_TEST_LONG") != "1" {
-		t.Skip("set TERRACE_TEST_LONG=1 to enrol 40,000 agents")
+		t.Skip("set TERRACE_TEST_LONG=1 to play 40,000 agents")
 	}
 	candidates, hosts := measureHosts(t, *measuredHosts)
 	var measured [][]summary.Size
@@ -108,14 +100,14 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 		}
 		measured = append(measured, sizes)
 	}
-	p := &players{site: newSite(t, *agents), claimed: map[plan.Source]plan.Position{}, sizes: func(rank int) []summary.Size { return measured[rank%len(measured)] }}
+	p := &players{site: newSite(t, *agents), written: map[int]int{}, late: map[int][]string{}, sizes: func(rank int) []summary.Size { return measured[rank%len(measured)] }}
 	step := func(name string, f func()) {
 		began := time.Now()
 		usage := p.usage(f)
 		calls, bytes, _ := p.followed.take()
 		seconds := time.Since(began).Seconds()
-		t.Logf("%s: %v\ncontrollers: %s\nenrolments: %s\nengines' reads: %s\nfollowers: %.0f calls and %s a second",
-			name, since(began), usage, &p.enrolments, &p.vouches, float64(len(calls))/seconds, humanize.Bytes(uint64(float64(bytes)/seconds)))
+		t.Logf("%s: %v\ncontrollers: %s\nengines' reads: %s\nfollowers: %.0f calls and %s a second",
+			name, since(began), usage, &p.refreshes, float64(len(calls))/seconds, humanize.Bytes(uint64(float64(bytes)/seconds)))
 		if t.Failed() {
 			t.FailNow()
 		}
@@ -139,7 +131,7 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 		return status
 	}
 	signalLeader := func(signal syscall.Signal) (pid int) {
-		leader := awaitStatus(func(*assert.CollectT, admin.Status) {}).Leader
+		leader := awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.NotEmpty(c, s.Leader) }).Leader
 		processes := p.processes()
 		pid = processes[slices.IndexFunc(processes, func(p rig.Process) bool { return p.ID == leader })].PID
 		require.NoError(t, syscall.Kill(pid, signal))
@@ -160,23 +152,18 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 		awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.Len(c, s.Nodes, 172) })
 	})
 
-	step("The agents start", func() { p.enrol(*startsPerSecond, false) })
-	var claiming sync.WaitGroup
-	t.Cleanup(claiming.Wait)
-	claiming.Go(func() { p.enrol(*claimsPerSecond, true) })
-	quarter := time.Duration(*agents) * time.Second / time.Duration(*claimsPerSecond) / 4
-	step("They claim their sources", func() { time.Sleep(quarter) })
-	step("They go on while the leader is stopped", func() {
+	// Each part has agents of every region.
+	part := func(n int) []seat {
+		return slices.DeleteFunc(slices.Clone(p.agents), func(s seat) bool { return s.Rank%2 != n })
+	}
+	step("Half of the agents write", func() { p.write(part(0)) })
+	step("The others write while the leader is stopped, and another takes over", func() {
+		leader := awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.NotEmpty(c, s.Leader) }).Leader
 		pid := signalLeader(syscall.SIGSTOP)
-		time.Sleep(quarter)
+		p.write(part(1))
+		awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.NotContains(c, []string{"", leader}, s.Leader) })
 		require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
 	})
-	step("They go on while the raw store takes 2.5 s", func() {
-		p.rawDelay.Store(int64(1250 * time.Millisecond))
-		time.Sleep(quarter)
-		p.rawDelay.Store(int64(rawRoundTrip / 2))
-	})
-	step("The rest claim", claiming.Wait)
 	healthy := func(c *assert.CollectT, s admin.Status) {
 		assert.Empty(c, s.Problems)
 		assert.Equal(c, admin.Tally{Agents: *agents, Sources: *agents, Late: *agents / lateEvery}, s.Fleet)
@@ -240,37 +227,28 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 	})
 	status := awaitStatus(healthy)
 	assert.Len(t, status.Generations, 1, "no failover may cause a plan")
-	p.checkRosters(status)
+	p.checkShards()
 }
 
-// checkRosters finds every acknowledged claim in one roster, and the shards spread evenly within their regions.
-func (p *players) checkRosters(status admin.Status) {
+// checkShards finds every shard of the store in the catalog, and the shards spread evenly within their regions.
+func (p *players) checkShards() {
 	client := p.client(p.engines[0], new(tally))
-	reply, err := controlapi.Ask(p.Context(), client, controlapi.Catalog, controlapi.CatalogRequest{})
+	reply, err := controlapi.Ask(p.Context(), client, controlapi.Catalog, controlapi.CatalogRequest{Current: true})
 	require.NoError(p, err)
-	listed, load := map[plan.Source]plan.Position{}, map[string]int{}
+	require.Len(p, reply.Catalog.Shards, len(p.written))
+	shards, sources := map[string]int{}, map[string]int{}
 	for _, shard := range reply.Catalog.Shards {
-		rosters, err := controlapi.Ask(p.Context(), client, controlapi.Rosters, controlapi.RostersRequest{Shards: []int{shard.ID}})
-		require.NoError(p, err)
-		for _, e := range rosters.Rosters[0].Sources {
-			_, twice := listed[e.Source]
-			require.False(p, twice, e.Source)
-			require.Len(p, e.Claims, 1, e.Source)
-			listed[e.Source] = e.Claims[0].Added
-			load[shard.Aggregators[0]]++
-		}
+		require.NotZero(p, p.written[shard.ID])
+		shards[shard.Aggregators[0]]++
+		sources[shard.Aggregators[0]] += p.written[shard.ID]
 		for _, id := range shard.Aggregators[:3] {
 			n, _ := reply.Catalog.Node(id)
 			require.Equal(p, shard.Region, n.Region, fmt.Sprint("shard ", shard.ID))
 		}
 	}
-	require.Len(p, listed, len(p.agents))
-	require.Equal(p, p.claimed, listed)
 	for _, of := range p.aggregators {
-		assert.InDelta(p, len(p.agents)/len(p.aggregators), load[of.ID], 2, of.ID)
+		assert.Equal(p, len(p.written)/len(p.aggregators), shards[of.ID], of.ID)
+		assert.InDelta(p, len(p.agents)/len(p.aggregators), sources[of.ID], 2, of.ID)
 	}
-	markers, err := p.raw(p.engines[0]).Markers(p.Context(), plan.CatalogWriter, 0)
-	require.NoError(p, err)
-	require.GreaterOrEqual(p, markers[len(markers)-1].Position, p.newest)
-	p.Logf("%d shards, %d markers", status.Shards, len(markers))
+	p.Logf("%d shards", len(p.written))
 }

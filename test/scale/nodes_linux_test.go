@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
@@ -37,12 +36,12 @@ type players struct {
 	// sizes is what each aggregator measures.
 	sizes func(rank int) []summary.Size
 
-	enrolments, vouches, followed tally
+	refreshes, followed tally
 
 	mu sync.Mutex
-	// claimed has the shard position that each acknowledged claim was made at, and newest the highest.
-	claimed map[plan.Source]plan.Position
-	newest  plan.Position
+	// written counts the sources that the store has put in each shard, and late has their agents that are late.
+	written map[int]int
+	late    map[int][]string
 }
 
 func (p *players) follow(of seat) *catalog.Follower {
@@ -74,22 +73,18 @@ func (p *players) aggregator(ctx context.Context, of seat) {
 	follower := p.follow(of)
 	follower.Run(ctx, func() controlapi.NodeReport {
 		state, report := follower.State(), controlapi.NodeReport{Node: self}
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		for _, shard := range state.Catalog.Shards {
-			if roster := state.Rosters[shard.ID]; roster != nil && shard.Aggregators[0] == of.ID {
-				said := controlapi.ShardReport{Shard: shard.ID, Agents: len(roster.Members)}
-				for _, m := range roster.Members {
-					if m.URL == lateURL {
-						said.Late = append(said.Late, m.Name)
-					}
-				}
-				report.Shards = append(report.Shards, said)
+			if len(shard.Aggregators) > 0 && shard.Aggregators[0] == of.ID {
+				report.Shards = append(report.Shards, controlapi.ShardReport{Shard: shard.ID, Agents: p.written[shard.ID], Late: p.late[shard.ID]})
 			}
 		}
 		return report
-	}, func(catalog.State) { _ = follower.FetchAhead(ctx, of.ID) })
+	}, func(catalog.State) {})
 }
 
-// engine checks at each round that the copy it is given covers every claim acknowledged before it asked.
+// engine also times a current read of the catalog each second.
 func (p *players) engine(ctx context.Context, of seat) {
 	self := plan.Node{ID: of.ID, Tier: plan.Engine, URL: of.ID, Budget: planner.DefaultEngineMemory}
 	follower := p.follow(of)
@@ -97,14 +92,9 @@ func (p *players) engine(ctx context.Context, of seat) {
 	defer rounds.Wait()
 	rounds.Go(func() {
 		for await.Sleep(ctx, time.Second) {
-			p.mu.Lock()
-			newest := p.newest
-			p.mu.Unlock()
 			began := time.Now()
-			state, _, err := follower.Vouch(ctx)
-			if p.vouches.add(time.Since(began), 0, err); err == nil {
-				assert.GreaterOrEqual(p, state.Catalog.Position, newest)
-			}
+			_, err := follower.Refresh(ctx)
+			p.refreshes.add(time.Since(began), 0, err)
 		}
 	})
 	seen := map[uint64]time.Time{}
@@ -114,7 +104,7 @@ func (p *players) engine(ctx context.Context, of seat) {
 			if seen[number].IsZero() {
 				seen[number] = time.Now()
 			}
-			g := controlapi.GenerationReport{Generation: number}
+			g := controlapi.GenerationReport{Generation: number, ID: installed.ID}
 			for _, s := range installed.Summaries {
 				if slices.Contains(s.Engines, of.ID) {
 					g.Summaries = append(g.Summaries, controlapi.SummaryReport{Key: s.Key, Ready: time.Since(seen[number]) > history})

@@ -3,14 +3,11 @@ package scale
 import (
 	"context"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,13 +22,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/launch"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
-
-const rawRoundTrip = 100 * time.Millisecond
 
 // roundTrips has the distance of each region from the controllers.
 var roundTrips = []time.Duration{20 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond}
@@ -43,8 +38,6 @@ type site struct {
 	controllers          []string
 	agents, aggregators  []seat
 	engines              []seat
-	// rawDelay is the controllers' distance from the raw store, one way.
-	rawDelay atomic.Int64
 }
 
 // seat is a node of the fleet description that the test plays.
@@ -57,11 +50,10 @@ type seat struct {
 
 func newSite(t *testing.T, agents int) *site {
 	s := &site{T: t, binary: cluster.Binary(t, "terrace"), dir: t.TempDir(), address: cluster.LoopbackAddress()}
-	s.rawDelay.Store(int64(rawRoundTrip / 2))
 	text := fmt.Sprintf(`machines:
-- {name: core, address: %s, run: {raw: 1, controller: 3}, roles: {controller: {env: {GOMAXPROCS: "4", TERRACE_RAW_URL: "https://%s"}}}}
+- {name: core, address: %s, run: {raw: 1, controller: 3}, roles: {controller: {env: {GOMAXPROCS: "4"}}}}
 - {name: "query{1..12}", run: {engine: 1}}
-`, s.address, delayLine(t, s.address+":8510", &s.rawDelay))
+`, s.address)
 	for region := range roundTrips {
 		text += fmt.Sprintf("- {name: \"mid%d-{1..20}\", region: r%[1]d, run: {aggregator: 2}}\n", region)
 		text += fmt.Sprintf("- {name: \"web%d-{1..10}\", region: r%[1]d, run: {agent: %d}}\n", region, agents/40)
@@ -108,51 +100,6 @@ func newSite(t *testing.T, agents int) *site {
 
 func since(began time.Time) time.Duration { return time.Since(began).Round(time.Millisecond) }
 
-// delayLine passes connections on, holding what goes each way for a time. It returns its address.
-func delayLine(t *testing.T, to string, delay *atomic.Int64) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	pass := func(from io.Reader, to io.WriteCloser) {
-		type chunk struct {
-			due  time.Time
-			data []byte
-		}
-		chunks := make(chan chunk, 1024)
-		defer close(chunks)
-		go func() {
-			defer to.Close()
-			for c := range chunks {
-				time.Sleep(time.Until(c.due))
-				_, _ = to.Write(c.data) // the reader of this connection sees the failure too
-			}
-		}()
-		for buffer := make([]byte, 32<<10); ; {
-			n, err := from.Read(buffer)
-			if err != nil {
-				return
-			}
-			chunks <- chunk{time.Now().Add(time.Duration(delay.Load())), slices.Clone(buffer[:n])}
-		}
-	}
-	go func() {
-		for {
-			near, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			far, err := net.Dial("tcp", to)
-			if err != nil {
-				_ = near.Close()
-				continue
-			}
-			go pass(near, far)
-			go pass(far, near)
-		}
-	}()
-	return listener.Addr().String()
-}
-
 func (s *site) credential(of seat) *certs.Credential {
 	credential, err := certs.Load(of.Certs, of.Identity)
 	assert.NoError(s, err)
@@ -172,8 +119,10 @@ func (s seat) client(credential *certs.Credential, controllers []string, receive
 	}
 }
 
-func (s *site) raw(of seat) rawclient.Store {
-	store, err := rawclient.Dial(rawclient.Config{URL: "https://" + s.address + ":8510", Secure: s.credential(of).SecureTo(wire.Raw)})
+func (s *site) rawURL() string { return "https://" + s.address + ":8510" }
+
+func (s *site) raw(of seat) *storeapi.Client {
+	store, err := storeapi.NewClient(storeapi.Config{Addresses: []string{s.rawURL()}, HTTP: node.PeerClient(s.credential(of))})
 	require.NoError(s, err)
 	return store
 }
@@ -203,7 +152,8 @@ type tally struct {
 func (t *tally) add(took time.Duration, bytes int, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.times, t.bytes = append(t.times, took), t.bytes+bytes; err != nil {
+	t.times, t.bytes = append(t.times, took), t.bytes+bytes
+	if err != nil {
 		t.failed++
 	}
 }
@@ -261,10 +211,5 @@ func (s *site) usage(f func()) string {
 	stop()
 	sampling.Wait()
 	u := roles[string(wire.Controller)]
-	var disk int64
-	if info, err := os.Stat(s.dir + "/core/controller-core-0/etcd/member/snap/db"); err == nil {
-		disk = info.Size()
-	}
-	return fmt.Sprintf("%.2f cores in all; at most %.2f cores, %s and %d files each; etcd's file %s",
-		u.Cores, u.MostCores, humanize.IBytes(u.MostPrivate), files, humanize.IBytes(uint64(disk)))
+	return fmt.Sprintf("%.2f cores in all; at most %.2f cores, %s and %d files each", u.Cores, u.MostCores, humanize.IBytes(u.MostPrivate), files)
 }
