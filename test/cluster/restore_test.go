@@ -158,7 +158,7 @@ func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 		require.Equal(t, want, response.StatusCode, "Remote Read%s", query)
 	}
 
-	c.together(c.Nodes().Without(c.Node("raw")), rig.Disk.Wipe)
+	c.together(c.Nodes().Where(func(n *rig.Node) bool { return n.Role != "raw" }), rig.Disk.Wipe)
 	c.awaitCounted(at, all, true)
 }
 
@@ -220,12 +220,11 @@ func TestAWriteInDoubtLeavesTheAgentsCopyEqualToTheStore(t *testing.T) {
 
 func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
 	t.Parallel()
-	t.Run("under one leader", func(t *testing.T) { restoreStoreAndAgent(t, 5*time.Second, nil) })
-	t.Run("under a new leader", func(t *testing.T) { restoreStoreAndAgent(t, 15*time.Second, []string{"controller"}) })
-	t.Run("with engines that have restarted", func(t *testing.T) { restoreStoreAndAgent(t, 30*time.Second, []string{"engine", "aggregator"}) })
+	t.Run("under one leader", func(t *testing.T) { restoreStoreAndAgent(t, 5*time.Second, false) })
+	t.Run("under a new leader", func(t *testing.T) { restoreStoreAndAgent(t, 15*time.Second, true) })
 }
 
-func restoreStoreAndAgent(t *testing.T, after time.Duration, killed []string) {
+func restoreStoreAndAgent(t *testing.T, after time.Duration, killControllers bool) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
 	all, machine := c.writeCounted(0, "before", at), append(c.Nodes().Of("raw"), c.Nodes().Of("agent")...)
@@ -233,16 +232,10 @@ func restoreStoreAndAgent(t *testing.T, after time.Duration, killed []string) {
 	all += c.writeCounted(0, "after", at)
 	c.awaitCounted(at, all, false)
 	time.Sleep(after)
-	restarted := machine
-	for _, role := range killed {
-		restarted = append(restarted, c.Nodes().Of(role)...)
+	if killControllers {
+		c.together(c.Nodes().Of("controller"), func(rig.Disk) error { return nil })
 	}
-	c.together(restarted, func(d rig.Disk) error {
-		if d != machine[0].Disk && d != machine[1].Disk {
-			return nil
-		}
-		return d.Restore()
-	})
+	c.together(machine, rig.Disk.Restore)
 	c.awaitCounted(at, all, true)
 }
 

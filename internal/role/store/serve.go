@@ -93,8 +93,8 @@ func (n *Node) keeperOf(store objectlog.StoreID, log int) (*keeper, error) {
 		return nil, err
 	case store != k.layout.Store:
 		n.noteCaller(store, k.layout.Store)
-		return nil, wire.Errorf(wire.OtherStore, "the caller belongs to the raw store %.40q, and %s serves the store %s; check the caller's addresses",
-			store, k.self.ID, k.layout.Store)
+		return nil, wire.Errorf(wire.OtherStore, "the caller belongs to the raw store %.40q, and %s serves the store %s; "+
+			"check the caller's addresses, or give it --replace-store=%s if its own is gone for good", store, k.self.ID, k.layout.Store, k.layout.Store)
 	case log < objectlog.Catalog || log >= k.layout.Logs:
 		return nil, wire.Errorf(wire.Invalid, "there is no log %d: the store has %d", log, k.layout.Logs)
 	}
