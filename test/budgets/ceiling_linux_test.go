@@ -158,8 +158,6 @@ func encode(t *testing.T, series []prompb.TimeSeries) string {
 	return string(snappy.Encode(nil, message))
 }
 
-const agentIsFull = "the agent has no room for another source"
-
 // fillUp writes batches of new series until some are refused for a limit, and returns the refusal.
 func fillUp(t *testing.T, c *watched, series func(i int) prompb.TimeSeries) string {
 	const each = 2000
@@ -198,18 +196,20 @@ func TestNewSeriesCannotPassTheStoresCeiling(t *testing.T) {
 	c.Write(0, gauge(at.Add(-time.Minute), 1, "__name__", "up", "host", "h"))
 	require.Contains(t, fillUp(t, c, func(i int) prompb.TimeSeries {
 		return gauge(at, 1, "__name__", "flood", "host", "h", "id", fmt.Sprint(i, padding))
-	}), "the raw store is at its series limit")
+	}), "the raw node is at its series limit")
 	requireKnownSeriesGoOn(t, c, at)
 }
 
-func TestNewSourcesCannotPassAnAgentsCeiling(t *testing.T) {
+// The agent fills first, and leaves further sources to the store and to stand-ins.
+func TestNewSourcesCannotPassTheCeilingOfAnAgentOrAnAggregator(t *testing.T) {
 	t.Parallel()
-	c := start(t, rig.Config{Queries: []string{cluster.QueryFile(t, "sum(up)")}, Args: []string{"--max-memory=agent=112MiB"}})
+	c := start(t, rig.Config{Queries: []string{cluster.QueryFile(t, "sum(up)")}, Args: []string{"--max-memory=agent=112MiB", "--aggregator-memory=256MiB"}})
 	at := justNow()
 	c.Write(0, gauge(at.Add(-time.Minute), 1, "__name__", "up", "host", "h"))
+	c.Wait() // An aggregator states its room in a round.
 	require.Contains(t, fillUp(t, c, func(i int) prompb.TimeSeries {
 		return gauge(at, 1, "__name__", "flood", "host", fmt.Sprintf("pod-%020d", i))
-	}), agentIsFull)
+	}), "memory ceiling of aggregator-0")
 	requireKnownSeriesGoOn(t, c, at)
 }
 

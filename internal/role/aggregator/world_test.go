@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -91,7 +92,7 @@ func followerOf(t testing.TB, c *plan.Catalog, plans ...*plan.Plan) *catalog.Fol
 	}
 	saved := statefile.File[catalog.State](filepath.Join(t.TempDir(), "catalog"))
 	require.NoError(t, saved.Save(state))
-	return catalog.NewFollower(nil, nil, saved, slog.New(slog.DiscardHandler))
+	return catalog.NewFollower(new(controlapi.Client), nil, saved, slog.New(slog.DiscardHandler))
 }
 
 func (w *world) restart() {
