@@ -155,7 +155,7 @@ func TestAnOldHolderStaysUntilTheNewOneIsReady(t *testing.T) {
 		next, old, other := s.threeEngines()
 		time.Sleep(10 * time.Minute)
 		s.meddle(func(m message) fate {
-			return fate{loseRequest: m.from == next.id && (m.method == exportMethod || m.method == pull.ShardPanes.Name)}
+			return fate{loseRequest: m.from == next.id && (m.is(exportMethod) || m.method == pull.ShardPanes.Name)}
 		})
 		s.node(next, admin.Undrain)
 		s.node(old, admin.Drain)
@@ -175,7 +175,7 @@ func TestPanesThatNoHolderSendsComeFromTheAgents(t *testing.T) {
 		t.Run(strings.TrimPrefix(lost, "engine/"), func(t *testing.T) {
 			tell(t, func(s *story) {
 				_, receiver := s.oldPanes()
-				s.meddle(func(m message) fate { return fate{loseReply: m.method == lost} })
+				s.meddle(func(m message) fate { return fate{loseReply: m.is(lost)} })
 				s.wipe(receiver)
 				time.Sleep(30 * time.Second)
 				require.NoError(s.t, receiver.engine.Started())
@@ -192,7 +192,7 @@ func TestACopyWaitsForItsSourceToHearOfARepair(t *testing.T) {
 		var deaf, copied atomic.Bool
 		deaf.Store(true)
 		s.meddle(func(m message) fate {
-			copied.CompareAndSwap(false, m.method == exportMethod)
+			copied.CompareAndSwap(false, m.is(exportMethod))
 			return fate{loseRequest: deaf.Load() && m.from == source.id && m.method == pull.ShardChanges.Name}
 		})
 		s.repair()
@@ -212,7 +212,7 @@ func TestARepairOvertakesACopy(t *testing.T) {
 		s.meddle(func(m message) fate {
 			var request struct{ Wants []pull.Want }
 			hasBurst := func(w pull.Want) bool { return w.Span.Has(s.bursts[0] - 60_000) }
-			if m.method != exportMethod || wire.Decoder.Unmarshal(m.body, &request) != nil || !slices.ContainsFunc(request.Wants, hasBurst) {
+			if !m.is(exportMethod) || wire.Decoder.Unmarshal(m.body, &request) != nil || !slices.ContainsFunc(request.Wants, hasBurst) {
 				return fate{}
 			}
 			onItsWay.Store(true)
@@ -236,7 +236,7 @@ func TestASourceRestartsFromAnOldDiskInMidCopy(t *testing.T) {
 		s.repair()
 		s.reviewBursts(s.sent, s.bursts)
 		s.meddle(func(m message) fate {
-			if m.method == exportMethod {
+			if m.is(exportMethod) {
 				return fate{delay: 8 * time.Second}
 			}
 			return fate{}

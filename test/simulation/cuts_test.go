@@ -211,6 +211,7 @@ func TestEnginesShareARoundThatFails(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second)
 		c.block([]*machine{c.merger}, c.ofRoles("agent", "raw"))
+		c.writeNowEverywhere()
 		time.Sleep(45 * time.Second)
 		now := time.Now().UnixMilli()
 		r := query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: cutLag, Origin: query.FromSummary}
@@ -282,6 +283,7 @@ func TestNoOneWayCutOfOneNodeTakesSummariesAway(t *testing.T) {
 
 // requireDatedGraphs lets summaries grow old, and requires that every engine still draws them, rightly and with their age.
 func (s *story) requireDatedGraphs() {
+	s.writeNowEverywhere()
 	time.Sleep(2 * time.Minute)
 	for _, m := range s.all("engine") {
 		r := lastHalfHour()

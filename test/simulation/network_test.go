@@ -67,6 +67,9 @@ type message struct {
 	body             []byte
 }
 
+// is reports whether the call is of a method, in any version.
+func (m message) is(method string) bool { return strings.TrimRight(m.method, "0123456789") == method }
+
 // fate is what a script does to a call. The zero value leaves it alone.
 type fate struct {
 	// delay holds the request back.

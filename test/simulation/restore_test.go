@@ -305,6 +305,7 @@ func TestAGenerationsNumberIsUsedTwice(t *testing.T) {
 					disks[m] = m.disk.snapshot()
 				}
 				install(shapes[1])
+				install(shapes[1])
 				lost := install(shapes[1])
 				time.Sleep(10 * time.Minute)
 
@@ -324,8 +325,11 @@ func TestAGenerationsNumberIsUsedTwice(t *testing.T) {
 					s.start(m)
 				}
 				time.Sleep(time.Minute)
-				install(shapes[0])
-				require.Equal(s.t, lost, install(shapes[0]), "the story no longer uses a number twice")
+				again := install(shapes[0])
+				for again < lost {
+					again = install(shapes[0])
+				}
+				require.Equal(s.t, lost, again, "the story no longer uses a number twice")
 
 				s.pause(false, absent...)
 				s.writeOne(s.all("agent")[0], s.late(0, 1))

@@ -129,6 +129,7 @@ func (s *story) wakeADormantWriter() {
 		time.Sleep(time.Minute)
 		s.burst(1, 0)
 	}
+	s.rebuild(29 * time.Hour) // The second agent fetches the past that it is asked for.
 	standInReads := s.count(standInRead, func() { s.rebuild(30 * time.Hour) })
 	require.Zero(s.t, standInReads, "the second agent is asked")
 

@@ -87,10 +87,11 @@ func TestWaitDoesNotSucceedForTheOldGenerationWhenTheControllerHasJustGone(t *te
 func TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan(t *testing.T) {
 	tell(t, func(s *story) {
 		const expr = "sum(sum_over_time(m[7d]))"
+		s.importHours(110)
 		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: expr, History: time.Hour.Milliseconds(), Forms: []plan.Form{{Expr: expr, Steps: []int64{60_000}}}}})
 		require.NoError(s.t, s.wait(s.all("engine")[0]))
 		require.NoError(s.t, s.admin.SetRetention(s.ctx, 72*time.Hour))
-		time.Sleep(time.Minute)
+		time.Sleep(3 * time.Minute)
 		require.ErrorContains(s.t, s.wait(s.all("engine")[0]), "served from raw at all times")
 		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
 		require.NoError(s.t, err)

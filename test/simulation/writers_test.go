@@ -33,6 +33,17 @@ func (s *story) importSamples(samples ...sample) {
 	s.sent.acknowledge(imported)
 }
 
+// importHours gives a host a sample for each of the last hours, and returns them oldest first.
+// Retention counts only the time that blocks cover.
+func (s *story) importHours(hours int) (hourly []sample) {
+	now := time.Now().Truncate(time.Hour)
+	for ago := hours; ago > 0; ago-- {
+		hourly = append(hourly, sample{0, now.Add(-time.Duration(ago) * time.Hour).UnixMilli()})
+	}
+	s.importSamples(hourly...)
+	return hourly
+}
+
 // The first host goes on through an agent that has none of its past. The second never writes again.
 func TestAnEmptyAgentDoesNotPassForImportedHistory(t *testing.T) {
 	tellOn(t, inBucket, func(s *story) {
@@ -137,13 +148,7 @@ func (s *story) graphOf(expr string, from, to int64, origin query.Origin) map[po
 
 func TestSummariesForgetWhatRetentionHasDeleted(t *testing.T) {
 	tell(t, func(s *story) {
-		const hours = 104
-		now := time.Now().Truncate(time.Hour).UnixMilli()
-		var hourly []sample
-		for ago := int64(hours); ago > 0; ago-- {
-			hourly = append(hourly, sample{0, now - ago*time.Hour.Milliseconds()})
-		}
-		s.importSamples(hourly...)
+		hourly := s.importHours(104)
 		s.installHistory(s.rng, 110*time.Hour)
 		require.NoError(s.t, s.wait(s.all("engine")[0]))
 		oldest := hourly[0].t
