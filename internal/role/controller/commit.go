@@ -63,10 +63,12 @@ func (c *controller) commit(ctx context.Context, propose func(*rules.State) ([]b
 // append fails with storeapi.Conflict unless the log ends where a state does.
 func (c *controller) append(ctx context.Context, state *rules.State, record []byte) error {
 	position, err := c.store.AppendCatalog(ctx, state.Position(), record)
+	c.appendFailure.Store(nil)
 	switch {
 	case wire.Is(err, storeapi.Conflict), wire.Is(err, storeapi.Lacking), wire.Is(err, storeapi.Forgotten):
 		return wire.Errorf(storeapi.Conflict, "%v", err)
 	case err != nil:
+		c.appendFailure.Store(&err)
 		return storeError(err)
 	}
 	c.metrics.commits.Inc()

@@ -58,6 +58,7 @@ func (c *controller) keepLeader(ctx context.Context) {
 			continue
 		}
 		if state.Beat() != beat {
+			c.appendFailure.Store(nil) // The log takes records.
 			beat, beatAt, silence = state.Beat(), time.Now(), vigil{}
 		}
 		leader, silent := state.Leader(), silence.look()

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -155,16 +156,18 @@ func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empt
 
 // removeAgent retires an agent that does not answer. A mistake costs nothing, since the agent's next write undoes it.
 func (c *controller) removeAgent(ctx context.Context, state *rules.State, id string) error {
-	err := c.lookAtStore(ctx, storeTimeout)
+	reading, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	writers, err := c.store.Writers(reading, math.MaxInt64)
 	if err != nil {
 		return storeError(err)
 	}
-	agent, known := c.seen.facts().census(state.Catalog()).agents[id]
+	agent, known := storeFacts{writers: writers}.census(state.Catalog()).agents[id]
 	if !known && state.HasForgotten(id) {
 		return nil
 	}
 	if !known {
-		return wire.Errorf(wire.Invalid, "no aggregator or engine has the id %.80q, and no such agent has written lately; terrace status --json lists them", id)
+		return wire.Errorf(wire.Invalid, "no aggregator or engine has the id %.80q, and no such agent has written; terrace status --json lists them", id)
 	}
 	pinging, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
