@@ -27,11 +27,14 @@ type Binding struct {
 
 // LoadBinding returns the binding that a data directory keeps. If replacement is not empty, the node moves to the store
 // with that id once it meets it.
+//
+// A damaged file counts as none, so that the node still starts. Whatever else its disk has from a store is kept with
+// positions, which name that store themselves.
 func LoadBinding(dir string, replacement objectlog.StoreID) (*Binding, error) {
 	file := statefile.File[objectlog.StoreID](filepath.Join(dir, BindingFile))
 	id, err := file.Load()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("cannot tell which raw store this node belongs to; check its settings, and then remove the file: %w", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
+		return nil, fmt.Errorf("cannot tell which raw store this node belongs to: %w", err)
 	}
 	return &Binding{file: file, replacement: replacement, id: id}, nil
 }

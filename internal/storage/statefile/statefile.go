@@ -6,6 +6,7 @@ package statefile
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 
@@ -16,6 +17,9 @@ import (
 )
 
 const magic = "TRST\x01"
+
+// ErrDamaged means that a file could be read, and has no value that this release knows.
+var ErrDamaged = errors.New("damaged, or of an unknown version")
 
 // Keeper keeps a value across restarts.
 type Keeper[T any] interface {
@@ -45,7 +49,7 @@ func (f File[T]) Load() (value T, err error) {
 	}
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
 	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != durable.Checksum(rest[4:]) {
-		return value, fmt.Errorf("%s is damaged, or of an unknown version", string(f))
+		return value, fmt.Errorf("%s is %w", string(f), ErrDamaged)
 	}
 	err = wire.Decoder.Unmarshal(rest[4:], &value)
 	return value, err

@@ -68,7 +68,16 @@ func (w *world) endLoss() {
 		graph.Source = "summary"
 		return w.allWarn(graph, true)
 	})
-	w.Must(w.allWarn(storeCount(), true))
+	for _, engine := range w.Engines() {
+		// With no plan every query has gone to the store, so an engine may be overloaded.
+		w.Await("an engine reads the store", func() error {
+			answer, err := w.Ask(engine, storeCount())
+			if err == nil {
+				assert.True(w.T, slices.ContainsFunc(answer.Warnings, trial.WarnsOfGap), "%s does not warn of the gap", engine)
+			}
+			return err
+		})
+	}
 
 	gaps := w.Gaps()
 	require.True(w.T, slices.ContainsFunc(gaps, func(gap objectlog.Gap) bool { return gap.Log != objectlog.Catalog }))
