@@ -32,6 +32,12 @@ type agent struct {
 	quiet silence
 	// wrote is the time of its newest record by the store's clock, or 0 if that is unknown.
 	wrote int64
+	// stirred is when a round last found a write of it, or first heard of it.
+	stirred time.Time
+	// idle means that it has answered long after that. Nothing is missing if it then stops.
+	idle bool
+	// served means that it has been asked for some source.
+	served bool
 	// called is when it was last asked for progress.
 	called         time.Time
 	memory, budget int64
@@ -52,7 +58,7 @@ func (a *agent) isRemoved(catalog *plan.Catalog) bool { return catalog.HasRemove
 func (r *roster) agentOf(writer header.Writer) *agent {
 	at := address{writer.ID, writer.Address}
 	if r.agents[at] == nil {
-		r.agents[at] = &agent{address: at, prepared: map[uint64]bool{}}
+		r.agents[at] = &agent{address: at, stirred: time.Now(), prepared: map[uint64]bool{}}
 	}
 	return r.agents[at]
 }

@@ -56,7 +56,7 @@ func TestAHostThatMovesIsAskedOfItsNewAgent(t *testing.T) {
 				w.round()
 				w.round()
 				require.Equal(w, []string{"next"}, w.evaluators())
-				require.Empty(w, w.late())
+				require.Equal(w, old.dead, len(w.late()) > 0)
 			})
 		})
 	}

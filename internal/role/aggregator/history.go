@@ -72,13 +72,6 @@ func (h *history) newest() confirmed {
 	return h.head
 }
 
-// endsAt reports whether the last call gave a position for the head, and nothing after it is reflected.
-func (h *history) endsAt(position objectlog.Position) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.head.number > 0 && h.head.position == position && len(h.unconfirmed) == 0 && h.lost == nil
-}
-
 // reflect takes in a position that something has been read at. It must be called before what was read is used.
 func (h *history) reflect(position objectlog.Position) {
 	h.mu.Lock()

@@ -1,9 +1,9 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -150,7 +150,7 @@ func (s *shard) postpone(errands []*errand) {
 func (s *shard) probe(ctx context.Context, agents *crowd) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, a := range s.hintedAgents() {
+	for _, a := range s.watchedAgents() {
 		every := probeEvery
 		if a.quiet.lasted(restAfter) {
 			every = restingProbeEvery
@@ -209,6 +209,7 @@ func (s *shard) askProgress(ctx context.Context, e *errand) (pull.ProgressReply,
 	e.agent.quiet.end()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	e.agent.idle = time.Since(e.agent.stirred).Milliseconds() > progressLasts
 	e.agent.memory, e.agent.budget, e.agent.process = reply.Memory, reply.Budget, reply.Process
 	return reply, nil
 }
@@ -299,15 +300,21 @@ func (s *shard) activeAgents() []*agent {
 	return agents
 }
 
-// hintedAgents returns the active agents, and the silent ones that have written lately. The caller holds the lock.
-func (s *shard) hintedAgents() []*agent {
-	since := s.now().UnixMilli() - progressLasts
-	agents := s.activeAgents()
-	for a := range maps.Values(s.roster.agents) {
-		if a.isSilent() && a.wrote > since {
+// watchedAgents returns those whose silence matters: the active ones, and those that were and have written in the last day.
+// One that stops while it is idle is left alone until it writes. The caller holds the lock.
+func (s *shard) watchedAgents() (agents []*agent) {
+	since := s.now().UnixMilli() - census.SilentFor
+	active := map[*agent]bool{}
+	for _, a := range s.activeAgents() {
+		active[a] = true
+	}
+	for _, a := range s.roster.agents {
+		wasActive := a.served && a.wrote > since && !a.idle
+		if wasActive || active[a] && (!a.idle || !a.isSilent()) {
 			agents = append(agents, a)
 		}
 	}
+	slices.SortFunc(agents, func(a, b *agent) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.url, b.url)) })
 	return agents
 }
 

@@ -176,7 +176,7 @@ func (r *roster) note(h header.Header) *source {
 	var writer *agent
 	if h.Writer.Address != "" {
 		writer = r.agentOf(h.Writer)
-		writer.wrote = h.Position.Time
+		writer.wrote, writer.stirred, writer.idle = h.Position.Time, time.Now(), false
 		src.noteWriter(writer, h.Written)
 	}
 	if isNew {
@@ -232,6 +232,9 @@ func (r *roster) regroup() {
 
 func (r *roster) newContributor(a *agent, sources []*source) *contributor {
 	c := &contributor{agent: a, sources: slices.Clone(sources), cut: r.cut, cache: r.pool.NewCache()}
+	if a != nil {
+		a.served = true
+	}
 	for _, src := range sources {
 		src.contributor = c
 		c.add(src.span, src.metrics)
