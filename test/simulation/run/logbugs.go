@@ -1,9 +1,5 @@
 package main
 
-func inLog(file, old, new string) []edit {
-	return []edit{{"internal/storage/objectlog/" + file, old, new}}
-}
-
 // logBugs each break one rule of the store's fenced log.
 var logBugs = []bug{
 	{"another's object passes for one's own repeated write", inLog("retry.go",

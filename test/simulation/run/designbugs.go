@@ -1,0 +1,79 @@
+package main
+
+import "slices"
+
+// designBugs are simpler designs that look right. Each is named for the story that breaks it.
+// docs/simulation.md lists them by subject.
+var designBugs = []bug{
+	// An agent takes its own first write for the source's.
+	{"TestAnEmptyAgentDoesNotPassForImportedHistory", inAgent("holding.go",
+		"	if receipt.Previous.IsZero() && h.Whole.IsZero() {\n", "	if h.Whole.IsZero() {\n		h.Whole = receipt.Previous\n")},
+
+	// An agent sends again only samples that are about as new as the lost record.
+	{"TestAnAgentMendsWhatOnlyItHas/a_late_sample", inAgent("holding.go",
+		"h.Owed = h.Owed.Union(e.Spans)", "h.Owed = h.Owed.Union(e.Spans.Intersect(pane.Spans{{From: e.Position.Time - 30_000, To: endOfTime}}))")},
+	// A copy has one position, up to which it is whole.
+	{"TestAnAgentMendsWhatOnlyItHas/after_a_ruler's_write", inAgent("holding.go", "if lacks(e.Position) {", "if lost && lacks(e.Position) {")},
+	// What was mended has no entry in the journal.
+	{"TestAnAgentMendsWhatOnlyItHas/twice", inAgent("mend.go", "tallies[receipt.Source].spans(), confirmed)", "tallies[receipt.Source].spans()[:0], confirmed)")},
+	// Mending is an ordinary write.
+	{"TestAnAgentMendsWhatOnlyItHas/too_old", inSamples("rules.go", "if w.Mending {", "if false {")},
+
+	// An engine keeps only its cursors.
+	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inEngine("lane.go", "l.keep(reflects...)", "")},
+	// An aggregator forgets where a stand-in has read.
+	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.reflect(view.Position)", "")},
+	// An agent's position is compared with the cut by number.
+	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("share.go",
+		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
+	// An engine takes new cursors, and keeps its panes.
+	{"TestPanesGoWithTheirCursor", inEngine("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected = map[int]*shard{}, nil })")},
+
+	// Retention reaches no pane.
+	{"TestSummariesForgetWhatRetentionHasDeleted", inEngine("ledger.go",
+		"from := max(through-l.summary.History, l.forgottenBefore+l.summary.Reach)", "from := through - l.summary.History")},
+
+	// A drill keeps the store's id.
+	{"TestAnAgentPoursNothingIntoAnotherStore/while_it_runs", inLog("restore.go", "if !options.Drill {", "if true {")},
+
+	// Each lacking position makes a gap.
+	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "return g.Cause == LostEpoch &&", "return false &&")},
+	// A gap covers the times at which the lost records were written.
+	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "min(lastGood, now) - GapBefore.Milliseconds()", "min(lastGood, now)")},
+
+	// A watcher counts silence while its own requests to the bucket fail.
+	{"TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls", inStore("takeover.go",
+		"			silentSince = time.Now()\n			continue\n", "			status = first\n")},
+
+	// A replica's write touches only its own metrics.
+	{"TestALateBatchOfAReplicaRepairsOtherMetrics", inSamples("header/header.go", "h.Written.Merge(pane.Change{Spans: h.Revised})", "h.Written")},
+
+	// A shard has no aggregator until the catalog places it.
+	{"TestHostsOfEveryLogAndANewRegionNeedNoController", in("model/plan")("shard.go", "return all[:min(len(all), ShardChoices)]", "return all[:0]")},
+
+	// An agent may read any source.
+	{"TestAnAgentsKeyOpensOnlyItsOwnSources", inStore("rights.go", "!snapshot.HasWritten(caller.ID, source)", "false")},
+	// A writer says who it is.
+	{"TestAnAgentsKeyOpensOnlyItsOwnSources", inStore("rights.go", "ID: request.Writer.ID}", "ID: caller.ID}")},
+
+	// A generation is known by its number.
+	{"TestAGenerationsNumberIsUsedTwice/an_agent", inAgent("plans.go", "g != nil && g.plan.ID == id {", "g != nil {")},
+	// A gap in the catalog leaves no trace there.
+	{"TestALostPlanIsNamedAndCanBeRolledBack", inController("rules/void.go", "c.head.LastGeneration = max(c.head.LastGeneration, number)", "")},
+	// Only the leader's own successor may lead.
+	{"TestEitherControllerCanBeLost", inController("leader.go", ", silent >= takeoverAfter:", ", silent < 0:")},
+
+	// The newest writer is asked.
+	{"TestARulerThatWritesEveryHostCostsNoStandIn", slices.Concat(
+		inAggregator("hints.go", "if src.asked != nil && !src.asked.isSilent() {", "if false {"),
+		inAggregator("hints.go", "h.metrics > best.metrics", "h.agent.wrote > best.agent.wrote"))},
+	// A source is held until its record is durable.
+	{"TestManyWritersOfOneSourceShareObjects", inSamples("append.go", "	defer l.unlockJudge(j)\n	j.catchUp(v, r)\n", `	defer l.unlockJudge(j)
+	defer func() {
+		for _, queued := range p.records {
+			_, _ = queued.pending.Wait(ctx)
+		}
+	}()
+	j.catchUp(v, r)
+`)},
+}
