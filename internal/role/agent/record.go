@@ -33,9 +33,13 @@ func appendFrame[T any](file []byte, value T) ([]byte, error) {
 	if len(body) > math.MaxInt32 {
 		return nil, fmt.Errorf("a record of %d bytes is too large", len(body))
 	}
+	return appendBody(file, body), nil
+}
+
+func appendBody(file, body []byte) []byte {
 	file = binary.LittleEndian.AppendUint32(slices.Grow(file, frameHeader+len(body)), uint32(len(body)&math.MaxInt32))
 	file = binary.LittleEndian.AppendUint32(file, durable.Checksum(body))
-	return append(file, body...), nil
+	return append(file, body...)
 }
 
 // readFrames returns the values of a file. With errDamaged it returns those before the damage.

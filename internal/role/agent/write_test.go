@@ -112,7 +112,7 @@ func TestARequestWaitsForAReceiptThatIsOnItsWay(t *testing.T) {
 			defer time.Sleep(200 * time.Millisecond)
 			return call()
 		})
-		go m.write(point("c", "one", ago(time.Second), 7))
+		go m.write(point("c", "one", ago(time.Minute), 7, "n", "late"))
 		pass(50 * time.Millisecond)
 		require.True(t, m.gives("one", now()))
 		require.Zero(t, w.store.Net.Count(storeapi.Headers.Name))

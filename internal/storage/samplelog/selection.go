@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -59,7 +60,9 @@ func (q *querier) selectTail(ctx context.Context, sorted bool, hints *storage.Se
 	}
 	sorted = sorted || len(s.selectors) > 0
 	finder := newSearch(matchers, s.span)
-	for src := range q.snapshot.candidates(matchers...) {
+	// A sum of histograms with unlike zero buckets depends on their order, which must not change from one read to the next.
+	byName := func(a, b *source) int { return cmp.Compare(a.name, b.name) }
+	for _, src := range slices.SortedFunc(q.snapshot.candidates(matchers...), byName) {
 		if ctx.Err() != nil || wanted == 0 {
 			break
 		}
@@ -97,6 +100,7 @@ func (s *selection) add(finder *search, p *part, most int) (int, error) {
 	if len(refs) == 0 {
 		return 0, nil
 	}
+	slices.Sort(refs) // as they were first written, whatever the matchers
 	s.parts = append(s.parts, partSeries{p, refs})
 	s.mu.Lock()
 	defer s.mu.Unlock()

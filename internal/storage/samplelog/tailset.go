@@ -68,11 +68,14 @@ func (t *tailSet) take() match {
 	c := t.cursors[0]
 	taken := match{c.part, c.refs[0]}
 	c.refs = c.refs[1:]
-	if len(c.refs) > 0 {
+	switch {
+	case len(c.refs) > 0:
 		c.labels = c.part.dictionary.labels(c.refs[0], &t.builder)
-	} else {
+	case t.current.selection.sorted:
 		t.cursors.Swap(0, len(t.cursors)-1)
 		t.cursors.Pop()
+	default:
+		t.cursors = t.cursors[1:]
 	}
 	if t.current.selection.sorted && len(t.cursors) > 0 {
 		heap.Fix(&t.cursors, 0)

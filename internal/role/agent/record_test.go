@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+var somePosition = objectlog.Position{RecordID: objectlog.RecordID{Seq: 7, Nonce: 8, Time: 9, Digest: 10}, Store: "s"}
+
+func sampleLog(t testing.TB) ([]walRecord, []byte) {
+	records := []walRecord{
+		{Series: [][]byte{[]byte("body")}, Receipts: []header.Receipt{{Source: "host=a", Position: somePosition}}},
+		{Series: [][]byte{[]byte("more")}, Receipts: []header.Receipt{{Source: "host=b", Previous: somePosition}}},
+	}
+	file := []byte(fileHeader)
+	for _, r := range records {
+		var err error
+		file, err = appendFrame(file, r)
+		require.NoError(t, err)
+	}
+	return records, file
+}
+
+func TestDamageNeverYieldsAWrongRecord(t *testing.T) {
+	records, file := sampleLog(t)
+	read, err := readFrames[walRecord](file)
+	require.NoError(t, err)
+	require.Equal(t, records, read)
+	for bit := range 8 * len(file) {
+		file[bit/8] ^= 1 << (bit % 8)
+		read, err := readFrames[walRecord](file)
+		require.ErrorIs(t, err, errDamaged)
+		require.Subset(t, records[:1], read)
+		file[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func FuzzReadFrames(f *testing.F) {
+	_, file := sampleLog(f)
+	f.Add(file)
+	f.Add([]byte(fileHeader + "\x00\x00\x00\x00\x00\x00\x00\x00"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		records, _ := readFrames[walRecord](file)
+		require.LessOrEqual(t, len(records)*(frameHeader+1), len(file))
+	})
+}
+
+// FuzzHoldings gives each input a right checksum, so that it reaches the decoder and what a start does with the result.
+func FuzzHoldings(f *testing.F) {
+	spans := pane.Spans{{From: 1, To: 2}}
+	note, err := seal(holdings{
+		Sources:   map[plan.Source]*holding{"host=a": {Whole: somePosition, Have: spans, Owed: spans, Journal: journal{{Position: somePosition, Spans: spans}}}},
+		Retention: retention{From: 1, Thinned: 2, Metrics: []string{"m"}},
+	})
+	require.NoError(f, err)
+	f.Add(note[len(fileHeader)+frameHeader:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		saved, err := unseal[holdings](appendBody([]byte(fileHeader), body))
+		if err != nil {
+			return
+		}
+		saved.resume(storeapi.Layout{Store: "s", Logs: 2}, 0)
+		saved.showLatest()
+		saved.expire(1 << 40)
+		for _, held := range saved.Sources {
+			require.Equal(t, len(held.Journal) > 0, held.Journal.inDoubt(), "no file can vouch for an entry")
+			held.applyVerdicts(map[objectlog.Position]bool{somePosition: false})
+		}
+		saved.newestOwed(0, 1<<40)
+	})
+}
