@@ -36,7 +36,7 @@ type setback struct {
 }
 
 // watch begins to look whether the store is silent. A request does so while it waits for the agents too: if they fail, it then
-// knows at once whether it has another way. The silence ends only a request that is reading the store.
+// knows at once whether it has another way. The silence ends only a request that is reading the store or its heads.
 func (r *rawReader) watch() {
 	if r.unwatch == nil {
 		r.unwatch = r.Watch(r.whole, func() {
