@@ -41,12 +41,28 @@ func gapsOf(heads []header.Head) (gaps []query.Gap) {
 	return gaps
 }
 
-// noteHeads takes in what weakens answers, whether or not the round then ends. The caller holds the lock.
-func (c *collector) noteHeads(heads []header.Head) {
-	open := gapsOf(heads)
+// noteGaps takes in gaps that are open. The caller holds the lock.
+func (c *collector) noteGaps(open []query.Gap) {
 	isOpen := func(gap query.Gap) bool { return slices.Contains(open, query.Gap{Gap: gap.Gap}) }
 	c.gaps = append(slices.DeleteFunc(slices.Clone(c.gaps), isOpen), open...)
+}
 
+// learnGaps brings the gaps up to date between rounds. The repair of a block gives up samples and keeps every position,
+// so a pane can have a hole that is newer than the last round.
+func (c *collector) learnGaps(ctx context.Context) error {
+	heads, err := c.readHeads(ctx)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteGaps(gapsOf(heads))
+	return nil
+}
+
+// noteHeads takes in what weakens answers, whether or not the round then ends. The caller holds the lock.
+func (c *collector) noteHeads(heads []header.Head) {
+	c.noteGaps(gapsOf(heads))
 	c.forgottenBefore = math.MinInt64
 	for _, head := range heads {
 		c.forgottenBefore = max(c.forgottenBefore, head.ForgottenBefore)
@@ -57,8 +73,8 @@ func (c *collector) noteHeads(heads []header.Head) {
 }
 
 // closeGaps notes which gaps a complete round has found cleared, and forgets those that no pane is old enough to show.
-// The caller holds the lock.
-func (c *collector) closeGaps(heads []header.Head) {
+// Only those that were known before it read the heads can be. The caller holds the lock.
+func (c *collector) closeGaps(known []query.Gap, heads []header.Head) {
 	oldest := c.asOf
 	for l := range c.ledgers {
 		oldest = l.oldest(oldest)
@@ -66,7 +82,7 @@ func (c *collector) closeGaps(heads []header.Head) {
 	open := gapsOf(heads)
 	var kept []query.Gap
 	for _, gap := range c.gaps {
-		if gap.Cleared == 0 && !slices.Contains(open, gap) {
+		if gap.Cleared == 0 && slices.Contains(known, gap) && !slices.Contains(open, gap) {
 			gap.Cleared = c.asOf
 		}
 		if gap.Cleared == 0 || oldest < gap.Cleared {

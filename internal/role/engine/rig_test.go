@@ -122,6 +122,9 @@ func (r *rig) serveShards(p *plan.Plan) {
 	})
 	sent := pull.NewRemembered(1 << 20)
 	pull.ShardPanes.Handle(server, func(ctx context.Context, request pull.ShardPanesRequest) (pull.PanesReply, error) {
+		if len(request.Floors) == 0 { // It only tests the link.
+			return pull.PanesReply{}, nil
+		}
 		floor := request.Floors[0]
 		table, err := raw.Sources(ctx, 0, storeapi.SourcesRequest{Shards: []int{floor.Shard}})
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
@@ -24,11 +25,12 @@ import (
 func (c *collector) round(ctx context.Context) error {
 	var number int
 	var sealEarly int64
+	var knownGaps []query.Gap
 	began := c.clock.now()
 	c.update(func() {
 		c.rounds++
 		c.roundBegan, c.demanded = began.UnixMilli(), false
-		number, sealEarly = c.rounds, c.sealEarly
+		number, sealEarly, knownGaps = c.rounds, c.sealEarly, c.gaps
 	})
 	through := max(began.Add(-sealDelay).UnixMilli(), sealEarly)
 	err := c.follower.Ready()
@@ -75,7 +77,7 @@ func (c *collector) round(ctx context.Context) error {
 	c.update(func() {
 		c.asOf, c.completed, c.through, c.cut = began.Add(shift).UnixMilli(), number, through, cut
 		c.record(dated{c.asOf, through, absent})
-		c.closeGaps(heads)
+		c.closeGaps(knownGaps, heads)
 		c.settle()
 		c.confirm()
 		if !c.begun {

@@ -50,15 +50,15 @@ func TestAPaneThatIsAheadOfTheCursorGoesWithItsWrite(t *testing.T) {
 			reverts := make(chan func(), 1)
 			r.write("second", 10)
 			r.before(pull.ShardPanes.Name, func() {
-				r.store.Net.SetCut("a", storetest.Host, true)
 				revert := r.store.Snapshot()
 				r.write("lost", 100)
 				reverts <- revert
 			})
 			revert := <-reverts
-			time.Sleep(time.Second)
+			time.Sleep(500 * time.Millisecond)
 			require.InDelta(t, 111, a.drawn().value, 0)
 
+			r.store.Net.SetCut("a", storetest.Host, true)
 			if restart {
 				a.stop()
 			}
@@ -146,6 +146,9 @@ func TestAGapWarnsThroughEveryEngineUntilItIsCleared(t *testing.T) {
 		r.write("lost", 100)
 		twoRounds()
 		r.isolate("c", true) // It hears of the gap only from the holder.
+		sum := r.state.Plans[1].Summaries[0]
+		view, err := c.Open(t.Context(), sum)
+		require.NoError(t, err)
 		restore()
 		restored := time.Now()
 		before := c.drawn()
@@ -153,8 +156,11 @@ func TestAGapWarnsThroughEveryEngineUntilItIsCleared(t *testing.T) {
 		require.False(t, before.asOf.After(restored))
 
 		twoRounds()
-		// The first is forwarded, and the holder's tables are read for the second.
-		requests := []query.Request{{Origin: query.FromSummary, Step: 60_000}, {Origin: query.FromSummary, Limited: true}}
+		_, err = view.Read(t.Context(), plan.Read{Summary: sum}, []int64{r.old})
+		require.NoError(t, err)
+		require.NotEmpty(t, view.(query.Gapped).Gaps(), "a read may be newer than the coverage")
+
+		requests := []query.Request{{Origin: query.FromSummary, Step: 60_000}, {Origin: query.FromSummary}}
 		expect := func(draw bool) {
 			t.Helper()
 			gaps := slices.DeleteFunc(r.store.Gaps(), func(gap objectlog.Gap) bool { return gap.Log == objectlog.Catalog })
@@ -208,6 +214,27 @@ func TestAPaneFromBeforeTheMendingWarnsOfAClearedGap(t *testing.T) {
 		twoRounds()
 		require.InDelta(t, 101, a.drawn().value, 0)
 		require.Empty(t, a.drawn().warnings)
+	})
+}
+
+// The gap takes no position away, like that of a repaired block.
+func TestAPaneWarnsOfAGapThatIsNewerThanTheLastRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		written := make(chan time.Time, 1)
+		r.write("second", 10)
+		r.before(pull.ShardPanes.Name, func() {
+			r.store.Backup()()
+			written <- time.Now()
+		})
+		gapWritten := <-written
+		time.Sleep(500 * time.Millisecond)
+		got := a.drawn()
+		require.InDelta(t, 11, got.value, 0)
+		require.False(t, got.asOf.After(gapWritten))
+		require.Len(t, got.warnings, 1)
 	})
 }
 
