@@ -99,6 +99,8 @@ func TestNodesDropWhatARestoredCatalogHasLost(t *testing.T) {
 		return err
 	}))
 	c.Wait()
+	c.run("store", "clear-gap", "--all", "--url", c.RawQuery) // A new gap refuses what is not for drawing.
+	c.Wait()
 	require.InDelta(t, 7, c.Value("sum(errors)", at, "summary"), 0)
 	require.InDelta(t, 4, c.Value("sum(errors)", at.Add(-time.Hour), "summary"), 0)
 }
@@ -264,7 +266,7 @@ func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {
 }
 
 func TestAnEmptiedStoreRefusesItsOwnClientsWithoutAController(t *testing.T) {
-	xfail.OnRequest(t, "an emptied store that no controller calls passes for a new one")
+	xfail.OnRequest(t, "an emptied store passes for a new one until some node calls it, which without a controller can take 20 s")
 	c, at := Start(t, rig.Config{}), pastMinute()
 	c.Write(0, constant("orders", "web", 7, at))
 	for _, id := range c.IDs("controller") {

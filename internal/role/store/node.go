@@ -62,7 +62,8 @@ type Node struct {
 	admission *admission
 	metrics   *metrics
 	// client reaches all logs for users' requests.
-	client *storeapi.Client
+	client  *storeapi.Client
+	started time.Time
 	// foreign is the last call from a node of another store, or nil.
 	foreign atomic.Pointer[foreignCall]
 
@@ -90,7 +91,7 @@ func Start(env Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{env: env, config: config, binding: binding, unready: errors.New("opening the store")}
+	n := &Node{started: time.Now(), env: env, config: config, binding: binding, unready: errors.New("opening the store")}
 	n.client, err = storeapi.NewClient(storeapi.Config{
 		Addresses: []string{env.Self.Address}, HTTP: env.HTTP, Binding: binding, Account: env.Account, Local: n.localView,
 	})
