@@ -15,7 +15,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // A node that has lost only some of its links still answers pings and reports, so nothing takes it for dead.
@@ -311,7 +310,6 @@ func (c *cutStory) oneOf(role string) *machine {
 }
 
 func TestAnAggregatorThatLosesLargePacketsIsPassedOver(t *testing.T) {
-	xfail.Always(t, "an engine judges an aggregator by its rounds alone, whose replies are small")
 	withCuts(t, 1, func(c *cutStory) {
 		mended := make(chan struct{})
 		defer close(mended)

@@ -3,7 +3,6 @@ package pull
 import (
 	"context"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
@@ -16,8 +15,10 @@ import (
 const (
 	// echoBytes is more than a jumbo frame.
 	echoBytes = 16 << 10
-	// echoTimeout outlasts the wait in which a wire.Watcher gives up an aggregator that is simply dead.
-	echoTimeout = 5 * time.Second
+	// echoTimeout is what a dead aggregator costs.
+	echoTimeout = leastPatience
+	// echoAfter is how long a call waits first.
+	echoAfter = time.Second
 	// echoEvery is the least time between two echoes of one aggregator.
 	echoEvery = 10 * time.Second
 )
@@ -54,7 +55,7 @@ func (r *Router) echo(ctx context.Context, peer wire.Peer) {
 	defer r.mu.Unlock()
 	was := r.links[peer.ID]
 	// When more seem choked, it is likely this node's own link that is full.
-	if was.choked == choked || choked && len(r.choked()) >= mostDoubted {
+	if was.choked == choked || choked && r.countChoked() >= mostDoubted {
 		return
 	}
 	r.links[peer.ID] = linkState{echoed: was.echoed, choked: choked}
@@ -65,26 +66,26 @@ func (r *Router) echo(ctx context.Context, peer wire.Peer) {
 	}
 }
 
-// choked needs mu.
-func (r *Router) choked() (ids []string) {
-	for id, l := range r.links {
-		if l.choked {
-			ids = append(ids, id)
+func (r *Router) isChoked(id string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.links[id].choked
+}
+
+// countChoked needs mu.
+func (r *Router) countChoked() (count int) {
+	for _, link := range r.links {
+		if link.choked {
+			count++
 		}
 	}
-	return ids
+	return count
 }
 
 // splitChoked returns the aggregators of ids whose links are clear, and the others, which it has checked again.
 func (r *Router) splitChoked(ctx context.Context, ids []string) (sound, choked []string) {
-	r.mu.Lock()
-	all := r.choked()
-	r.mu.Unlock()
-	if len(all) == 0 {
-		return ids, nil
-	}
 	for _, id := range ids {
-		if slices.Contains(all, id) {
+		if r.isChoked(id) {
 			choked = append(choked, id)
 		} else {
 			sound = append(sound, id)

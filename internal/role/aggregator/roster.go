@@ -251,17 +251,22 @@ func (c *contributor) invalidate(changed pane.Changes) {
 	}
 }
 
-// covered returns changes that stand for every sample of the shard.
+// covered returns changes that stand for every sample of the shard. The archive takes only whole windows,
+// so they also have an engine pull the start of each source's first, and of the present one.
 func (r *roster) covered() pane.Changes {
-	changes := make([]pane.Change, len(r.contributors))
-	for i, c := range r.contributors {
+	var changes []pane.Change
+	for _, c := range r.contributors {
 		spans := make([]pane.Span, len(c.sources))
-		for j, src := range c.sources {
-			spans[j] = src.span
+		for i, src := range c.sources {
+			spans[i] = fromWindowStart(src.span)
 		}
-		changes[i] = pane.Change{Spans: pane.Set(spans...), Metrics: c.metrics}
+		changes = append(changes, pane.Change{Spans: pane.Set(spans...), Metrics: c.metrics})
 	}
-	return pane.Changes{}.Merge(changes...)
+	return pane.OfAll(fromWindowStart(pane.Span{From: r.cut.Time, To: r.cut.Time})).Merge(changes...)
+}
+
+func fromWindowStart(span pane.Span) pane.Span {
+	return pane.Span{From: pane.Grid{window}.Floor(span.From-1) + 1, To: span.To}
 }
 
 // neededOf returns some sources as an agent is asked for them, in order of their names.
