@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,14 +14,17 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 var (
@@ -92,7 +96,8 @@ type life struct {
 	identity wire.Identity
 	// disk is the one that an agent runs on.
 	disk *memdisk.Disk
-	// mux has the routes of a raw node.
+	// mux has the routes of a raw node, and skew is the error of its clock.
+	skew     *atomic.Int64
 	mux      http.ServeMux
 	ctx      context.Context
 	end      context.CancelFunc
@@ -336,5 +341,21 @@ func (l *life) serveHTTP(r *http.Request) (_ []byte, err error) {
 	l.mux.ServeHTTP(recorder, r)
 	result := recorder.Result()
 	defer result.Body.Close()
-	return cbor.Marshal(response{result.StatusCode, result.Header, result.Trailer, recorder.Body.Bytes()})
+	body := recorder.Body.Bytes()
+	if skew := time.Duration(l.skew.Load()); skew != 0 && result.StatusCode == http.StatusOK && strings.HasSuffix(r.URL.Path, storeapi.Head.Name) {
+		body, err = skewHead(body, skew)
+	}
+	encoded, encodeErr := cbor.Marshal(response{result.StatusCode, result.Header, result.Trailer, body})
+	return encoded, cmp.Or(err, encodeErr)
+}
+
+// skewHead changes the time that a head states. A raw node itself takes no clock but the process's.
+func skewHead(encoded []byte, skew time.Duration) ([]byte, error) {
+	var head header.Head
+	err := wire.Decoder.Unmarshal(encoded, &head)
+	if err != nil {
+		return nil, err
+	}
+	head.Clock += skew.Milliseconds()
+	return cbor.Marshal(head)
 }
