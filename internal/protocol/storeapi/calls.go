@@ -37,6 +37,9 @@ type Envelope[Request any] struct {
 	Store   objectlog.StoreID
 	Log     int
 	Request Request
+	// Unheard says that the caller's last calls for this log have had no answer. Such a call does not keep an owner in
+	// its place, or one whose replies are lost would stay there for ever.
+	Unheard bool `cbor:",omitempty"`
 }
 
 // Method is a call of the store.

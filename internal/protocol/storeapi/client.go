@@ -194,7 +194,8 @@ func callHeld[Request, Reply any](ctx context.Context, c *Client, method Method[
 		exchange := c.beginExchange(ctx, log, owner)
 		defer exchange.end()
 		return exchange.await(held, func() error {
-			reply, err = method.Call(exchange.ctx, c.transport, owner, Envelope[Request]{layout.Store, log, request})
+			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: c.inDoubt(log)}
+			reply, err = method.Call(exchange.ctx, c.transport, owner, envelope)
 			return err
 		})
 	})

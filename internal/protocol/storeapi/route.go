@@ -57,6 +57,12 @@ func (c *Client) beginDoubt(log int) time.Time {
 	return c.doubted[log]
 }
 
+func (c *Client) inDoubt(log int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.doubted[log].IsZero()
+}
+
 func (c *Client) endDoubt(log int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -22,25 +22,25 @@ func (n *Node) serveCalls(s wire.HTTPServer) {
 	serve(n, s, storeapi.Weigh, n.weigh)
 	serve(n, s, storeapi.Share, n.share)
 
-	serve(n, s, storeapi.Confirm, at(n.anyLog, confirm))
-	serve(n, s, storeapi.Status, at(n.anyLog, n.status))
-	serve(n, s, storeapi.ClearGap, at(n.anyLog, clearGap))
+	serve(n, s, storeapi.Confirm, at(n, n.anyLog, confirm))
+	serve(n, s, storeapi.Status, at(n, n.anyLog, n.status))
+	serve(n, s, storeapi.ClearGap, at(n, n.anyLog, clearGap))
 
-	serve(n, s, storeapi.Append, at(n.sampleLog, n.append))
-	serve(n, s, storeapi.Head, at(n.sampleLog, head))
-	serve(n, s, storeapi.Headers, at(n.sampleLog, headers))
-	serve(n, s, storeapi.Sources, at(n.sampleLog, sources))
-	serve(n, s, storeapi.Writers, at(n.sampleLog, writers))
-	serve(n, s, storeapi.LookUp, at(n.sampleLog, n.lookUp))
-	serve(n, s, storeapi.Metadata, at(n.sampleLog, describeMetrics))
-	serve(n, s, storeapi.SetRetention, at(n.sampleLog, setRetention))
-	serve(n, s, storeapi.Import, at(n.sampleLog, n.importBatch))
-	serve(n, s, storeapi.RepairBlock, at(n.sampleLog, repairBlock))
+	serve(n, s, storeapi.Append, at(n, n.sampleLog, n.append))
+	serve(n, s, storeapi.Head, at(n, n.sampleLog, head))
+	serve(n, s, storeapi.Headers, at(n, n.sampleLog, headers))
+	serve(n, s, storeapi.Sources, at(n, n.sampleLog, sources))
+	serve(n, s, storeapi.Writers, at(n, n.sampleLog, writers))
+	serve(n, s, storeapi.LookUp, at(n, n.sampleLog, n.lookUp))
+	serve(n, s, storeapi.Metadata, at(n, n.sampleLog, describeMetrics))
+	serve(n, s, storeapi.SetRetention, at(n, n.sampleLog, setRetention))
+	serve(n, s, storeapi.Import, at(n, n.sampleLog, n.importBatch))
+	serve(n, s, storeapi.RepairBlock, at(n, n.sampleLog, repairBlock))
 	s.ServeOpen(storeapi.ReadMethod, n.serveRead)
 
-	serve(n, s, storeapi.AppendCatalog, at(n.catalogLog, appendCatalog))
-	serve(n, s, storeapi.FollowCatalog, at(n.catalogLog, followCatalog))
-	serve(n, s, storeapi.SnapshotCatalog, at(n.catalogLog, snapshotCatalog))
+	serve(n, s, storeapi.AppendCatalog, at(n, n.catalogLog, appendCatalog))
+	serve(n, s, storeapi.FollowCatalog, at(n, n.catalogLog, followCatalog))
+	serve(n, s, storeapi.SnapshotCatalog, at(n, n.catalogLog, snapshotCatalog))
 }
 
 type handler[Request, Reply any] = func(context.Context, storeapi.Envelope[Request]) (Reply, error)
@@ -73,6 +73,7 @@ func (n *Node) answer(method string, call func() error) error {
 
 // at returns a handler that finds the log which a request names, and passes both on.
 func at[Log, Request, Reply any](
+	n *Node,
 	find func(context.Context, objectlog.StoreID, int) (Log, error),
 	handle func(context.Context, Log, Request) (Reply, error),
 ) handler[Request, Reply] {
@@ -81,7 +82,18 @@ func at[Log, Request, Reply any](
 		if err != nil {
 			return reply, err
 		}
+		if !e.Unheard {
+			n.beat(ctx, e.Store, e.Log)
+		}
 		return handle(ctx, log, e.Request)
+	}
+}
+
+// beat has a log that this node serves show that it is alive, and that its callers hear it.
+func (n *Node) beat(ctx context.Context, store objectlog.StoreID, log int) {
+	owned, err := n.anyLog(ctx, store, log)
+	if err == nil {
+		owned.objects.Beat()
 	}
 }
 

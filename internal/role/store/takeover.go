@@ -32,7 +32,7 @@ func takeoverWait(status objectlog.Status) time.Duration {
 // watch times the silence of a log's holder, and takes the log if that lasts. It ends at the first sign of life.
 //
 // An owner writes only while it is being called, so the watcher calls it too. Silence then means that it is dead, or
-// cut off from the bucket, or that neither this node nor anyone else can reach it.
+// cut off from the bucket, or that neither this node nor anyone else hears from it.
 func (k *keeper) watch(log int, first objectlog.Status) {
 	ctx, cancel := context.WithCancel(k.ctx)
 	defer cancel()
@@ -79,11 +79,16 @@ func (k *keeper) probeAndPeek(ctx context.Context, log int) (objectlog.Status, e
 	return k.peek(log)
 }
 
-// nudge calls a node for a log. An owner then beats, and a successor takes the log. The reply tells nothing more.
+// nudge calls a node for a log. A successor then takes the log. An owner that answers is called again, and beats.
 func (k *keeper) nudge(ctx context.Context, holder objectlog.Owner, log int) {
 	ctx, cancel := context.WithTimeout(ctx, slowRound)
 	defer cancel()
-	request := storeapi.Envelope[storeapi.ConfirmRequest]{Store: k.layout.Store, Log: log}
+	request := storeapi.Envelope[storeapi.ConfirmRequest]{Store: k.layout.Store, Log: log, Unheard: true}
+	_, err := storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
+	if err != nil {
+		return
+	}
+	request.Unheard = false
 	_, _ = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
 }
 

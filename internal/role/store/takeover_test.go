@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +72,21 @@ func TestWritesResumeWithin15SecondsOfAnOwnersFailure(t *testing.T) {
 		"cut off from the bucket": func(w *world) func() {
 			w.nodes["a"].path.Pause()
 			return w.nodes["a"].path.Resume
+		},
+		"its replies are lost": func(w *world) func() {
+			var mute atomic.Bool
+			mute.Store(true)
+			w.net.Wrap("a", func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+					if !mute.Load() {
+						next.ServeHTTP(reply, r)
+						return
+					}
+					next.ServeHTTP(httptest.NewRecorder(), r)
+					<-r.Context().Done()
+				})
+			})
+			return func() { mute.Store(false) }
 		},
 		"cut off from all nodes": func(w *world) func() {
 			w.net.SetCut("", "a", true)

@@ -74,7 +74,6 @@ func (l *Log) Append(data []byte, local any) (*Pending, error) {
 
 // enqueue must be called with l.mu held.
 func (l *Log) enqueue(e entry) (*Pending, error) {
-	l.Beat()
 	q := &l.queue
 	switch {
 	case l.Err() != nil:

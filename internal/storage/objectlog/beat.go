@@ -15,8 +15,7 @@ const (
 	stuckAfter = 3 * time.Second
 )
 
-// Beat counts as a call: the owner shows other nodes within a second that it is alive. Append, Head and Check do so by
-// themselves. An owner that nobody calls writes nothing.
+// Beat notes a call: the owner shows other nodes within a second that it is alive. An owner that nobody calls writes nothing.
 func (l *Log) Beat() { l.called.Store(true) }
 
 func (l *Log) beatLoop(count uint64) {

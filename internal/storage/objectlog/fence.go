@@ -41,7 +41,6 @@ type Head struct {
 // Head returns the end of the log, and is the barrier for reads: once it has returned, the Machine has every record that
 // any owner acknowledged before the call. Concurrent callers share one look at the bucket. It waits for no write.
 func (l *Log) Head(ctx context.Context) (Head, error) {
-	l.Beat()
 	err := l.barrier(ctx)
 	if err != nil {
 		return Head{}, err

@@ -59,7 +59,6 @@ func newPageCache() pageCache {
 // Check says of each position whether the log contains it. The Machine has every position that is Contained. Those need
 // no look at the fence, so a deposed owner confirms them too. For one that is Lacking, a gap is durable first.
 func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, error) {
-	l.Beat()
 	err := l.Err()
 	if err != nil {
 		return nil, err

@@ -215,8 +215,7 @@ func TestAnOwnerBeatsWhileItIsCalledAndItsWritesWork(t *testing.T) {
 			return w.peek() != before
 		}
 		assert.False(t, beats(func() {}))
-		assert.True(t, beats(func() { o.gaps(t) }))
-		assert.True(t, beats(func() { o.write(t, "a") }))
+		assert.False(t, beats(func() { o.write(t, "a") }), "its caller may never hear the reply")
 		assert.True(t, beats(o.Beat))
 		assert.False(t, beats(func() {}))
 
