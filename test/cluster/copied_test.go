@@ -31,12 +31,12 @@ func TestACopiedClusterAnswersOnceItIsUp(t *testing.T) {
 func TestReadsDoNotWaitMinutesForADeadAgentAfterALoss(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2}), time.Now().Add(-time.Minute)
-	all, store := c.writeCounted(0, "before", at)+c.writeCounted(1, "before", at), c.Nodes().Of("raw")
+	all := c.writeCounted(0, "before", at) + c.writeCounted(1, "before", at)
 	c.awaitCounted(at, all, false)
-	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
+	restore := c.backUpStore()
 	all += c.writeCounted(0, "after", at)
 	c.Pause(c.Agents[1].ID)
-	c.together(store, rig.Disk.Restore)
+	restore()
 	require.NoError(t, AwaitUntil(time.Now().Add(time.Minute), "it is answered", func() error {
 		_, _, err := c.askCounted("store", at, all)
 		return err

@@ -20,12 +20,12 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-func TestControllersOutlastAFullDiskWithoutASupervisor(t *testing.T) {
+func TestTheCatalogOutlastsAFullDiskWithoutASupervisor(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 1, Queries: []string{QueryFile(t, "sum(jobs)")}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "a"))
 	var pids []int
-	for _, id := range c.IDs("controller") {
+	for _, id := range append(c.IDs("controller"), "raw") {
 		pid, err := c.Signal(id, 0)
 		require.NoError(t, err)
 		pids = append(pids, pid)
@@ -36,12 +36,12 @@ func TestControllersOutlastAFullDiskWithoutASupervisor(t *testing.T) {
 		}
 	}
 
-	limitFiles(4096)
+	limitFiles(0)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err := rig.Command(ctx, c.Config.Binary, "plan", "install", "--rebuild", "--url", c.Query[0], QueryFile(t, "sum(jobs)"))
 	require.Error(t, err)
-	time.Sleep(7 * time.Second) // for some starts on that disk
+	time.Sleep(7 * time.Second) // for some attempts on that disk
 	limitFiles(unix.RLIM_INFINITY)
 
 	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "b"))

@@ -90,9 +90,10 @@ func TestKnownAndNewHostsWriteWhileTheControllersAreDown(t *testing.T) {
 	require.InDelta(t, 3000, c.Value("sum(jobs)", at, "store"), 0)
 }
 
-func TestStatusNamesTheEndingCertificateOfAnAgentWithNoSource(t *testing.T) {
+func TestStatusNamesTheEndingCertificateOfAnAgentThatNoPlanCalls(t *testing.T) {
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}})
+	c.Write(0, Steady(time.Now(), time.Now().Add(time.Second), "__name__", "m", "host", "a"))
 	out, err := rig.Command(c.Context(), Binary(t, "terrace"), "certs", "--dir", filepath.Join(c.Config.Dir, "data", "certs"), "--renew", "--valid", "10h")
 	require.NoError(t, err, "%s", out)
 	require.NoError(t, Await("a warning", func() error {
