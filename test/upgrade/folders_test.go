@@ -206,6 +206,7 @@ func TestThePlanComesFromAMajorityOfTheControllers(t *testing.T) {
 	output, err := s.run("upgrade", s.data("raw"), s.data("controller-0"), s.data("controller-1"), s.data("controller-2"))
 	require.NoError(t, err, output)
 	s.usePresentSource()
+	s.config.Args = []string{"--demo"} // Its queries must not replace a plan that is still to be staged.
 	s.start()
 	s.requireLastPlan()
 }
