@@ -50,6 +50,10 @@ func TestTerraceUpOpensAFolderWholeThoughTheUpgradeIsKilled(t *testing.T) {
 		s.start()
 		require.Equal(t, before, s.show())
 		s.requireLastPlan()
+		response, err := http.Post(s.running.RawQuery+"/terrace/v1/write", "", nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "an agent that was not upgraded must retry")
 
 		s.writeHosts(10*time.Minute, 0)
 		s.writePair(10*time.Minute, 0)
