@@ -3,7 +3,6 @@
 package history
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -13,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -101,14 +102,8 @@ func takeover(w *world, h harm, gone ...*rig.Node) harm {
 		begin()
 	}
 	h.during = func() {
-		w.Await("the logs are taken over", func() error {
-			for _, log := range w.Logs() {
-				if slices.Contains(gone, w.OwnerOf(log)) {
-					return fmt.Errorf("%s still has log %d", log.Owner.ID, log.Log)
-				}
-			}
-			return nil
-		})
+		w.Await("the logs are taken over", func() error { return w.ownsNothing(gone) })
+		w.Logs()
 		taken := time.Now()
 		w.T.Logf("%s every log has an owner, after %v", taken.Format(time.TimeOnly), taken.Sub(w.faultBegan).Round(time.Second))
 		w.Must(w.AwaitRounds(w.all("engine"), taken))
@@ -120,6 +115,31 @@ func takeover(w *world, h harm, gone ...*rig.Node) harm {
 		w.AwaitShares()
 	}
 	return h
+}
+
+// ownsNothing fails if the bucket gives a log to one of some nodes. It calls no node, since an owner that is called keeps its logs.
+func (w *world) ownsNothing(nodes rig.Nodes) error {
+	ctx := w.T.Context()
+	objects, err := location.Visit(ctx, w.Location)
+	if err != nil {
+		return err
+	}
+	defer objects.Close()
+	store, err := objectlog.Open(ctx, objects)
+	if err != nil {
+		return err
+	}
+	for log := objectlog.Catalog; log < store.Settings().Logs; log++ {
+		status, err := store.Peek(ctx, log)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(nodes, func(n *rig.Node) bool { return n.ID == status.Owner.ID }) {
+			time.Sleep(500 * time.Millisecond) // A look is costly.
+			return fmt.Errorf("%s still has log %d", status.Owner.ID, log)
+		}
+	}
+	return nil
 }
 
 // together makes a second fault just after a first, and mends it first.
@@ -198,14 +218,8 @@ func rawAdded(w *world) harm {
 		during: w.AwaitShares,
 		mend: func() {
 			w.Must(w.Stop(syscall.SIGTERM, n))
-			w.Await("its logs have other owners", func() error {
-				for _, log := range w.Logs() {
-					if w.OwnerOf(log) == n {
-						return errors.New("it still has some")
-					}
-				}
-				return nil
-			})
+			w.Logs() // A log that nobody asks for is not taken.
+			w.Await("its logs have other owners", func() error { return w.ownsNothing(rig.Nodes{n}) })
 			w.Forget(n)
 		},
 	}

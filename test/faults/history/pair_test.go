@@ -139,7 +139,7 @@ func (p *pair) judge() {
 		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
 		points := stored[i].Values
 		for j, point := range points {
-			require.Contains(t, p.sent[all], series.Sample{T: point.T, F: point.V}, "%v has a sample that was never sent", want)
+			require.True(t, mayShow(p.sent[all], point), "%v has %v, which was never sent", want, point)
 			if j > 0 {
 				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
 				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
@@ -160,6 +160,16 @@ func (p *pair) judge() {
 	for back := 15 * time.Second; back < 3*time.Minute; back += 15 * time.Second {
 		p.w.Must(p.w.agree(load.Instant(p.increase(), time.Now().Add(-back).Truncate(15*time.Second))))
 	}
+}
+
+// mayShow reports whether a point is a sample that was sent. At a change of leader, one that is below the other replica's
+// scrape just before it may have that scrape's value.
+func mayShow(sent []series.Sample, point check.Point) bool {
+	i := slices.IndexFunc(sent, func(s series.Sample) bool { return s.T == point.T })
+	if i < 0 || sent[i].F > point.V {
+		return false
+	}
+	return sent[i].F == point.V || slices.Contains(sent, series.Sample{T: point.T - secondPhase, F: point.V})
 }
 
 // judgeEachReplica checks that the store has every sample of a series that was acknowledged, and none that was never sent.
