@@ -180,6 +180,10 @@ func (p *Pending) appendSource(ctx context.Context, w *Write, r *rules, g *group
 		resume := w.Yield()
 		err = p.log.gather(ctx, v, e, r.now)
 		resume()
+		if errors.Is(err, memory.ErrTooLarge) {
+			// It is the blocks that are too large. A sender would drop a write that was called so.
+			return fmt.Errorf("%w: to compare samples of %.200q with blocks; raise --max-memory", memory.ErrShort, g.source)
+		}
 		if err != nil {
 			return fmt.Errorf("comparing late samples of %.200q with blocks: %w", g.source, err)
 		}

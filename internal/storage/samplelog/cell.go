@@ -93,6 +93,19 @@ func appendCell(out []byte, c cell, previous float64, skip int) []byte {
 	return binary.LittleEndian.AppendUint64(out, bits)
 }
 
+// firstSkip returns the place, among its segment's times, of the first of some encoded cells.
+func firstSkip(data []byte) uint64 {
+	if len(data) == 0 {
+		return 0
+	}
+	skip := uint64(data[0] >> codeWidth)
+	if skip < longSkip {
+		return skip
+	}
+	more, _ := binary.Uvarint(data[1:]) // Damage shows when the cells are read.
+	return skip + more
+}
+
 // decodeCells appends the cells of one series that lie from one time to another.
 func decodeCells(out []cell, data []byte, times []int64, from, to int64) ([]cell, error) {
 	reader := cellReader{data: data, times: times}

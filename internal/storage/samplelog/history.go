@@ -136,25 +136,44 @@ func (h history) find(metrics pane.Metrics) pane.Metrics {
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // describe derives the header of a segment. It asks for the traits of each series by its index and its reference.
+// The samples that are over spanJoin older than the newest are late, and are a change of only their own metrics.
 func describe(s *segment, keepsPast bool, traitsAt func(index uint32, ref seriesRef) traits) (written pane.Changes, revised pane.Spans) {
-	var metrics pane.Metrics
+	lateTimes, _ := slices.BinarySearch(s.times, s.span().To-spanJoin)
+	var metrics, late pane.Metrics
 	hasCopy := false
 	for index, ref := range s.refs() {
 		d := traitsAt(index, ref)
 		hasCopy = hasCopy || d.isCopy
-		if len(metrics) == 0 || metrics[len(metrics)-1] != d.metric {
-			metrics = append(metrics, d.metric)
+		metrics = appendMetric(metrics, d.metric)
+		if lateTimes > 0 && firstSkip(s.find(ref)) < uint64(lateTimes) {
+			late = appendMetric(late, d.metric)
 		}
 	}
-	var spans pane.Spans
-	for _, t := range s.times {
+	all := pane.Change{Spans: spansOf(s.times), Metrics: metricSet(metrics)}
+	if hasCopy {
+		revised = revisedBy(all.Spans, keepsPast)
+	}
+	late = metricSet(late)
+	if len(late) == 0 || slices.Equal(late, all.Metrics) {
+		return pane.Changes{all}, revised
+	}
+	return pane.Changes{{Spans: spansOf(s.times[lateTimes:]), Metrics: all.Metrics}, {Spans: all.Spans, Metrics: late}}, revised
+}
+
+// appendMetric leaves out a repeat of the last, since a metric's series mostly come together.
+func appendMetric(metrics pane.Metrics, metric pane.Metric) pane.Metrics {
+	if len(metrics) > 0 && metrics[len(metrics)-1] == metric {
+		return metrics
+	}
+	return append(metrics, metric)
+}
+
+// spansOf covers some rising times.
+func spansOf(times []int64) (spans pane.Spans) {
+	for _, t := range times {
 		spans = extendSpans(spans, t)
 	}
-	spans = joinSpans(spans)
-	if hasCopy {
-		revised = revisedBy(spans, keepsPast)
-	}
-	return pane.Changes{{Spans: spans, Metrics: metricSet(metrics)}}, revised
+	return joinSpans(spans)
 }
 
 // extendSpans adds a time that is later than any in spans, in place.

@@ -45,6 +45,8 @@ type judge struct {
 	// series has every series of the tail and of the queued records, and others that are active.
 	series []knownSeries
 	byKey  hashIndex
+	// othersLatest is a time that no sample of any other series of the source is later than.
+	othersLatest int64
 	// counted and perMetric are how many of them count towards the source's limits.
 	counted   int
 	perMetric map[pane.Metric]int
@@ -145,7 +147,9 @@ func (j *judge) advance(period uint32) {
 func (j *judge) build(v view, now int64) {
 	j.reset()
 	j.built = true
-	j.knowsActive = false
+	// Whatever becomes active from now on passes through this judge.
+	j.knowsActive = v.source.latestInBlocks < now-activeFor.Milliseconds()
+	j.othersLatest = v.source.latestInBlocks
 	j.sweptCut = v.Cut
 	j.period = 0
 	latest := v.source.latestTime(math.MaxUint32)
@@ -240,6 +244,11 @@ func (j *judge) sweep(v view, now int64) {
 	}
 	if !slices.ContainsFunc(j.series, needless) {
 		return
+	}
+	for _, s := range j.series {
+		if needless(s) {
+			j.othersLatest = max(j.othersLatest, s.latest)
+		}
 	}
 	kept := slices.DeleteFunc(j.series, needless)
 	j.reset()

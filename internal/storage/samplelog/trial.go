@@ -120,7 +120,7 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 			t.refuse(index, series.KindInvalid, err.Error(), series.Times(s.Samples)...)
 			return nil
 		}
-		known = new(newKnownSeries(key, s.Labels, t.view.source.latestInBlocks))
+		known = new(newKnownSeries(key, s.Labels, j.othersLatest))
 	}
 	if known.isBeat && index != addedBeat {
 		// An agent that mends may send back the beats that it fetched.
