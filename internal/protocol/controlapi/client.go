@@ -28,7 +28,7 @@ func patienceFor(method string) patience {
 	return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
 }
 
-// Client reaches whichever controller replica answers. It is a wire.Transport that ignores the peer it is given.
+// Client reaches whichever controller answers. It is a wire.Transport that ignores the peer it is given.
 // It may send one call to several replicas, so every method of the controller is idempotent.
 type Client struct {
 	Transport wire.Transport
@@ -133,8 +133,8 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 		case <-ctx.Done():
 			// A caller whose deadline is shorter than the hedge must not meet the same silent replica each time.
 			c.preferred.CompareAndSwap(int64(first), int64((first+1)%len(c.URLs)))
-			return nil, wire.Errorf(wire.Unavailable, "no controller replica answered: %v", ctx.Err())
+			return nil, wire.Errorf(wire.Unavailable, "no controller answered: %v", ctx.Err())
 		}
 	}
-	return nil, wire.Errorf(wire.Unavailable, "no controller replica can serve: %v", failure)
+	return nil, wire.Errorf(wire.Unavailable, "no controller can serve: %v", failure)
 }

@@ -108,7 +108,10 @@ func TestAnOutageOfTheStoreChangesNoLeaderAndDownsNoNode(t *testing.T) {
 		leader, published := c.state().Leader(), c.state().Published()
 		resume := c.store.Pause()
 		time.Sleep(time.Minute)
+		c.store.Net.SetCut("c0", storetest.Host, true) // The leader is the last to reach it again.
 		resume()
+		time.Sleep(takeoverAfter / 2)
+		c.store.Net.SetCut("c0", storetest.Host, false)
 		time.Sleep(time.Minute)
 		require.Equal(c, leader, c.state().Leader())
 		require.Equal(c, published, c.state().Published())

@@ -15,7 +15,7 @@ import (
 const (
 	// recent is how long a report counts as a node's present state.
 	recent = 6 * time.Second
-	// relayTimeout leaves a node time to read the catalog after a leader that is paused has failed to take its report.
+	// relayTimeout lets a node try the leader itself, if that is cut off only from the controller that it asked.
 	relayTimeout = time.Second
 )
 

@@ -196,5 +196,6 @@ func TestAnUpgradesQueriesAreStagedOnceAndNoneIsDropped(t *testing.T) {
 		c.start(replicas...)
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{"b"}, c.inputs(plan.Active))
+		require.Empty(t, c.status().Problems)
 	})
 }
