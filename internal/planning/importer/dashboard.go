@@ -33,6 +33,8 @@ type dashboard struct {
 	library map[string]value
 	// time has what the dashboard's time settings mean for all of its queries.
 	time timing
+	// unplanned says why the range that it opens with is not planned.
+	unplanned string
 }
 
 // queried is a query variable, and the variables that its query may use.
@@ -106,75 +108,9 @@ func (d *dashboard) readLayout(layout value, scopes map[string]variables) {
 }
 
 var (
-	// customOption splits a custom variable's list at commas that are not escaped.
-	customOption = regexp.MustCompile(`(?:\\,|[^,])+`)
 	lokiName     = regexp.MustCompile(`(?i)loki|victoria-?logs`)
 	promQLPlugin = regexp.MustCompile(`prometheus|mimir|^victoriametrics-(metrics-)?datasource$`)
 )
-
-func (d *dashboard) readVariable(kind string, spec value) {
-	name, query := spec.get("name").text(), spec.get("query").text()
-	v := variable{multi: spec.get("multi").isTrue() || spec.get("includeAll").isTrue()}
-	for _, current := range spec.get("current", "value").list() {
-		// A variable that has never been given a value is saved with an empty one.
-		if current.text() != "" {
-			v.options = append(v.options, current.text())
-		}
-	}
-	switch kind {
-	case "datasource":
-		d.plugins[name] = cmp.Or(spec.get("pluginId").text(), query)
-		d.chosen[name] = spec.get("current", "value").text()
-		return
-	case "groupby":
-		d.groupings = append(d.groupings, v.options)
-		for _, option := range spec.get("options").items() {
-			d.groupings = append(d.groupings, []string{option.get("value").text()})
-		}
-		return
-	case "adhoc":
-		for _, filter := range slices.Concat(spec.get("filters").items(), spec.get("baseFilters").items()) {
-			d.adHoc = append(d.adHoc, filter.get("key").text())
-		}
-		return
-	case "query":
-		d.queried = append(d.queried, queried{spec, d.vars})
-	case "constant":
-		// An exported constant takes its value on import, so the file's is only a suggestion.
-		if v.fixed = !reference.MatchString(query); query != "" || len(v.options) == 0 {
-			v.options = append([]string{query}, v.options...)
-		}
-	case "textbox", "text":
-		v.free, v.options = true, append(v.options, query)
-	case "custom", "interval":
-		for _, option := range customOption.FindAllString(query, -1) {
-			if _, after, labelled := strings.Cut(option, " : "); labelled {
-				option = after
-			}
-			v.options = append(v.options, strings.TrimSpace(strings.ReplaceAll(option, `\,`, ",")))
-		}
-		for _, option := range spec.get("options").items() {
-			v.options = append(v.options, option.get("value").text())
-		}
-		v.free = slices.ContainsFunc(v.options, func(o string) bool { return strings.ContainsAny(o, "*+|") })
-	}
-	var options []string
-	for i, option := range v.options {
-		if strings.HasPrefix(option, "$__auto") || kind == "interval" && option == "auto" {
-			if i > 0 {
-				continue
-			}
-			option = autoInterval(int(spec.get("auto_count").number()), spec.get("auto_min").text())
-		}
-		if (option != "" || kind == "custom" || kind == "constant") && option != "$__all" && len(options) <= maxChoices && !slices.Contains(options, option) {
-			options = append(options, option)
-		}
-	}
-	if v.options = options; v.fixed {
-		v.options = options[:min(len(options), 1)]
-	}
-	d.vars[name] = v
-}
 
 // readPanels reads the panels in a dashboard or a row, in either of the layouts before schema v2.
 func (d *dashboard) readPanels(parent value) {
@@ -253,7 +189,9 @@ func (d *dashboard) readTarget(panel, options, target value, refID, plugin strin
 	t.stepIsRate, t.stepIsInterval = strings.Contains(minStep, "__rate_interval"), strings.Contains(minStep, "__interval")
 	t.points, t.factor = options.get("maxDataPoints").number(), min(target.get("intervalFactor").number(), maxFactor)
 	t.instant, t.alsoGraph = target.get("instant").isTrue(), target.get("range").isTrue()
-	q.Unplanned = t.override(d.saved(options.get("timeFrom").text()), d.saved(options.get("timeShift").text()))
+	overridden := t.override(d.saved(options.get("timeFrom").text()), d.saved(options.get("timeShift").text()))
+	compared := t.compareWith(d.saved(options.get("timeCompare").text()))
+	q.Unplanned = cmp.Or(overridden, compared, d.unplanned)
 	d.addTarget(q, target.get("expr"), t, source)
 }
 

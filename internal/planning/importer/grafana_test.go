@@ -31,6 +31,12 @@ func TestVariablesAreFilledInAsGrafanaDoes(t *testing.T) {
 	}{
 		{`"type": "custom", "query": "., _"`, `x{"a${v}b"="c"}`, []string{`x{a.b="c"}`, `x{a_b="c"}`}},
 		{`"type": "custom", "query": "old : , new : _count", "current": {"value": ""}`, `x${v}`, []string{"x", "x_count"}},
+		{`"type": "custom", "query": "a,b", "current": {"value": "gone"}, "options": [{"value": "stale"}]`, `x_$v`, []string{"x_a", "x_b"}},
+		{`"type": "custom", "query": "One : a,Two : b", "current": {"value": "b"}`, `x_${v:text}`, []string{"x_Two", "x_One"}},
+		{`"type": "custom", "valuesFormat": "json", "query": "[{\"value\": \"a\", \"by\": {\"l\": \"c\"}}, {\"value\": \"b\", \"by\": {\"l\": \"d\"}}]"`,
+			`${v}_${v.by.l}`, []string{"a_c", "b_d"}},
+		{`"type": "switch", "current": "b", "enabledValue": "a", "disabledValue": "b"`, `x_$v`, []string{"x_b", "x_a"}},
+		{`"type": "switch", "current": {"value": "_a"}, "options": [{"value": "_a"}, {"value": ""}]`, `x$v`, []string{"x_a", "x"}},
 		{`"type": "constant", "query": ""`, `x${v}`, []string{"x"}},
 		{`"type": "constant", "query": "\\d+"`, `x{a!~"$v"}`, []string{`x{a!~"\\d+"}`}},
 		{`"type": "constant", "query": "\\\\d+"`, `x{a!~"${v:raw}"}`, []string{`x{a!~"\\d+"}`}},
@@ -92,6 +98,8 @@ func TestRequestsOfAPanel(t *testing.T) {
 		{`"timezone": "Asia/Kathmandu",`, `"interval": "1h",`, bars, "increase(x[1h])", hour, day, 345 * minute},
 		{"", `"timeShift": "1d",`, "x", "x", 20 * second, 30 * hour, 0},
 		{"", `"timeShift": "1w",`, rate, "rate(x[1m15s])", minute, 8 * day, 0},
+		{"", `"timeCompare": "1d",`, "x", "x", 20 * second, 30 * hour, 0},
+		{"", `"timeShift": "1d", "timeCompare": "__previousPeriod",`, rate, "rate(x[1m15s])", minute, 3 * day, 0},
 		{"", `"timeFrom": "7d",`, total, "max_over_time(x[1w])", 10 * minute, 7 * day, 0},
 		{`"time": {"from": "now-2h"},`, "", total, "max_over_time(x[2h])", 15 * second, 2 * hour, 0},
 	} {
@@ -101,6 +109,25 @@ func TestRequestsOfAPanel(t *testing.T) {
 	}
 	require.Equal(t, []string{"increase(x[1h]) step 1h"}, forms(t, read(t, `{"timezone": "utc",`+panel(bars, `"interval": "1h",`, "")[1:]).Queries[0]))
 	require.Contains(t, read(t, panel("x", `"timeShift": "1M",`, "")).Queries[0].Unplanned, "more than 8 days")
+	require.Contains(t, read(t, panel("x", `"timeCompare": "1M",`, "")).Queries[0].Unplanned, "more than 8 days")
+}
+
+func TestRequestsOfAPersesPanel(t *testing.T) {
+	const source = `{"default": true, "plugin": {"kind": "PrometheusDatasource", "spec": {"scrapeInterval": "30s"}}}`
+	for _, c := range []struct {
+		before, inDashboard, inQuery, sent string
+		step                               int64
+	}{
+		{"", "", "", "rate(x[4m])", minute},
+		{"", "", "", "rate(x[6m])", 5 * minute},
+		{"", "", `"minStep": "10s",`, "rate(x[40s])", 10 * second},
+		{"", `"datasources": {"own": ` + source + `},`, "", "rate(x[2m30s])", 2 * minute},
+		{`{"kind": "GlobalDatasource", "metadata": {"name": "main"}, "spec": ` + source + `},`, "", "", "rate(x[2m])", 30 * second},
+	} {
+		q := read(t, `[`+c.before+`{"kind": "Dashboard", "spec": {`+c.inDashboard+`"panels": {"P": {"spec": {"queries": [{"spec": {"plugin":
+			{"kind": "PrometheusTimeSeriesQuery", "spec": {`+c.inQuery+`"query": "rate(x[$__rate_interval])"}}}}]}}}}}]`).Queries[0]
+		require.True(t, covers(q, c.sent, c.step, hour, 0), "%+v: %v", c, forms(t, q))
+	}
 }
 
 func TestScrapeIntervalOfTheDataSource(t *testing.T) {

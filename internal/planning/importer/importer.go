@@ -204,6 +204,12 @@ func (r *reader) readDocument(d value) error {
 	case d.get("spec", "config", "panels").isMap():
 		r.readPerses(d.get("metadata", "name").text(), d.get("spec", "config"))
 		return nil
+	case d.get("spec", "plugin", "kind").text() == "PrometheusDatasource":
+		r.sources = append(r.sources, persesSources(d.get("metadata", "name").text(), d.get("spec"))...)
+		return nil
+	case d.get("spec", "config", "plugin", "kind").text() == "PrometheusDatasource":
+		r.sources = append(r.sources, persesSources(d.get("metadata", "name").text(), d.get("spec", "config"))...)
+		return nil
 	case d.get("datasources").isList():
 		return r.readDataSources(d.get("datasources").items())
 	case kind == "GrafanaDatasource":

@@ -8,12 +8,18 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// readPerses reads a Perses dashboard. Perses has Grafana's macros, and its steps are taken to follow the same rules.
+// persesScrape is the scrape interval of a Perses data source that gives none.
+const persesScrape = minute
+
+// readPerses reads a Perses dashboard. Perses has Grafana's macros, and its own rule for their values.
 func (r *reader) readPerses(name string, spec value) {
 	d := r.newDashboard(cmp.Or(spec.get("display", "name").text(), name))
 	d.readTime(spec.get("timezone").text(), nil)
-	if span := ago(spec.get("duration").text()); span > 0 && span <= day {
-		d.time.ranges = []int64{span}
+	d.time.perses = true
+	d.openWith(spec.get("duration"))
+	var own []dataSource
+	for _, source := range spec.get("datasources").entries() {
+		own = append(own, persesSources(source.key.text(), source.value)...)
 	}
 	for _, v := range spec.get("variables").items() {
 		d.vars[v.get("spec", "name").text()] = persesVariable(v.get("kind").text(), v.get("spec"))
@@ -28,12 +34,41 @@ func (r *reader) readPerses(name string, spec value) {
 			}
 			expr, t := plugin.get("spec", "query"), d.time
 			t.stepMin = d.interval(plugin.get("spec", "minStep").text())
+			t.scrape = scrapeOf(own, plugin.get("spec", "datasource", "name").text())
 			t.instant = panel.value.get("spec", "plugin", "kind").text() == "Table"
 			if text := strings.TrimSpace(expr.text()); text != "" {
-				d.addTarget(plan.Query{Name: title, Expr: text}, expr, t, plugin.get("spec", "datasource"))
+				d.addTarget(plan.Query{Name: title, Expr: text, Unplanned: d.unplanned}, expr, t, plugin.get("spec", "datasource"))
 			}
 		}
 	}
+}
+
+// persesSources returns the data source that spec describes, or none if it is not Prometheus.
+func persesSources(name string, spec value) []dataSource {
+	if spec.get("plugin", "kind").text() != "PrometheusDatasource" {
+		return nil
+	}
+	scrape, _ := duration(spec.get("plugin", "spec", "scrapeInterval").text())
+	return []dataSource{{name: name, isDefault: spec.get("default").isTrue(), scrape: cmp.Or(scrape, persesScrape), perses: true}}
+}
+
+// scrapeOf returns the scrape interval of the source with a name, or of the default one if there is no name. It is 0 if that is not among them.
+func scrapeOf(sources []dataSource, name string) int64 {
+	for _, s := range sources {
+		if s.perses && (s.name == name || name == "" && s.isDefault) {
+			return s.scrape
+		}
+	}
+	return 0
+}
+
+// inPersesPanel returns the request of a panel of so many points. The least step is also taken for the scrape interval.
+func (t timing) inPersesPanel(span, points int64) request {
+	least := cmp.Or(t.stepMin, t.scrape, persesScrape)
+	step := max(roundStep(span/points), least)
+	r := t.request(span, step, rateInterval(step, least))
+	r.interval = step
+	return r
 }
 
 func persesVariable(kind string, spec value) variable {
