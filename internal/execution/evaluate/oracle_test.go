@@ -101,6 +101,7 @@ func oracleInputs() (exact, rounded []string) {
 		`avg_over_time(x[3h]) > bool 0.1`, `abs(avg_over_time(x[3h])) > 0.1`, `avg_over_time(x[20m]) - 0.1`, `sum_over_time(x[3h]) % 2`, `sum_over_time(x[1m])`, `avg_over_time(x[5m])`,
 		`quantile_over_time(0.9, x[10m])`, `quantile_over_time(2, x[1m])`, `stddev_over_time(x[2h]) - 0`, `deriv(x[10m]) - 0`, `predict_linear(x[30m], 4 * 3600) - 0`,
 		`predict_linear(x[10m] offset 1m, time() % 100)`, `double_exponential_smoothing(x[5m], 2, 0.5)`, `ts_of_last_over_time(x[5m])`,
+		`increase(x{kind=~"[0-4]"}[5m] anchored)`, `rate(x[20s] anchored offset 2m)`, `changes(x{kind="3"}[2h] anchored)`, `max_over_time(delta(x{kind="2"}[1m] anchored)[5m:1m])`,
 		`timestamp(x)`, `timestamp(x offset 1m)`, `timestamp(x + 1)`, `time() - timestamp((x))`, `abs(x)`, `clamp_min(x, 5)`,
 		`rate(x[5m]) / rate(y[3h])`, `x and y > 50`, `x unless y`, `x or y`, `x * on (host) group_left () y{kind="0"}`, `x + on (host) y`,
 		`max by (host) (rate(x{kind=~"[0-4]"}[1m]))`, `count without (kind) (x)`, `label_replace(x, "k", "$1", "kind", "(.*)")`,

@@ -131,6 +131,9 @@ func windowPipeline(call *parser.Call) *pipeline {
 	for i, arg := range call.Args {
 		if m, ok := dialect.Unparen(arg).(*parser.MatrixSelector); ok {
 			v := m.VectorSelector.(*parser.VectorSelector)
+			if v.Anchored {
+				return nil
+			}
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
 			p.call.Args[i], p.selector, p.extrapolation = m, newSelector(v, m.Range.Milliseconds()), extrapolationOf(name, m.Range)
 		} else if q, ok := dialect.Unparen(arg).(*parser.SubqueryExpr); ok {

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // condition is a matcher's one spelling: two matchers with the same condition select the same series.
@@ -26,7 +28,7 @@ type filter struct {
 func filtersOf(matchers []*labels.Matcher) []filter {
 	filters := make([]filter, 0, len(matchers))
 	for _, m := range matchers {
-		if c, selects := conditionOf(m); selects {
+		if c, selects := conditionOf(m); selects && !ignored(m) {
 			filters = append(filters, filter{c, m})
 		}
 	}
@@ -35,6 +37,9 @@ func filtersOf(matchers []*labels.Matcher) []filter {
 	})
 	return slices.CompactFunc(filters, func(a, b filter) bool { return a.condition == b.condition })
 }
+
+// ignored reports whether a matcher leaves out only series that no pane stands for.
+func ignored(m *labels.Matcher) bool { return m.Name == plan.IgnoreUsage && m.Matches("") }
 
 func conditionOf(m *labels.Matcher) (c condition, selects bool) {
 	c = condition{m.Name, m.Type, m.Value}

@@ -186,6 +186,9 @@ func (p *printer) selector(e *parser.VectorSelector, window time.Duration) {
 	if window > 0 {
 		p.write("[", model.Duration(window).String(), "]")
 	}
+	if e.Anchored {
+		p.write(" anchored")
+	}
 	p.offset(e.OriginalOffset - time.Duration(p.in.shift)*time.Millisecond)
 }
 
