@@ -54,6 +54,9 @@ func (r Result) Requests(q plan.Query, choose func(multi bool) string) (all []Re
 	})
 	// Of the requests that differ in their range alone, the longest is kept.
 	for _, asked := range slices.Backward(a.timing.requests()) {
+		if asked.span > day {
+			continue
+		}
 		request := Request{Expr: substitute(text, asked.macro)}
 		if len(a.groupings) > 0 {
 			request.Expr = grouped(request.Expr, a.groupings[0])

@@ -140,30 +140,3 @@ func roomOf(t *Topology, running *plan.Plan) room {
 	}
 	return r
 }
-
-// keptOnAgents returns the disk that some summaries have the worst agent fill, past the days for which it keeps everything.
-// An agent keeps all of their metrics for as long as the longest needs, and a metric once however many read it.
-func keptOnAgents(long []*candidate, running plan.Keep) float64 {
-	var (
-		longest, bytesPerSecond float64
-		more                    bool
-	)
-	of := map[string]float64{}
-	for _, c := range long {
-		if !c.open() {
-			continue
-		}
-		age, metric := c.spec.history+c.Input.Reach, c.Input.Metric()
-		if age <= plan.AgentsKeep {
-			continue
-		}
-		size := c.guessed(c.placements[c.placed].guess)
-		rate := max(of[metric], size.agentSeries*size.rate*plan.KeptSampleBytes)
-		longest, bytesPerSecond, of[metric] = max(longest, float64(age-plan.AgentsKeep)), bytesPerSecond+rate-of[metric], rate
-		more = more || age > running.All && (age > running.Longest || !slices.Contains(running.Metrics, metric))
-	}
-	if !more { // Refusing what agents keep already would free nothing, and move its reads to the raw store.
-		return 0
-	}
-	return bytesPerSecond * longest / float64(second)
-}

@@ -12,7 +12,7 @@ func (s *search) bundle(all []*kept) {
 		}
 	}
 	first := map[*request]*kept{}
-	for _, d := range s.demands {
+	for _, d := range s.active() {
 		for _, u := range d.options[d.chosen].uses {
 			switch k, lead := index[u.candidate], first[d.form]; {
 			case k == nil || d.form == nil || u.aside:

@@ -29,7 +29,7 @@ const (
 // their forms, so that 500 teams' copies of a dashboard are planned, sent and stored as one. The queries keep
 // their order. A list that is folded already is returned as it is.
 func FoldCopies(queries []plan.Query) []plan.Query {
-	if len(queries) > MaxWithCopies || slices.ContainsFunc(queries, func(q plan.Query) bool { return q.Copies != nil || q.CopyOf != 0 }) {
+	if len(queries) > MaxQueries || slices.ContainsFunc(queries, func(q plan.Query) bool { return q.Copies != nil || q.CopyOf != 0 }) {
 		return queries
 	}
 	var all []*template
@@ -77,8 +77,8 @@ func templateOf(index int, q plan.Query) *template {
 	t := &template{index: index}
 	var key strings.Builder
 	fmt.Fprintf(&key, "%q %q %q", q.Filters, q.Pinned, q.Unplanned)
-	fmt.Fprint(&key, fragment.Target(q), q.History, q.Groups, q.GroupsPerAgent, q.PeakGroups, q.AnyWindow, q.DropDown, q.GraphOnly, q.Records != "")
-	for n, form := range fragment.Forms(q) {
+	fmt.Fprint(&key, fragment.Target(q), q.History, q.Groups, q.GroupsPerAgent, q.PeakGroups, q.AnyWindow, q.DropDown, q.GraphOnly, q.Records != "", len(q.Spare))
+	for n, form := range allForms(q) {
 		fmt.Fprint(&key, form.Steps, form.History, len(t.holes))
 		var item, label, op parser.Item
 		copied := 0
@@ -98,6 +98,9 @@ func templateOf(index int, q plan.Query) *template {
 	t.key = key.String()
 	return t
 }
+
+// allForms returns a new list of the forms that q declares, and then its spare ones.
+func allForms(q plan.Query) []plan.Form { return slices.Concat(fragment.Forms(q), q.Spare) }
 
 // holeOf reports whether three tokens are a matcher that a summary could leave until it is read.
 func holeOf(label, op, value parser.Item) (hole, bool) {
@@ -150,7 +153,7 @@ func fold(queries []plan.Query, family []*template) {
 			return strings.Join(key, "\xff")
 		})
 	}
-	copies := &plan.Copies{Forms: slices.Clone(fragment.Forms(queries[first.index])), Distinct: len(by(differing))}
+	copies := &plan.Copies{Forms: allForms(queries[first.index]), Distinct: len(by(differing))}
 	for _, i := range slices.Backward(differing) {
 		h := first.holes[i]
 		copies.Forms[h.form].Expr = h.widened(copies.Forms[h.form].Expr, values[i])
@@ -158,6 +161,9 @@ func fold(queries []plan.Query, family []*template) {
 			copies.Values = map[string]int{}
 		}
 		copies.Values[h.label] = max(copies.Values[h.label], len(by([]int{i})))
+	}
+	if n := len(fragment.Forms(queries[first.index])); n < len(copies.Forms) {
+		copies.Forms, copies.Spare = copies.Forms[:n:n], copies.Forms[n:]
 	}
 	if len(apart) == 0 && len(differing) > 0 && !servedBy(queries[first.index], copies) {
 		apart = differing
@@ -220,7 +226,8 @@ func servedBy(q plan.Query, copies *plan.Copies) bool {
 func together(q plan.Query) plan.Query {
 	if c := q.Copies; c != nil {
 		q.Forms, q.Filters = c.Forms, slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(q.Filters), maps.Keys(c.Values)))))
-		n := min(max(c.Distinct, 1), MaxWithCopies)
+		q.Spare = c.Spare
+		n := min(max(c.Distinct, 1), MaxQueries)
 		q.Groups, q.GroupsPerAgent = min(q.Groups*n, maxCardinality), min(q.GroupsPerAgent*min(n, firstLabelOnAgent), maxCardinality)
 	}
 	return q
@@ -239,7 +246,7 @@ func forEngines(queries []plan.Query, rows []QueryReport) (needed []plan.Query) 
 			if fragment.Target(q) == fragment.DefaultTarget { // Its copies have no forms of their own.
 				q = together(q)
 			}
-			for _, form := range fragment.Forms(q) {
+			for _, form := range allForms(q) {
 				// Requests are matched by their structure, for which it counts what they may vary.
 				outline := plan.Query{Expr: form.Expr, Error: q.Error, Filters: q.Filters}
 				if len(q.Forms) > 0 {

@@ -39,7 +39,7 @@ type shortage struct {
 // of returns what k takes of it.
 func (short *shortage) of(k *kept) float64 {
 	if short.tier == agents && short.resource == disk {
-		return keptOnAgents([]*candidate{k.candidate}, plan.Keep{})
+		return keptAlone(k.candidate)
 	}
 	return k.load.of[short.tier][short.resource]
 }
@@ -70,7 +70,7 @@ func (s *search) shortage(all []*kept) (worst shortage) {
 // refuse fills in why the closest plan does not fit, and what would.
 func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 	short := s.shortage(all)
-	slowest := slices.MaxFunc(s.demands, func(a, b *demand) int { return cmp.Compare(a.options[a.chosen].late, b.options[b.chosen].late) })
+	slowest := slices.MaxFunc(s.active(), func(a, b *demand) int { return cmp.Compare(a.options[a.chosen].late, b.options[b.chosen].late) })
 	var culprits []int
 	if o := &slowest.options[slowest.chosen]; short.needed <= short.free && o.late > 0 {
 		wait, c := s.model.wait(o), o.uses[0].candidate

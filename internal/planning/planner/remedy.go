@@ -83,11 +83,7 @@ func ladders() [][]edit {
 // remedies returns the least change of each kind to the queries that makes the plan fit, and the least change to the budgets.
 func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) {
 	fits := func(queries []plan.Query) bool {
-		p := newProblem(queries, s.topology, s.measured)
-		if p.overgrown {
-			return false
-		}
-		_, _, ok := p.place(running)
+		_, _, ok := newProblem(queries, s.topology, s.measured).place(running)
 		return ok
 	}
 	const named = 5

@@ -1,0 +1,120 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// keeping is the disk that the open candidates have the worst agent fill, past the days for which it keeps everything.
+// An agent keeps all of their metrics for as long as the longest needs, and a metric once however many read it.
+type keeping struct {
+	// running is what agents keep already.
+	running plan.Keep
+	metrics map[string]*keptMetric
+	// rate is the bytes a second of all metrics.
+	rate float64
+	// ages counts the candidates that need each age, and more those that need what running lacks.
+	ages    map[int64]int
+	more    int
+	longest int64
+}
+
+// keptMetric is the candidates that read a metric, and the most bytes a second that any of them needs.
+type keptMetric struct {
+	name    string
+	readers []*longKept
+	rate    float64
+}
+
+// longKept is what one candidate adds to a keeping. Its age is 0 while it adds nothing.
+type longKept struct {
+	metric *keptMetric
+	age    int64
+	rate   float64
+	more   bool
+}
+
+func newKeeping(running *plan.Plan) keeping {
+	k := keeping{metrics: map[string]*keptMetric{}, ages: map[int64]int{}}
+	if running != nil {
+		k.running = plan.KeepFor(running)
+	}
+	return k
+}
+
+// watch lets c be updated.
+func (k *keeping) watch(c *candidate) {
+	name := c.Input.Metric()
+	if k.metrics[name] == nil {
+		k.metrics[name] = &keptMetric{name: name}
+	}
+	c.long = &longKept{metric: k.metrics[name]}
+	c.long.metric.readers = append(c.long.metric.readers, c.long)
+}
+
+// update takes in a change to c's spec or placement.
+func (k *keeping) update(c *candidate) {
+	kept, metric := c.long, c.long.metric
+	age, rate := keptOf(c)
+	if age == kept.age && rate == kept.rate {
+		return
+	}
+	wasMost := kept.rate == metric.rate
+	k.count(kept, -1)
+	kept.age, kept.rate = age, rate
+	_, has := slices.BinarySearch(k.running.Metrics, metric.name)
+	kept.more = kept.age > k.running.All && (kept.age > k.running.Longest || !has)
+	k.count(kept, 1)
+
+	k.rate -= metric.rate
+	if rate >= metric.rate {
+		metric.rate = rate
+	} else if wasMost {
+		metric.rate = slices.MaxFunc(metric.readers, func(a, b *longKept) int { return cmp.Compare(a.rate, b.rate) }).rate
+	}
+	k.rate += metric.rate
+}
+
+func (k *keeping) count(kept *longKept, n int) {
+	if kept.age == 0 {
+		return
+	}
+	k.ages[kept.age] += n
+	k.longest = max(k.longest, kept.age)
+	if k.ages[kept.age] == 0 {
+		delete(k.ages, kept.age)
+		k.longest = 0
+		for age := range k.ages {
+			k.longest = max(k.longest, age)
+		}
+	}
+	if kept.more {
+		k.more += n
+	}
+}
+
+func (k *keeping) bytes() float64 {
+	if k.more == 0 { // Refusing what agents keep already would free nothing, and move its reads to the raw store.
+		return 0
+	}
+	return keptBytes(k.longest, k.rate)
+}
+
+// keptOf returns the age of the samples that c needs, and their bytes a second on the worst agent. Both are 0 if agents keep them anyway.
+func keptOf(c *candidate) (age int64, rate float64) {
+	age = c.spec.history + c.Input.Reach
+	if !c.open() || age <= plan.AgentsKeep {
+		return 0, 0
+	}
+	size := c.guessed(c.placements[c.placed].guess)
+	return age, size.agentSeries * size.rate * plan.KeptSampleBytes
+}
+
+// keptAlone returns the disk that c alone would have the worst agent fill.
+func keptAlone(c *candidate) float64 { return keptBytes(keptOf(c)) }
+
+func keptBytes(age int64, rate float64) float64 {
+	return rate * float64(max(age-plan.AgentsKeep, 0)) / float64(second)
+}

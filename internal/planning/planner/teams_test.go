@@ -1,0 +1,134 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/planning/teams"
+)
+
+func queriesOf(t testing.TB, all []teams.Team) []plan.Query {
+	t.Helper()
+	folder := t.TempDir()
+	require.NoError(t, teams.Write(folder, all))
+	read, err := importer.Read(folder)
+	require.NoError(t, err)
+	return FoldCopies(read.Queries)
+}
+
+// measureTeams returns what agents would measure of the teams' metrics.
+func measureTeams(all []teams.Team, queries []plan.Query) Measured {
+	type owned struct {
+		teams.Metric
+		hosts, services float64
+	}
+	metrics, fleet := map[string]owned{}, 0.0
+	for _, t := range all {
+		fleet += float64(t.Hosts)
+		for _, m := range t.Own {
+			metrics[m.Name] = owned{m, float64(t.Hosts), 1}
+		}
+	}
+	for _, m := range teams.Shared() {
+		metrics[m.Name] = owned{m, fleet, float64(len(all))}
+	}
+	measured := Measured{sizes: map[string]cardinality{}}
+	for _, s := range Candidates(queries, nil) {
+		m := metrics[s.Metrics[0]]
+		c := cardinality{agentGroups: 1, agentSeries: 1, rate: rateAssumed, keyBytes: 14 * float64(len(s.Labels))}
+		labels := slices.Clone(m.Labels)
+		if m.Kind == teams.Histogram {
+			labels = append(labels, teams.Label{Name: "le", Values: teams.Buckets})
+		}
+		for _, l := range labels {
+			c.agentSeries *= float64(l.Values)
+			if s.Keeps(l.Name) {
+				c.agentGroups *= float64(l.Values)
+			}
+		}
+		c.groups, c.series = c.agentGroups, c.agentSeries*m.hosts
+		for label, values := range map[string]float64{"service": m.services, "region": 4, "host": m.hosts} {
+			if s.Keeps(label) {
+				c.groups = min(c.groups*values, c.agentGroups*m.hosts)
+			}
+		}
+		measured.sizes[identity(s.Kind, s.Grouping, s.Input)] = c
+	}
+	return measured
+}
+
+func countServed(r *Report) map[Served]int {
+	served := map[Served]int{}
+	for _, q := range r.Queries {
+		served[q.Served]++
+	}
+	return served
+}
+
+func TestSmallQueriesAreCrowdedOutAndALargeOneIsRefused(t *testing.T) {
+	company := teams.Company(1)
+	company.Teams = 40
+	all := company.Generate()
+	queries, topology := queriesOf(t, all), DefaultTopology()
+	topology.Agents.Memory = 6 << 20
+	r := Plan(queries, topology, measureTeams(all, queries), nil)
+	requireSound(t, r, topology, nil)
+	crowded, copies := 0, map[string]int{}
+	for _, q := range r.Queries {
+		copies[q.CopyOf]++
+	}
+	for _, q := range r.Queries {
+		if strings.Contains(q.Reason, "crowded out") {
+			crowded++
+			require.Less(t, copies[q.Name], 5, "what many teams share gives way last")
+		}
+	}
+	require.Positive(t, crowded)
+	require.Equal(t, crowded, r.CrowdedOut)
+	require.Greater(t, countServed(r)[FromSummary], len(queries)/2)
+
+	large := plan.Query{Name: "large", Expr: `quantile by (customer) (0.99, x)`, Groups: 100_000_000}
+	r = Plan(Concat(queriesOf(t, all[:2]), []plan.Query{large}), DefaultTopology(), Measured{}, nil)
+	require.False(t, r.Fits)
+	require.Equal(t, "large", r.Refusal.Query)
+}
+
+func TestQueriesPastWhatIsReadAreRaw(t *testing.T) {
+	long := plan.Form{Expr: "sum(x" + strings.Repeat("+x", 4000) + ")"}
+	r := Plan([]plan.Query{{Forms: slices.Repeat([]plan.Form{long}, maxTokens/8000+1)}, {Expr: "sum(y)"}}, laptop(), Measured{}, nil)
+	requireSound(t, r, laptop(), nil)
+	require.Equal(t, []string{tooMany, ""}, []string{r.Queries[0].Reason, r.Queries[1].Reason})
+	require.Equal(t, 1, r.CrowdedOut)
+}
+
+func BenchmarkTeams(b *testing.B) {
+	for _, count := range []int{5, 50, 500} {
+		for _, sizes := range []string{"assumed", "measured"} {
+			b.Run(fmt.Sprint(count, "/", sizes), func(b *testing.B) {
+				company := teams.Company(1)
+				company.Teams = count
+				all := company.Generate()
+				queries := queriesOf(b, all)
+				var measured Measured
+				if sizes == "measured" {
+					measured = measureTeams(all, queries)
+				}
+				var r *Report
+				for b.Loop() {
+					r = Plan(queries, DefaultTopology(), measured, nil)
+				}
+				requireSound(b, r, DefaultTopology(), nil)
+				for served, n := range countServed(r) {
+					b.ReportMetric(float64(n), string(served))
+				}
+				b.ReportMetric(float64(len(r.Summaries)), "summaries")
+			})
+		}
+	}
+}
