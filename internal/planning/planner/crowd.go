@@ -10,6 +10,8 @@ import (
 // for each panel that they serve are left to raw. Large ones are never left out in this way: they fit, or the plan is refused.
 
 const (
+	// mostSummaries bounds what every node needs outside its budget, however small they are: 4 KiB each on an agent.
+	mostSummaries = 16_000
 	// smallShare is the most of any budget that a small summary takes.
 	smallShare = 1.0 / 64
 	// largeShare is how much of a budget the other summaries may have when small ones are left out.
@@ -53,7 +55,8 @@ func (s *search) crowdOut() {
 	if over == 0 {
 		return
 	}
-	short, tenants, wasShort := s.shortage(nil), s.tenants(), s.used
+	reason := s.whyCrowded()
+	tenants, wasShort := s.tenants(), s.used
 	for _, t := range tenants {
 		s.rest(t.demands)
 	}
@@ -70,9 +73,17 @@ func (s *search) crowdOut() {
 		}
 	}
 	for _, t := range out {
-		s.notes[t.query].crowded = fmt.Sprintf("it is crowded out: all queries together need %s on %s, and %s is free",
-			amount(short.resource, short.needed), [...]string{"an agent", "an aggregator", "the engines"}[short.tier], amount(short.resource, short.free))
+		s.notes[t.query].crowded = reason
 	}
+}
+
+func (s *search) whyCrowded() string {
+	short := s.shortage(nil)
+	if short.needed <= short.free {
+		return fmt.Sprintf("it is crowded out: all queries together need %s summaries, and a plan has up to %s", count(float64(s.open)), count(mostSummaries))
+	}
+	where := [...]string{"an agent", "an aggregator", "the engines"}[short.tier]
+	return fmt.Sprintf("it is crowded out: all queries together need %s on %s, and %s is free", amount(short.resource, short.needed), where, amount(short.resource, short.free))
 }
 
 // leavesRoom reports whether the plan has at most largeShare of each budget that an earlier use was over.
@@ -136,6 +147,9 @@ func (s *search) shares(c *candidate) (most, ofShort float64) {
 				ofShort += share
 			}
 		}
+	}
+	if s.open > mostSummaries {
+		ofShort += 1.0 / mostSummaries
 	}
 	return most, ofShort
 }

@@ -187,6 +187,9 @@ func (s *search) withdrawSpare() {
 }
 
 func (s *search) halfEmpty() bool {
+	if s.open > spareShare*mostSummaries {
+		return false
+	}
 	for tier, used := range s.used {
 		var half usage
 		half.Add(s.room.of[tier], spareShare)

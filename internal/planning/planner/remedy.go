@@ -82,9 +82,16 @@ func ladders() [][]edit {
 
 // remedies returns the least change of each kind to the queries that makes the plan fit, and the least change to the budgets.
 func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) {
-	fits := func(queries []plan.Query) bool {
+	fitsWhole := func(queries []plan.Query) bool {
 		_, _, ok := newProblem(queries, s.topology, s.measured).place(running)
 		return ok
+	}
+	fits := func(queries []plan.Query) bool {
+		// A large plan is slow to refuse, and a change that does not help the culprits alone cannot help it.
+		if len(s.demands) > manyDemands && !fitsWhole(only(queries, culprits)) {
+			return false
+		}
+		return fitsWhole(queries)
 	}
 	const named = 5
 	var names []string
@@ -141,12 +148,28 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 	return changes
 }
 
+// only returns the queries with all but some left out.
+func only(queries []plan.Query, kept []int) []plan.Query {
+	out := slices.Clone(queries)
+	for i := range out {
+		out[i].Skipped = "it is left out"
+	}
+	for _, i := range kept {
+		out[i] = queries[i]
+	}
+	return out
+}
+
 // largerBudgets raises each budget that is short until the plan fits.
 func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 	t := s.topology.complete()
 	var raised [len(tiers)]usage
 	last := shortage{tier: agents, resource: memory}
-	for try := range 8 {
+	tries := 8
+	if len(s.demands) > manyDemands {
+		tries = 1
+	}
+	for try := range tries {
 		short := s.shortage(s.kept())
 		if short.tier == agents && short.resource == cores {
 			// More cores would not help, since an agent evaluates on one. Fewer partitions would, and those take more memory.

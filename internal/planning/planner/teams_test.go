@@ -99,6 +99,19 @@ func TestSmallQueriesAreCrowdedOutAndALargeOneIsRefused(t *testing.T) {
 	require.Equal(t, "large", r.Refusal.Query)
 }
 
+func TestAPlanHasNoMoreThanSoManySummaries(t *testing.T) {
+	queries := make([]plan.Query, mostSummaries+10)
+	for i := range queries {
+		queries[i] = plan.Query{Expr: fmt.Sprintf("sum(x%d)", i), Groups: 1}
+	}
+	topology := laptop()
+	topology.Agents.Memory = 1 << 30
+	r := Plan(queries, topology, Measured{}, nil)
+	require.True(t, r.Fits, r.Reason)
+	require.Len(t, r.Summaries, mostSummaries)
+	require.Equal(t, 10, r.CrowdedOut)
+}
+
 func TestQueriesPastWhatIsReadAreRaw(t *testing.T) {
 	long := plan.Form{Expr: "sum(x" + strings.Repeat("+x", 4000) + ")"}
 	r := Plan([]plan.Query{{Forms: slices.Repeat([]plan.Form{long}, maxTokens/8000+1)}, {Expr: "sum(y)"}}, laptop(), Measured{}, nil)
