@@ -217,17 +217,19 @@ func (w *world) copyStore() storeCopy {
 	return c
 }
 
-// restoreFault takes the store, or some of its logs, back to a copy.
+// restoreFault takes the store, or some of its logs, back to a copy, or loses an object.
 func (w *world) restoreFault(rng *rand.Rand, to storeCopy) (what string, undo func()) {
 	logs := w.allLogs()
-	switch rng.IntN(5) {
+	switch rng.IntN(7) {
 	case 0, 1:
 		w.restore(rng, to)
 		return fmt.Sprint("restore the backup of ", to.at), w.startRawNodes
 	case 2:
 		logs = []int{objectlog.Catalog}
-	case 3:
+	case 3, 4:
 		logs = []int{rng.IntN(w.layout.logs)}
+	case 5:
+		return "lose the object " + w.loseSegment(rng, rng.IntN(w.layout.logs)), w.startRawNodes
 	}
 	logs = w.revert(rng, to, logs...)
 	return fmt.Sprint("take the logs ", logs, " back to the snapshot of ", to.at), w.startRawNodes
@@ -287,6 +289,19 @@ func (w *world) revert(rng *rand.Rand, to storeCopy, logs ...int) []int {
 	}
 	w.history.beginRestore(to, logs, false)()
 	return logs
+}
+
+// loseSegment stops the raw nodes, and loses one of a log's last ten segments. The oracle cannot tell which samples that takes.
+func (w *world) loseSegment(rng *rand.Rand, log int) (key string) {
+	w.crashRawNodes(rng)
+	keys := w.bucket.Keys(fmt.Sprint("/logs/", log, "/segment/"))
+	if len(keys) == 0 {
+		return "that is not there"
+	}
+	key = pick(rng, keys[max(0, len(keys)-10):])
+	w.bucket.Lose(key)
+	w.history.beginRestore(storeCopy{at: never}, []int{log}, false)()
+	return key
 }
 
 // gaps returns the store's open gaps.
