@@ -79,6 +79,18 @@ func TestALogOutlastsItsOwner(t *testing.T) {
 func TestLogsStayWithOwnersThatOnlySeemDead(t *testing.T) {
 	for name, fault := range map[string]func(s *story, on bool){
 		"the bucket stalls": func(s *story, on bool) { s.stall(on, s.all("raw")...) },
+		"the bucket stalls while an owner is watched": func(s *story, on bool) {
+			if !on {
+				s.stall(false, s.all("raw")...)
+				return
+			}
+			owner := s.ownerOf(0)
+			s.pause(true, owner)
+			time.AfterFunc(6*time.Second, func() {
+				s.stall(true, s.all("raw")...)
+				s.pause(false, owner)
+			})
+		},
 		"raw nodes cannot reach each other": func(s *story, on bool) {
 			for _, m := range s.all("raw") {
 				s.severAll(on, m, s.all("raw")...)

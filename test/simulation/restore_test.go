@@ -248,6 +248,32 @@ func TestALostEpochIsOneGapThatHoldsNothingUp(t *testing.T) {
 	})
 }
 
+// The admin has accepted the loss. A node that shows a position from before the restore tells nothing new.
+func TestARestoresWarningStaysCleared(t *testing.T) {
+	for _, late := range []string{"agent", "engine"} {
+		t.Run("by a late "+late, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.burst(0, 0)
+				before := s.copyStore()
+				s.writeNow(0, 0)
+				require.NoError(s.t, s.askRecent(s.all("engine")[0], query.FromStore))
+				if late == "agent" {
+					s.pause(true, s.all("agent")[0])
+				}
+				goingBack["restore"](s, before)
+				time.Sleep(mendTakes)
+				for _, gap := range s.gaps() {
+					require.NoError(s.t, s.admin.ClearGap(s.ctx, gap))
+				}
+				s.pause(false, s.machines...)
+				time.Sleep(mendTakes)
+				require.NoError(s.t, s.askRecent(s.all("engine")[0], query.FromStore))
+				require.Empty(s.t, s.gaps())
+			})
+		})
+	}
+}
+
 // An agent's address now leads to a drill's copy of its store.
 func TestAnAgentPoursNothingIntoAnotherStore(t *testing.T) {
 	for name, restart := range map[string]bool{"while it runs": false, "after a restart": true} {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -201,6 +202,7 @@ func (w *world) storeFault(rng *rand.Rand, _ map[*machine]disk) (what string, un
 
 // storeCopy is the store at an earlier time, both as a snapshot of its disk and as a backup.
 type storeCopy struct {
+	// backup is nil if a lost object made it fail.
 	snapshot, backup *buckettest.Memory
 	// at is when it was made, and safe the samples that it certainly has.
 	at   int64
@@ -212,6 +214,9 @@ func (w *world) copyStore() storeCopy {
 	opened, err := objectlog.Open(w.ctx, w.bucket)
 	require.NoError(w.t, err)
 	_, err = opened.Backup(w.ctx, c.backup, nil)
+	if w.lostObject && errors.Is(err, objectlog.ErrDamaged) {
+		c.backup, err = nil, nil
+	}
 	require.NoError(w.t, err)
 	w.log.Info("COPY of the store", "at", c.at)
 	return c
@@ -222,6 +227,9 @@ func (w *world) restoreFault(rng *rand.Rand, to storeCopy) (what string, undo fu
 	logs := w.allLogs()
 	switch rng.IntN(7) {
 	case 0, 1:
+		if to.backup == nil {
+			break
+		}
 		w.restore(rng, to)
 		return fmt.Sprint("restore the backup of ", to.at), w.startRawNodes
 	case 2:
@@ -300,6 +308,7 @@ func (w *world) loseSegment(rng *rand.Rand, log int) (key string) {
 	}
 	key = pick(rng, keys[max(0, len(keys)-10):])
 	w.bucket.Lose(key)
+	w.lostObject = true
 	w.history.beginRestore(storeCopy{at: never}, []int{log}, false)()
 	return key
 }

@@ -1,7 +1,5 @@
 package main
 
-import "slices"
-
 // designBugs are simpler designs that look right. Each is named for the story that breaks it.
 // docs/simulation.md lists them by subject.
 var designBugs = []bug{
@@ -16,8 +14,6 @@ var designBugs = []bug{
 	{"TestAnAgentMendsWhatOnlyItHas/after_a_ruler's_write", inAgent("holding.go", "if lacks(e.Position) {", "if lost && lacks(e.Position) {")},
 	// What was mended has no entry in the journal.
 	{"TestAnAgentMendsWhatOnlyItHas/twice", inAgent("mend.go", "tallies[receipt.Source].spans(), confirmed)", "tallies[receipt.Source].spans()[:0], confirmed)")},
-	// Mending is an ordinary write.
-	{"TestAnAgentMendsWhatOnlyItHas/too_old", inSamples("rules.go", "if w.Mending {", "if false {")},
 
 	// An engine keeps only its cursors.
 	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inEngine("lane.go", "l.keep(reflects...)", "")},
@@ -27,7 +23,7 @@ var designBugs = []bug{
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("share.go",
 		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
 	// An engine takes new cursors, and keeps its panes.
-	{"TestPanesGoWithTheirCursor", inEngine("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected = map[int]*shard{}, nil })")},
+	{"TestPanesGoWithTheirCursor", inEngine("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
 
 	// Retention reaches no pane.
 	{"TestSummariesForgetWhatRetentionHasDeleted", inEngine("ledger.go",
@@ -42,7 +38,7 @@ var designBugs = []bug{
 	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "min(lastGood, now) - GapBefore.Milliseconds()", "min(lastGood, now)")},
 
 	// A watcher counts silence while its own requests to the bucket fail.
-	{"TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls", inStore("takeover.go",
+	{"TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls_while", inStore("takeover.go",
 		"			silentSince = time.Now()\n			continue\n", "			status = first\n")},
 
 	// A replica's write touches only its own metrics.
@@ -63,10 +59,12 @@ var designBugs = []bug{
 	// Only the leader's own successor may lead.
 	{"TestEitherControllerCanBeLost", inController("leader.go", ", silent >= takeoverAfter:", ", silent < 0:")},
 
-	// The newest writer is asked.
-	{"TestARulerThatWritesEveryHostCostsNoStandIn", slices.Concat(
-		inAggregator("hints.go", "if src.asked != nil && !src.asked.isSilent() {", "if false {"),
-		inAggregator("hints.go", "h.metrics > best.metrics", "h.agent.wrote > best.agent.wrote"))},
+	// A source that has another writer is left to a stand-in.
+	{"TestARulerThatWritesEveryHostCostsNoStandIn", inAgent("provide.go", "		case behind:\n", `		case behind:
+			g.declined = append(g.declined, asked.Source)
+			continue
+		case false:
+`)},
 	// A source is held until its record is durable.
 	{"TestManyWritersOfOneSourceShareObjects", inSamples("append.go", "	defer l.unlockJudge(j)\n	j.catchUp(v, r)\n", `	defer l.unlockJudge(j)
 	defer func() {
