@@ -46,3 +46,17 @@ Real processes on loopback, with packets dropped by nftables: 12 engines, 3 aggr
 | After: no store, and one agent gone | 0 of 170 | 20 s |
 
 With the hedge, the trials and the shared failure taken out together, five of the simulation's seven tests fail. The parts were not timed one by one.
+
+## A link that drops only large packets
+
+With a wrong MTU, pings and rounds pass and panes do not. To an engine that looks like an aggregator with slow agents.
+
+| Option | Outcome |
+|---|---|
+| Pad each round's reply | Not built. It costs every round of every shard a jumbo frame. |
+| Ask the next aggregator too when a pull is slow | Not built. Under overload every shard would be evaluated twice, and trial rounds would move it back. |
+| Have a slow pull's aggregators echo 16 KiB | Chosen. An echo takes no work, so one that is only busy passes. |
+
+The first version waited 3 s before the echo and 5 s for it, and left the shard's move to the next round. The simulation's pane was then 15 s late, where 5 are allowed.
+Routing pulls around the aggregator at once made that 8 s, and waits of 1 s and 3 s make it 4. At most two aggregators count as choked, since more suggest that the caller's own link is full.
+This was tested with held replies in the simulation, and not on a real link.
