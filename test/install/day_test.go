@@ -112,7 +112,8 @@ func TestUsualMistakesNameTheRemedy(t *testing.T) {
 	for _, mistake := range [][]string{
 		{"starts with http://", "wait", "--url", engine.Host},
 		{"starts with http://", "plan", "check", "--url", "localhost:" + engine.Port(), cluster.QueryFile(t, "sum(up)")},
-		{"starts with http://", "agent", "--data", t.TempDir(), "--controllers", engine.Host},
+		{"starts with http://", "engine", "--data", t.TempDir(), "--raw-url", c.RawQuery, "--controllers", engine.Host},
+		{"http://", "agent", "--data", t.TempDir(), "--raw-url", engine.Host},
 		{"not a Terrace engine", "wait", "--url", other.URL},
 		{"--http-config", "wait", "--url", other.URL + "/guarded"},
 		{"address of an engine", "wait", "--url", agent},
