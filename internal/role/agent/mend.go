@@ -35,7 +35,7 @@ func (a *Agent) watch(ctx context.Context, log int) {
 		switch {
 		case err != nil && ctx.Err() == nil:
 			complaints.Do(func() { a.opts.Log.Warn("could not check or mend a log of the raw store", "log", log, "err", err) })
-			await.SleepUnless(ctx, troublePause, a.watchers[log])
+			await.Sleep(ctx, troublePause)
 		case !busy:
 			a.rest(ctx, log)
 		}
@@ -44,25 +44,33 @@ func (a *Agent) watch(ctx context.Context, log int) {
 
 // rest returns when a log is next to be checked. One that has given the agent no position needs no calls.
 func (a *Agent) rest(ctx context.Context, log int) {
-	for {
-		began := time.Now()
-		alive := await.SleepUnless(ctx, watchInterval, a.watchers[log])
-		a.mu.Lock()
-		holds := a.holdings.count(func(h *holding) bool { return h.log == log }) > 0
-		a.mu.Unlock()
-		if !alive || holds || time.Since(began) < watchInterval {
+	minute := time.NewTicker(watchInterval)
+	defer minute.Stop()
+	for holds := false; !holds; {
+		select {
+		case <-ctx.Done():
 			return
+		case <-a.watchers[log]:
+			return
+		case <-minute.C:
 		}
+		a.mu.Lock()
+		holds = a.holdings.count(func(h *holding) bool { return h.log == log }) > 0
+		a.mu.Unlock()
 	}
 }
 
+// setLogFailure records how a log answered. While they all fail, each has the next one tried.
 func (a *Agent) setLogFailure(log int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil {
 		delete(a.logFailures, log)
-	} else {
-		a.logFailures[log] = err
+		return
+	}
+	a.logFailures[log] = err
+	if log+1 < len(a.watchers) && len(a.logFailures) == log+1 {
+		a.watchers[log+1].Send()
 	}
 }
 

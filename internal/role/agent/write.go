@@ -113,11 +113,8 @@ func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (
 		a.holdings.doubt(log)
 		a.watchers[log].Send()
 	}
-	for log, watcher := range a.watchers {
-		// The watchers find out for Ready whether the store is down, or up again.
-		if (err != nil) != (a.logFailures[log] != nil) && !mending {
-			watcher.Send()
-		}
+	if err != nil && !mending {
+		a.watchers[0].Send() // The watchers find out for Ready whether the whole store is down.
 	}
 	return appended{Appended: reply, shown: shown}, err
 }

@@ -134,8 +134,8 @@ func TestAWriteWhoseReplyIsLostIsFetched(t *testing.T) {
 }
 
 func TestWritesFailWhileTheStoreIsDownAndResumeWithIt(t *testing.T) {
-	for _, hangs := range []bool{false, true} {
-		simulate(t, func(t *testing.T, w *world) {
+	for logs, hangs := range map[int]bool{1: true, 2: false} {
+		simulateWith(t, store.Config{Logs: logs}, func(t *testing.T, w *world) {
 			m := w.machine("a")
 			m.steady("one", time.Minute)
 			resume := w.store.Up
@@ -148,7 +148,7 @@ func TestWritesFailWhileTheStoreIsDownAndResumeWithIt(t *testing.T) {
 			_, err := m.agent.Write(t.Context(), []series.Series{point("c", "one", now()+1, 1)})
 			require.ErrorContains(t, err, "retry")
 			require.Less(t, time.Since(began), 20*time.Second)
-			pass(20 * time.Second)
+			pass(40 * time.Second)
 			require.Error(t, m.agent.Ready())
 			resume()
 			pass(20 * time.Second)
