@@ -28,7 +28,7 @@ The first idea was one step: fetch the records after `Whole`. The store cannot g
 An empty disk, an old one, a clone, a lost reply, a ruler, a partner, an import and a longer plan are all the same two steps. With a ruler, 60 rounds fetched exactly its 60 samples, beside a host of 200 series.
 
 - **Fetching by metric** was left out. Headers have hashes of names, so they cannot be turned into matchers. A ruler's sample at the very time of a scrape therefore fetches that scrape.
-- **A new holding could start with `Whole` at its first receipt and an empty `Have`,** which is true and needs no headers. But then a ruler's agent never learns that the source has another writer, and copies the day of every dead host. It starts at zero.
+- **A new holding could start with `Whole` at its first receipt and an empty `Have`,** which is true and needs no headers. But then a ruler's agent never learns that the source has another writer, and copies the day of every dead host. It starts at zero instead, with all times in `Have`, which is as true. A first record then needs no rule of its own, and times at which the source had nothing are never read. A planted bug showed that: removing the rule failed no test.
 - **What is too much.** Counting the other writers misses a ruler beside one large host. A budget of samples for each fetch only moves the work to the background. The rule counts series: a read of a shared source may bring one for each sample that the agent wrote of it in 5 to 10 minutes, and 64 more.
 
 An evaluation takes several snapshots, and memos besides. So a `Copy` is not of one snapshot: its `Whole` is read before the evaluation and its `Newest` after, and an entry joins the journal before its samples join the copy. A write in between costs the aggregator one call.

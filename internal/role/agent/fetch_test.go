@@ -199,7 +199,7 @@ func TestACloneBesideItsOriginalIsJustASecondWriter(t *testing.T) {
 func TestProgressAndSizesWaitForARefill(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
-		m.steady("one", 2*time.Minute)
+		m.steady("one", 30*time.Minute)
 		asked := m.request("one", now())
 		request := pull.ProgressRequest{Agent: "a", Cut: asked.Cut, Sources: asked.Sources}
 		measure := pull.MeasureRequest{Summaries: sums(1, 0, 0).Summaries, Sources: []plan.Source{"host=one"}}

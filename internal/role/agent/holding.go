@@ -21,7 +21,7 @@ const (
 	maxAhead, maxHaveSpans = 64, 64
 )
 
-// holding is what the copy has of one source. The zero value has nothing.
+// holding is what the copy has of one source.
 type holding struct {
 	// Have is the times at which the copy has every sample of every record up to Whole.
 	Whole objectlog.Position `cbor:"1,keyasint,omitzero"`
@@ -55,9 +55,6 @@ func (h *holding) isSound() bool { return len(h.Owed) == 0 && !h.Journal.inDoubt
 
 // follow takes in one of the agent's own records, once the copy has its samples.
 func (h *holding) follow(receipt header.Receipt) {
-	if receipt.Previous.IsZero() && h.Whole.IsZero() {
-		h.Have = pane.Spans{allTime} // Nothing comes before a first record.
-	}
 	if len(h.ahead) == maxAhead {
 		h.ahead = slices.Delete(h.ahead, 0, 1)
 	}

@@ -79,7 +79,8 @@ func (h *holdings) isCrowded() bool { return h.room > 0 && h.bytes >= h.room }
 func (h *holdings) hold(source plan.Source) *holding {
 	held := h.Sources[source]
 	if held == nil && !h.isCrowded() {
-		held = &holding{log: h.layout.LogOf(source)}
+		// No record comes before the zero position, so the copy lacks none of those at any time.
+		held = &holding{Have: pane.Spans{allTime}, log: h.layout.LogOf(source)}
 		h.Sources[source] = held
 		h.bytes += bytesOf(source)
 	}

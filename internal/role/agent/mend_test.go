@@ -3,11 +3,13 @@ package agent_test
 import (
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -111,6 +113,28 @@ func TestAFailedSyncLosesNoLaterWrite(t *testing.T) {
 		goBack()
 		m.boot()
 		require.Len(t, w.stored("two"), 8)
+	})
+}
+
+func TestAWriteThatWaitedForAFailedSyncFailsToo(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.setDiskFault(func(operation string) error {
+			if operation != "sync" {
+				return nil
+			}
+			m.setDiskFault(nil)
+			time.Sleep(time.Second)
+			return syscall.EIO
+		})
+		var senders sync.WaitGroup
+		for _, host := range []string{"one", "two"} {
+			senders.Go(func() {
+				_, err := m.agent.Write(t.Context(), []series.Series{point("c", host, now(), 1)})
+				assert.Error(t, err, "a second sync would succeed, though the first has lost the pages")
+			})
+		}
+		senders.Wait()
 	})
 }
 
@@ -241,7 +265,7 @@ func TestALateSampleIsMendedHoweverOldItHasBecome(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
 		goBack := w.store.Snapshot()
-		m.write(point("late", "one", ago(49*time.Hour), 1))
+		m.write(point("late", "one", ago(49*time.Hour), 1), point("c", "one", now(), 1))
 		want := w.stored("one")
 		pass(49 * time.Hour)
 		goBack()

@@ -161,7 +161,7 @@ func (a *Agent) survey(q ask) (grant, shortfall, error) {
 			short.behind[held.log] = append(short.behind[held.log], asked.Source)
 			continue
 		case lacks.Length() > promptLength:
-			// With all later times too, the agent's own writes keep the holding whole.
+			// Later times go first, since the newest panes need them.
 			a.want(held, pane.Spans{{From: lacks[0].From, To: endOfTime}})
 		case len(lacks) > 0:
 			short.lacking[held.log] = append(short.lacking[held.log], asked.Source)

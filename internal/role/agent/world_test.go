@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -142,14 +143,18 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 	}
 	_, method, _ := strings.Cut(r.URL.Path, "raw/")
 	err := intercept("raw/"+method, func() error {
-		resp, failure = i.next.RoundTrip(r) //nolint:bodyclose // The caller does.
-		return nil
+		resp, failure = i.next.RoundTrip(r)
+		if failure != nil {
+			return nil //nolint:nilerr // It reaches the agent as it is.
+		}
+		// A reply that is delayed must outlast the node that sent it.
+		body, err := io.ReadAll(resp.Body)
+		_ = resp.Body.Close()
+		resp.Body = io.NopCloser(bytes.NewReader(body))
+		return err
 	})
 	if err == nil {
 		return resp, failure
-	}
-	if resp != nil {
-		_ = resp.Body.Close()
 	}
 	refusal := httptest.NewRecorder()
 	refusal.Header().Set("Content-Type", "application/cbor")
@@ -357,7 +362,12 @@ func (w *world) dump(from storage.Queryable, host string, since int64) (lines []
 	return lines
 }
 
-func line(name labels.Labels, s series.Sample) string { return fmt.Sprint(name, s.T, s.F, s.H) }
+func line(name labels.Labels, s series.Sample) string {
+	if s.H != nil {
+		return fmt.Sprint(name, s.T, *s.H)
+	}
+	return fmt.Sprint(name, s.T, s.F)
+}
 
 func (w *world) stored(host string) []string { return w.dump(w.store.Admin(), host, 0) }
 
