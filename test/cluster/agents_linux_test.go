@@ -121,8 +121,8 @@ func TestAgentsMendUnderLoadAtTheEdge(t *testing.T) {
 			}
 		})
 	}
-	restore()
 	began := time.Now()
+	restore()
 	assert.NoError(t, AwaitUntil(began.Add(5*time.Minute), "the agents have mended", func() error {
 		time.Sleep(time.Second)
 		for _, id := range c.IDs("agent") {

@@ -11,6 +11,9 @@ func Sleep(ctx context.Context, d time.Duration) bool { return SleepUnless(ctx, 
 
 // SleepUnless is a Sleep that wake cuts short.
 func SleepUnless(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	if d <= 0 { // Under testing/synctest, the race detector crashes on a timer that is due at once.
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 	case <-wake:

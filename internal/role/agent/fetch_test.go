@@ -208,9 +208,17 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		require.Len(t, want.Progress, 1)
 
 		m.reboot(memdisk.New())
+		m.setIntercept(func(method string, call func() error) error {
+			if method == storeapi.ReadMethod {
+				time.Sleep(time.Second)
+			}
+			return call()
+		})
 		_, err = m.agent.Measure(t.Context(), measure)
 		require.True(t, wire.Is(err, wire.NotReady))
-		pass(time.Second)
+		_, err = m.agent.Progress(t.Context(), request)
+		require.True(t, wire.Is(err, wire.NotReady))
+		pass(5 * time.Second)
 		got, err := m.agent.Progress(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, want.Progress, got.Progress)

@@ -110,8 +110,12 @@ func (a *Agent) fetchPromptly(ctx context.Context, q ask) error {
 		return err
 	}
 	_, short, err = a.survey(q)
+	reads := joinTo(short.times, promptReads)
+	if reads.Length() > promptLength {
+		return err
+	}
 	for log, sources := range short.lacking {
-		for _, span := range joinTo(short.times, promptReads) {
+		for _, span := range reads {
 			for some := range slices.Chunk(sources, storeapi.MaxListed) {
 				err = errors.Join(err, a.fetch(ctx, log, some, span))
 			}

@@ -38,15 +38,23 @@ func (a *advance) moved(to, now int64) {
 }
 
 // follow takes in a series that a write has moved on. If one of a sender's queues is late, its series trail the family's others.
+//
+// They also do if one queue catches up in a leap, as it does through another agent whose samples are then fetched.
 func (f *family) follow(t *tail, now int64) {
-	if t.trails = !t.stale && t.newest <= f.advance.newest-Silence; t.trails {
+	t.trails = !t.stale && t.newest <= f.advance.newest-Silence
+	leaps := t.newest >= f.advance.newest+Silence && t.newest > now-Silence
+	switch {
+	case t.trails:
 		f.trailing.moved(t.newest, now)
+	case leaps && f.advance.liveUntil() >= now && f.trailing.liveUntil() < now:
+		f.trailing, f.leftAt = f.advance, f.advance.newest
 	}
 }
 
 // awaits reports whether a series is in a queue that is still sending old samples. One that the queue has left behind has ended.
 func (f *family) awaits(t tail) bool {
-	return t.trails && f.trailing.liveUntil() != 0 && t.newest > f.trailing.newest-Silence
+	trails := t.trails || !t.stale && t.newest <= f.leftAt
+	return trails && f.trailing.liveUntil() != 0 && t.newest > f.trailing.newest-Silence
 }
 
 // liveUntil returns until when a family with a backlog counts as live, or 0 if it has none.

@@ -111,6 +111,8 @@ type family struct {
 	ofReplica bool
 	// advance is that of all its series, and trailing that of those which trail.
 	advance, trailing advance
+	// leftAt is how far all had come when some last leapt out of a backlog, or 0.
+	leftAt int64
 	// overdue, trail and kept are scratch space for a pass over all tails.
 	overdue pane.Spans
 	trail   pane.Span

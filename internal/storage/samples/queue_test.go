@@ -21,3 +21,19 @@ func TestOneQueueWithABacklogIsBehind(t *testing.T) {
 		require.True(t, overdueAt(s.Progress([]plan.Source{"host=a"})).Has(time.Now().UnixMilli()))
 	})
 }
+
+func TestABacklogLastsUntilItsLastQueueHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, t.TempDir())
+		behind := func() bool { return overdueAt(s.Progress([]plan.Source{"host=a"})).Has(time.Now().UnixMilli()) }
+		for range 30 {
+			time.Sleep(time.Second)
+			late := time.Now().Add(-time.Hour).UnixMilli()
+			require.NoError(t, s.Add([]series.Series{one(0, late, 1), one(1, late, 1)}))
+		}
+		require.NoError(t, s.Add([]series.Series{one(0, time.Now().UnixMilli(), 1)}))
+		require.True(t, behind())
+		require.NoError(t, s.Add([]series.Series{one(1, time.Now().UnixMilli(), 1)}))
+		require.False(t, behind())
+	})
+}
