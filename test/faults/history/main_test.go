@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,19 +28,24 @@ import (
 var (
 	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
-	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Partitioned summaries get two thirds as many.")
-	until    = flag.Duration("until", 0, "Begin no fault later than this after a store's first cluster. Each is made once before any is made twice.")
+	clusters = flag.Int("clusters", 14, "Clusters that run side by side, of all kinds together. Each takes about a core, and up to 6 GiB.")
+	until    = flag.Duration("until", 0, "Begin no fault later than this after the start. Each is made once before any is made twice.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
 
 // faultsPerCluster is when a cluster is judged, and makes way for a new one. Its caches grow with each rollout.
 const faultsPerCluster = 9
 
+// places has an item for each cluster that is running.
+var places = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *clusters) })
+
 func TestMain(m *testing.M) {
 	if os.Getenv("TERRACE_TEST_LONG") == "" || rig.Isolated() {
 		cluster.Main(m)
 		return
 	}
+	// Judging a cluster would otherwise take every core for a while, and the other clusters' queries would time out.
+	os.Setenv("GOMAXPROCS", strconv.Itoa(min(6, runtime.GOMAXPROCS(0))))
 	// The namespace has no way out, so the modules are fetched first.
 	if out, err := exec.Command("go", "-C", "../../..", "list", "-deps", "./cmd/...").CombinedOutput(); err != nil {
 		fmt.Printf("cannot fetch the modules: %v: %s", err, out)
@@ -103,36 +110,43 @@ func checkHistories(t *testing.T, kind storeKind) {
 		running  sync.WaitGroup
 	)
 	n, anyAltered := min(*clusters, len(todo.episodes)), slices.ContainsFunc(todo.episodes, func(e episode) bool { return e.altered })
-	if kind.general != nil {
-		n = min(n, (2**clusters+2)/3) // for fewer faults
+	binaries := map[bool]string{false: cluster.Binary(t, "terrace")}
+	if anyAltered {
+		binaries[true] = alteredBinary(t)
 	}
 	for i := range n {
 		// Every other cluster runs the binary as it is shipped.
 		seeds, altered := rand.New(rand.NewPCG(random.Uint64(), 0)), anyAltered && i%2 == 0
+		live := func(turn int) (more bool) {
+			places() <- struct{}{}
+			defer func() { <-places() }()
+			// The first place stays, so that a small machine gets through the faults too.
+			if i > 0 && turn > 0 && shortOfMemory(t) {
+				t.Logf("%s memory is short, so one cluster fewer runs", time.Now().Format(time.TimeOnly))
+				return false
+			}
+			first, ok := todo.next(altered)
+			if !ok {
+				return false
+			}
+			t.Run(fmt.Sprintf("%d.%d", i, turn), func(t *testing.T) {
+				w := newWorld(t, seeds.Uint64(), kind, binaries[altered])
+				defer func() { rollouts.Add(int64(w.rollouts)) }()
+				w.Live(&total, func() {
+					w.play(first)
+					for played := 1; played < faultsPerCluster && !shortOfMemory(t); played++ {
+						if e, ok := todo.next(altered); ok {
+							w.play(e)
+						}
+					}
+				})
+			})
+			return true
+		}
 		// The clusters mostly wait, so they are not held to the limit on parallel tests.
 		running.Go(func() {
-			for turn := 0; ; turn++ {
-				// The first place stays, so that a small machine gets through the faults too.
-				if i > 0 && turn > 0 && shortOfMemory(t) {
-					t.Logf("%s memory is short, so one cluster fewer runs", time.Now().Format(time.TimeOnly))
-					return
-				}
-				first, ok := todo.next(altered)
-				if !ok {
-					return
-				}
-				t.Run(fmt.Sprintf("%d.%d", i, turn), func(t *testing.T) {
-					w := newWorld(t, seeds.Uint64(), kind, altered)
-					defer func() { rollouts.Add(int64(w.rollouts)) }()
-					w.Live(&total, func() {
-						w.play(first)
-						for played := 1; played < faultsPerCluster && !shortOfMemory(t); played++ {
-							if e, ok := todo.next(altered); ok {
-								w.play(e)
-							}
-						}
-					})
-				})
+			for turn := 0; live(turn); {
+				turn++
 			}
 		})
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
@@ -43,18 +45,26 @@ var stepped struct {
 	err    error
 }
 
-func newWorld(t *testing.T, seed uint64, kind storeKind, altered bool) *world {
+// alteredBinary returns a build whose clock can be stepped, and whose logs cut blocks each minute.
+func alteredBinary(t *testing.T) string {
+	dir := filepath.Dir(cluster.Binary(t, "terrace"))
+	stepped.once.Do(func() {
+		stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), dir, rig.CutEvery(time.Minute))
+	})
+	require.NoError(t, stepped.err)
+	return stepped.binary
+}
+
+// booting has an item for each cluster that is loading its history, which takes several cores.
+var booting = make(chan struct{}, 3)
+
+func newWorld(t *testing.T, seed uint64, kind storeKind, binary string) *world {
+	booting <- struct{}{}
+	defer func() { <-booting }()
 	tr := trial.New(t, fleet.Model{Seed: seed, Series: 200, Services: 20, Late: 0.01}, *keep)
 	tr.Rivals = true
-	w := &world{World: trial.NewWorld(tr, cluster.Binary(t, "terrace"))}
+	w := &world{World: trial.NewWorld(tr, binary)}
 	w.Extras = true
-	if altered {
-		stepped.once.Do(func() {
-			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary), rig.CutEvery(time.Minute))
-		})
-		w.Must(stepped.err)
-		w.Binary = stepped.binary
-	}
 	kind.start(w)
 	w.BootCluster()
 	return w
