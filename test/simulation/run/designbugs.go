@@ -11,7 +11,8 @@ var designBugs = []bug{
 	{"TestAnAgentMendsWhatOnlyItHas/a_late_sample", inAgent("holding.go",
 		"h.Owed = h.Owed.Union(e.Spans)", "h.Owed = h.Owed.Union(e.Spans.Intersect(pane.Spans{{From: e.Position.Time - 30_000, To: endOfTime}}))")},
 	// A copy has one position, up to which it is whole.
-	{"TestAnAgentMendsWhatOnlyItHas/after_a_ruler's_write", inAgent("holding.go", "if lacks(e.Position) {", "if lost && lacks(e.Position) {")},
+	{"TestAnAgentMendsWhatOnlyItHas/after_a_ruler's_write", inAgent("copy.go", "a.holdings.note(h, receipt.Position, spans, confirmed)",
+		"if receipt.Previous == h.Whole { a.holdings.note(h, receipt.Position, spans, confirmed) } else { a.holdings.note(h, h.Whole, spans, confirmed) }")},
 	// What was mended has no entry in the journal.
 	{"TestAnAgentMendsWhatOnlyItHas/twice", inAgent("mend.go", "tallies[receipt.Source].spans(), confirmed)", "tallies[receipt.Source].spans()[:0], confirmed)")},
 
@@ -45,7 +46,8 @@ var designBugs = []bug{
 	{"TestALateBatchOfAReplicaRepairsOtherMetrics", inSamples("header/header.go", "h.Written.Merge(pane.Change{Spans: h.Revised})", "h.Written")},
 
 	// A shard has no aggregator until the catalog places it.
-	{"TestHostsOfEveryLogAndANewRegionNeedNoController", in("model/plan")("shard.go", "return all[:min(len(all), ShardChoices)]", "return all[:0]")},
+	{"TestHostsOfEveryLogAndANewRegionNeedNoController", in("protocol/pull")("router.go", "	return slices.Concat(r.catalog().Aggregators(shard, region), r.dealt(shard, anywhere))",
+		"	placed, _ := r.catalog().Shard(shard)\n	return append(placed.Aggregators, \"nobody\")")},
 
 	// An agent may read any source.
 	{"TestAnAgentsKeyOpensOnlyItsOwnSources", inStore("rights.go", "!snapshot.HasWritten(caller.ID, source)", "false")},
