@@ -290,9 +290,6 @@ func (s *story) requireDatedGraphs() {
 		a, err := m.engine.Queries.Query(s.ctx, r)
 		require.NoError(s.t, err, m.id)
 		require.True(s.t, a.Outdated || a.Origin != query.FromSummary)
-		if a.Outdated {
-			r.MaxLag = time.Hour
-		}
 		require.NoError(s.t, s.sent.check(shapes[0], r, a, time.Now(), 0))
 		a.Close()
 	}

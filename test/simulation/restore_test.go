@@ -189,6 +189,25 @@ func TestPanesGoWithTheirCursor(t *testing.T) {
 	}
 }
 
+// Limit A lets a second value take the place of a lost one. The first value's agent must then stop showing it.
+func TestAValueThatLostItsPlaceLeavesTheSummaries(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		first, contested := s.all("agent")[0], s.late(0, 1)
+		before := s.copyStore()
+		other := seriesOfSamples([]sample{contested})
+		other[0].Samples[0].F *= 3
+		require.NoError(s.t, s.write(first, nil, other))
+		s.pause(true, first)
+		s.revertSamples(before)
+		s.writeOne(nil, contested)
+		s.pause(false, first)
+		s.requireMended()
+		s.rebuild(29 * time.Hour)
+		s.rebuild(28 * time.Hour) // The agent has now had time to fetch.
+	})
+}
+
 // askAt asks for one old instant, and judges any answer.
 func (s *story) askAt(at int64, origin query.Origin, draw bool) (warned bool, _ error) {
 	asked := time.Now()
