@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
 			series: func(n int) prompb.TimeSeries { return one(at, at, "host", fmt.Sprint(strings.Repeat("h", 10_000), n)) },
 		},
 		"series": {
-			args: []string{"--agent-memory=8MiB", "--max-memory=agent=72MiB"}, each: 2000, refusal: "no room for another series",
+			args: []string{"--agent-memory=8MiB", "--max-memory=agent=72MiB,raw=256MiB"}, each: 5000, refusal: "at its series limit",
 			series: func(n int) prompb.TimeSeries { return Steady(at, at, "__name__", fmt.Sprint("m", n), "host", "a") },
 		},
 	} {
@@ -71,23 +72,26 @@ func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
 	}
 }
 
-func TestAFullAgentRefusesNoKnownSeriesForGood(t *testing.T) {
+func TestAFullAgentRefusesNothingAndItsSourcesAreStillSummarised(t *testing.T) {
 	t.Parallel()
-	at := pastMinute()
-	cluster := Start(t, rig.Config{Agents: 2, Aggregators: 1, Engines: 1, Args: []string{"--agent-memory=8MiB", "--max-memory=agent=72MiB"}})
+	at, args := pastMinute(), []string{"--agent-memory=8MiB", "--max-memory=agent=72MiB"}
+	cluster := Start(t, rig.Config{Queries: []string{QueryFile(t, "count(slow)", "count(last)")}, Agents: 2, Aggregators: 1, Engines: 1, Args: args})
 	old := at.Add(-5 * time.Hour)
 	repeat := Steady(old, old, "__name__", "ended", "host", "b")
 	cluster.Write(1, repeat, Steady(at.Add(-40*time.Minute), at.Add(-40*time.Minute), "__name__", "slow", "host", "b"))
-	for n, status := 0, 0; status != http.StatusBadRequest; {
-		require.Less(t, n, 400_000, "nothing was refused")
+	for n := 0; n < 200_000; {
 		var batch []prompb.TimeSeries
 		for ; len(batch) < 2000; n++ {
 			batch = append(batch, Steady(at, at, "__name__", fmt.Sprint("m", n), "host", "a"))
 		}
-		status, _ = postOnce(t, cluster.Agents[0].Write, batch...)
+		cluster.Write(0, batch...)
 	}
-	for _, series := range []prompb.TimeSeries{repeat, Steady(at, at, "__name__", "slow", "host", "b")} {
+	require.Contains(t, readFile(t, filepath.Join(cluster.Config.Dir, "data", "logs", "agent-0.log")), "in the raw store alone")
+	for _, series := range []prompb.TimeSeries{repeat, Steady(at, at, "__name__", "slow", "host", "b"), Steady(at, at, "__name__", "last", "host", "a")} {
 		status, text := postOnce(t, cluster.Agents[0].Write, series)
-		require.Equal(t, http.StatusServiceUnavailable, status, text)
+		require.Equal(t, http.StatusNoContent, status, text)
 	}
+	cluster.Wait()
+	require.InDelta(t, 1, cluster.Value("count(slow)", at, "summary"), 0)
+	require.InDelta(t, 1, cluster.Value("count(last)", at, "summary"), 0)
 }
