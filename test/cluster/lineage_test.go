@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -55,11 +53,6 @@ func (c *Cluster) status() admin.Status {
 	status, err := admin.Client{URL: c.Query[0]}.Status(c.Context())
 	require.NoError(c.t, err)
 	return status
-}
-
-func (c *Cluster) logs(id string) string {
-	text, _ := os.ReadFile(filepath.Join(c.Config.Dir, "data", "logs", id+".log")) // a node that has not started has none
-	return string(text)
 }
 
 func TestAnotherClustersAgentAtTheSameAddressDoesNotAnswer(t *testing.T) {

@@ -150,6 +150,14 @@ func (f storeFacts) retention() (least int64) {
 	return least
 }
 
+// sources returns the size of all tables of sources.
+func (f storeFacts) sources() (count int64) {
+	for _, log := range f.logs {
+		count += log.Sources
+	}
+	return count
+}
+
 // forgottenBefore returns the time before which some log has deleted its samples.
 func (f storeFacts) forgottenBefore() int64 {
 	latest := int64(math.MinInt64)
@@ -225,7 +233,10 @@ func (c *controller) placeShards(ctx context.Context) error {
 // watchLogs is the duty that records the store's retention, and leaves status something to show if the store goes down.
 func (c *controller) watchLogs(ctx context.Context) {
 	const every, writersEvery = 5 * time.Second, time.Minute
-	var counted time.Time
+	var (
+		countedAt time.Time
+		counted   int64
+	)
 	for pause := retryAfter; await.Sleep(ctx, pause); {
 		_, leads := c.leading()
 		if !leads {
@@ -234,8 +245,12 @@ func (c *controller) watchLogs(ctx context.Context) {
 		pause = every
 		reading, cancel := context.WithTimeout(ctx, storeTimeout)
 		_ = c.readLogs(reading) // Status reports a log that does not answer.
-		if time.Since(counted) > writersEvery && c.readWriters(reading) == nil {
-			counted = time.Now()
+		sources := c.seen.facts().sources()
+		if sources != counted || time.Since(countedAt) > writersEvery {
+			err := c.readWriters(reading)
+			if err == nil {
+				counted, countedAt = sources, time.Now()
+			}
 		}
 		cancel()
 		c.warn(ctx, "Cannot record the raw store's retention", c.recordRetention(ctx))
