@@ -97,6 +97,32 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 	})
 }
 
+// The restore runs on a clock that is a day ahead.
+func TestAClearedRestoreHidesNoLaterLoss(t *testing.T) {
+	var ahead *world
+	inWorld(t, func(t *testing.T, w *world) {
+		time.Sleep(24 * time.Hour)
+		_, err := objectlog.Restore(t.Context(), w.backUp(), w, replace)
+		require.NoError(t, err)
+		ahead = w
+	})
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Revert(ahead.Memory)
+		o := w.take()
+		gap := o.onlyGap(t, objectlog.Restored)
+		require.NoError(t, o.ClearGap(t.Context(), gap.ID))
+		snapshot := w.Clone()
+		lost := o.write(t, "lost")
+		require.LessOrEqual(t, lost.Time, gap.Written)
+		o.Close()
+		w.Revert(snapshot)
+
+		o = w.take()
+		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)
+		o.onlyGap(t, objectlog.LostEpoch)
+	})
+}
+
 func TestARestoresGapCoversWhatAFailedTakeoverLeftOut(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		first := w.fill()

@@ -57,11 +57,11 @@ func (g Gap) Times() string {
 // storedGap is a gap as records and manifests hold it.
 type storedGap struct {
 	Gap
-	// Nonce is that of the epoch, if the cause is LostEpoch.
+	// Nonce is that of the lost epoch if the cause is LostEpoch, and that of the first one after it for a restore.
 	Nonce uint64 `cbor:",omitempty"`
 	// Stranded is the segments that followed a damaged one. They are kept until the gap is cleared.
 	Stranded []segmentRange `cbor:",omitempty"`
-	// ClearedAt is the Seq of the record that cleared the gap, or 0. A gap that another stands for is cleared from the start.
+	// ClearedAt is the Seq of the record that cleared the gap, or 0.
 	ClearedAt uint64 `cbor:",omitempty"`
 }
 
@@ -109,12 +109,11 @@ func (g storedGap) keeps(n name) bool {
 // explains reports whether the gap already stands for the loss of a record. It does not if a copy of the store has gone
 // on writing that epoch past the gap's end.
 func (g storedGap) explains(lost RecordID) bool {
+	if g.Cause == Restored {
+		// The time alone would let a clock that was ahead hide a later loss.
+		return lineageOf(lost.Nonce) != lineageOf(g.Nonce) && lost.Time <= g.Written
+	}
 	return g.Cause == LostEpoch && g.Nonce == lost.Nonce && lost.Time <= g.To
-}
-
-// warnsOf reports whether the gap is a restore's that is still open, and covers every sample of a lost record.
-func (g storedGap) warnsOf(lost RecordID) bool {
-	return g.Cause == Restored && g.ClearedAt == 0 && lost.Time <= g.Written
 }
 
 func gapIndex(gaps []storedGap, id string) int {
@@ -130,9 +129,7 @@ func (l *Log) openGaps() []Gap {
 		}
 	}
 	for _, g := range l.newGaps {
-		if g.ClearedAt == 0 {
-			open = append(open, g.Gap)
-		}
+		open = append(open, g.Gap)
 	}
 	return open
 }
@@ -163,10 +160,6 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, l.manifest.forkTime(lost))
 	gap.Nonce = lost.Nonce
 	gap.To = max(gap.To, lost.Time+GapAfter.Milliseconds())
-	if slices.ContainsFunc(l.gaps, func(g storedGap) bool { return g.warnsOf(lost) }) {
-		// The epoch is noted all the same, so that a late node does not bring the warning back once that is cleared.
-		gap.ClearedAt = l.head.Seq
-	}
 	return l.enqueueGap(gap)
 }
 
@@ -192,9 +185,7 @@ func (l *Log) enqueueGap(gap *storedGap) (*Pending, error) {
 		return nil, err
 	}
 	l.newGaps = append(l.newGaps, queuedGap{storedGap: *gap, pending: pending})
-	if gap.ClearedAt == 0 {
-		l.reportGap(gap.Gap)
-	}
+	l.reportGap(gap.Gap)
 	return pending, nil
 }
 

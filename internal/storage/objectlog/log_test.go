@@ -272,6 +272,7 @@ func TestCheckpointsDoNotPileUp(t *testing.T) {
 		for i := range 100 {
 			o.write(t, fmt.Sprint(i))
 			require.NoError(t, o.cutAt(t.Context(), o.all()))
+			o.Beat()
 			time.Sleep(time.Minute)
 		}
 		time.Sleep(6 * time.Minute)

@@ -51,9 +51,19 @@ type epochStart struct {
 	Gap string `cbor:"4,keyasint,omitempty"`
 }
 
+// lineageMask is the bits of an epoch's nonce that stay the same from one restore to the next.
+const lineageMask uint64 = 0xffff << 48
+
+func lineageOf(nonce uint64) uint64 { return nonce & lineageMask }
+
 // nextEpoch returns the first manifest of an epoch, which ends the log before it at m.Head.
 func (m *manifest) nextEpoch(epoch uint64, gap *storedGap) *manifest {
 	id := RecordID{Seq: m.Head.Seq + 1, Nonce: randomUint64(), Time: time.Now().UnixMilli()}
+	if gap != nil && gap.Cause == Restored {
+		gap.Nonce = id.Nonce
+	} else {
+		id.Nonce = lineageOf(m.Head.Nonce) | id.Nonce&^lineageMask
+	}
 	chained := binary.BigEndian.AppendUint64(nil, m.Head.Digest)
 	id.Digest = xxhash.Sum64(binary.BigEndian.AppendUint64(chained, id.Nonce))
 	start := epochStart{Epoch: epoch, ID: id, PreviousTime: cmp.Or(m.Head.Time, id.Time)}
