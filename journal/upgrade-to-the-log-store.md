@@ -50,7 +50,7 @@ Each is one run, on 32 cores that other work overloaded.
 
 | What | Result |
 |---|---|
-| 8b12857's `terrace up --tls` with 47 million samples, 104 hosts and 75 queries, nearly all in the head (398 MB). Load average 160, 4 cores. | The store was ready after 34 s, with a peak of 785 MiB, and took 140 MB. Summaries served everything after 68 s. |
+| 8b12857's `terrace up --tls` with 47 million samples, about 100 hosts and 75 queries, nearly all in the head (398 MB). Load average 160, 4 cores. | The store was ready after 34 s, with a peak of 785 MiB, and took 140 MB. Summaries served everything after 68 s. |
 | Two rings of Cortex with 22,000 samples, into four logs on MinIO | 1.7 to 2.0 s |
 | `terrace up` killed ever later in its upgrade, for each release | 14 to 16 kills left a part of a store. The next start showed all that the release had. |
 | Two clusters on 2 cores, queried while they rebuild their summaries | 21 of 912 and 25 of 1,190 queries were refused as overloaded, in runs of 84 and 94 s. None was wrong, and no sample was lost. [Before](upgrade-on-overloaded-cores.md) it was 241 of 4,470 and 2,110 of 5,435, in five minutes, with a rolling upgrade. |
