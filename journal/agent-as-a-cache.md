@@ -30,6 +30,7 @@ An empty disk, an old one, a clone, a lost reply, a ruler, a partner, an import 
 - **Fetching by metric** was left out. Headers have hashes of names, so they cannot be turned into matchers. A ruler's sample at the very time of a scrape therefore fetches that scrape.
 - **A new holding could start with `Whole` at its first receipt and an empty `Have`,** which is true and needs no headers. But then a ruler's agent never learns that the source has another writer, and copies the day of every dead host. It starts at zero instead, with all times in `Have`, which is as true. A first record then needs no rule of its own, and times at which the source had nothing are never read. A planted bug showed that: removing the rule failed no test.
 - **What is too much.** Counting the other writers misses a ruler beside one large host. A budget of samples for each fetch only moves the work to the background. The rule counts series: a read of a shared source may bring one for each sample that the agent wrote of it in 5 to 10 minutes, and 64 more.
+- **How much a request waits for.** The first limit was 15 minutes of sample times. A sender that caught up through another agent then sent the question of progress to the store, which cannot see backlogs, and `sources_behind` fell to 0. It is now 40 minutes or 2 s. Fetched samples also made a metric look caught up while one of its queues was not, so the series that a leap leaves behind now stay counted.
 
 An evaluation takes several snapshots, and memos besides. So a `Copy` is not of one snapshot: its `Whole` is read before the evaluation and its `Newest` after, and an entry joins the journal before its samples join the copy. A write in between costs the aggregator one call.
 
@@ -67,6 +68,19 @@ The old agent answered 400 for sources past a quarter of its ceiling. The contra
 | **Store them, and keep no copy** | Chosen. Stand-ins summarise them, and the agent cannot mend them. It logs that, and counts them. |
 
 A full disk no longer drops the write-ahead log to make room. That gave 204s which a kill could make unmendable, and needed a file of its own to say so.
+
+## Against the targets
+
+Single runs on a shared machine whose load was 80 to 240.
+
+| Target | Result |
+|---|---|
+| Known and new hosts write with all controllers down | They do, also through an emptied agent. |
+| A ruler leaves agents evaluating their hosts | No stand-in ran in 7 rounds on real processes, and each agent fetched only the ruler's samples. |
+| Agents mend within 5 minutes under load | 20 agents that each wrote 1,500 series a second mended 7.2 million samples in 3.1 s, from the restore. That is an hour of 20 hosts, and no fleet. |
+| 40,000 new host names a minute | For 3 minutes every write got a 204. The known host's slowest took 0.8 s, and the agent peaked at 159 MiB of 256. It kept no copy of 83,773 of the 119,880 hosts. |
+
+The last two are `go test ./test/cluster -edges -run 'MendUnderLoad|FloodOfHostNames'`. The speed of writes was not compared with the old agent's.
 
 ## The samples of earlier releases
 

@@ -76,6 +76,7 @@ func TestAnEmptyDiskTakesWritesAndServesNewPanesFirst(t *testing.T) {
 		m.reboot(memdisk.New())
 		m.steady("one", time.Minute)
 		require.Zero(t, w.reads(), "nothing is fetched until it is asked for")
+		m.askSince("one", ago(day))
 		require.False(t, m.gives("one", ago(20*time.Hour)))
 		require.EqualValues(t, 1, m.metric("sources_refilling"))
 		pass(11 * time.Second)
@@ -92,7 +93,7 @@ func TestHistoryFromBeforeTheAgentIsNotTakenForBlank(t *testing.T) {
 		w.store.Write(run("one", ago(3*time.Hour), ago(time.Hour)))
 		m := w.machine("a")
 		m.steady("one", time.Minute)
-		require.False(t, m.gives("one", ago(2*time.Hour)))
+		m.requireGives("one", ago(2*time.Hour))
 		m.requireLevel("one")
 	})
 }
@@ -171,7 +172,7 @@ func TestAWriteDuringASlowFetchIsNotMissed(t *testing.T) {
 			}
 			return call()
 		})
-		require.False(t, m.gives("one", now()))
+		m.askSince("one", ago(time.Hour))
 		pass(time.Second)
 		m.setIntercept(nil)
 		w.store.Write(point("c", "one", ago(10*time.Minute)+1, 7))
@@ -210,7 +211,7 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		m.reboot(memdisk.New())
 		m.setIntercept(func(method string, call func() error) error {
 			if method == storeapi.ReadMethod {
-				time.Sleep(time.Second)
+				time.Sleep(3 * time.Second)
 			}
 			return call()
 		})
@@ -218,7 +219,7 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		require.True(t, wire.Is(err, wire.NotReady))
 		_, err = m.agent.Progress(t.Context(), request)
 		require.True(t, wire.Is(err, wire.NotReady))
-		pass(5 * time.Second)
+		pass(10 * time.Second)
 		got, err := m.agent.Progress(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, want.Progress, got.Progress)

@@ -20,7 +20,7 @@ const (
 	// A request waits up to promptPatience for a fetch of at most promptLength of sample times, in promptReads reads.
 	// Anything more is refilled in the background.
 	promptPatience = 2 * time.Second
-	promptLength   = 15 * 60_000
+	promptLength   = minSlice
 	promptReads    = 4
 )
 
@@ -164,7 +164,7 @@ func (a *Agent) survey(q ask) (grant, shortfall, error) {
 		case behind:
 			short.behind[held.log] = append(short.behind[held.log], asked.Source)
 			continue
-		case lacks.Length() > promptLength:
+		case lacks.Length() > promptLength || len(lacks.Intersect(held.wanted)) > 0:
 			// Later times go first, since the newest panes need them.
 			a.want(held, pane.Spans{{From: lacks[0].From, To: endOfTime}})
 		case len(lacks) > 0:

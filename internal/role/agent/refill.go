@@ -65,7 +65,8 @@ func (h *holdings) nextRefill(now int64) (log int, sources []plan.Source, slice 
 	var first plan.Source
 	for _, source := range slices.Sorted(maps.Keys(h.refilling())) {
 		held := h.Sources[source]
-		newest := held.wanted[len(held.wanted)-1]
+		wanted := coarsen(held.wanted, maxHaveSpans) // Each record may have left a hole of its own.
+		newest := wanted[len(wanted)-1]
 		if first == "" || newest.To > slice.To {
 			first, log, slice = source, held.log, newest
 		}

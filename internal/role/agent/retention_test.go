@@ -55,8 +55,8 @@ func TestPastTwoDaysOnlyWhatThePlansReadIsKept(t *testing.T) {
 
 				m.reboot(nil)
 				require.NoError(t, m.prepare(sums(1, 3*day, 0, later...), 2))
-				require.False(t, m.gives("one", then))
 				m.requireGives("one", then)
+				require.True(t, m.has("c"))
 			})
 		})
 	}
@@ -113,7 +113,7 @@ func TestHistoryThatOutgrowsTheDiskBudgetGoesOldestFirst(t *testing.T) {
 		m.steady("one", scrape)
 		w.store.Write(run("one", ago(54*time.Hour), ago(50*time.Hour)))
 		require.NoError(t, m.prepare(sums(1, 54*time.Hour, 0, "c")))
-		m.gives("one", ago(53*time.Hour+20*time.Minute))
+		m.askSince("one", ago(54*time.Hour))
 		pass(10 * time.Minute)
 		require.False(t, m.gives("one", ago(53*time.Hour)))
 		require.True(t, m.gives("one", ago(51*time.Hour+15*time.Minute)))

@@ -337,6 +337,13 @@ func (m *machine) gives(host string, t int64) bool {
 
 func noSamples(int64, int64) (storage.Querier, error) { return storage.NoopQuerier(), nil }
 
+// askSince asks for all panes from a time on, which starts a refill of what the agent lacks.
+func (m *machine) askSince(host string, since int64) {
+	request := m.request(host, now())
+	request.Wants[0].Span = pane.Grid{scrape.Milliseconds()}.Snap(pane.Span{From: since, To: now() + 600_000})
+	_, _ = m.panes(request)
+}
+
 // requireGives gives the agent a moment to refill.
 func (m *machine) requireGives(host string, t int64) {
 	m.t.Helper()
@@ -375,12 +382,9 @@ func (w *world) stored(host string) []string { return w.dump(w.store.Admin(), ho
 func (m *machine) requireLevel(host string) {
 	m.t.Helper()
 	since := ago(24 * time.Hour)
-	m.requireGives(host, since)
-	request := m.request(host, now())
-	request.Wants[0].Span = pane.Span{From: since, To: now() + 600_000}
-	request.Wants[0].Span = pane.Grid{scrape.Milliseconds()}.Snap(request.Wants[0].Span)
-	_, _ = m.panes(request)
+	m.askSince(host, since)
 	pass(5 * time.Second)
+	m.requireGives(host, since)
 	m.requireGives(host, now())
 	require.Equal(m.t, m.dump(m.store.Admin(), host, since), m.dump(m.agent, host, since))
 }
