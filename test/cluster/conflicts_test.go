@@ -65,9 +65,9 @@ func TestTwoAgentsMayInterleaveFloatsAndHistograms(t *testing.T) {
 	t.Parallel()
 	const count = "sum(count_over_time(h[1h]))"
 	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, count)}}), pastMinute()
-	for _, minutes := range []time.Duration{30, 5, 20} {
-		c.Write(0, histogramAt(at.Add(-minutes*time.Minute), 1, nil, nil))
-		later := at.Add(-(minutes - 2) * time.Minute)
+	for _, age := range []time.Duration{30 * time.Minute, 5 * time.Minute, 20 * time.Minute} {
+		c.Write(0, histogramAt(at.Add(-age), 1, nil, nil))
+		later := at.Add(2*time.Minute - age)
 		c.Write(1, Steady(later, later, "__name__", "h", "host", "a"))
 	}
 	c.Wait()

@@ -151,7 +151,7 @@ func TestARestoresGapCoversWhatAFailedTakeoverLeftOut(t *testing.T) {
 
 		o := restored(t, backup, replace)
 		require.Equal(t, []string{"a", "b"}, o.texts())
-		assert.LessOrEqual(t, o.onlyGap(t, objectlog.Restored).From, third.all()[2].ID.Time-objectlog.GapBefore.Milliseconds())
+		assert.Equal(t, int64(math.MinInt64), o.onlyGap(t, objectlog.Restored).From)
 	})
 }
 

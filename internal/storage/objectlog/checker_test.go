@@ -142,7 +142,7 @@ func (c *checker) checkCovered(o *owner, lost ...*promise) {
 	gaps := slices.Concat(open, c.cleared)
 	c.mu.Unlock()
 	for _, p := range lost {
-		from, to := p.position.Time-objectlog.GapBefore.Milliseconds(), p.position.Time+objectlog.GapAfter.Milliseconds()
+		from, to := int64(math.MinInt64), p.position.Time+objectlog.GapAfter.Milliseconds()
 		if !slices.ContainsFunc(gaps, func(g objectlog.Gap) bool { return g.From <= from && to <= g.To }) {
 			c.broke("no gap of epoch %d covers the lost record %+v: %+v", o.Epoch(), p.position.RecordID, open)
 		}

@@ -12,12 +12,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// A record may hold samples from GapBefore before it was written until GapAfter after. Agents send 50 hours back at
-// most, but a direct write reaches further.
-const (
-	GapBefore = 106 * time.Hour
-	GapAfter  = 10 * time.Minute
-)
+// GapAfter is how far a sample may be ahead of its record's time. It may be any time behind, as in an import.
+const GapAfter = 10 * time.Minute
 
 // keptGaps is the number of gaps above which cleared ones are forgotten.
 const keptGaps = 256
@@ -85,16 +81,16 @@ func rangesOf(segments segmentKeys) []segmentRange {
 	return ranges
 }
 
-// newGap returns a gap for whatever was written from the time of the last good record until now.
-func newGap(log int, cause Cause, detail string, lastGood int64) *storedGap {
+// newGap returns a gap for whatever was written until now, or until a record's time if that is later.
+func newGap(log int, cause Cause, detail string, written int64) *storedGap {
 	now := time.Now().UnixMilli()
 	return &storedGap{Gap: Gap{
 		ID:      randomHex(6),
 		Log:     log,
 		Cause:   cause,
 		Detail:  detail,
-		From:    min(lastGood, now) - GapBefore.Milliseconds(),
-		To:      max(lastGood, now) + GapAfter.Milliseconds(),
+		From:    math.MinInt64,
+		To:      max(written, now) + GapAfter.Milliseconds(),
 		Written: now,
 	}}
 }
@@ -157,9 +153,8 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 		}
 	}
 	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
-	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, l.manifest.forkTime(lost))
+	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, lost.Time)
 	gap.Nonce = lost.Nonce
-	gap.To = max(gap.To, lost.Time+GapAfter.Milliseconds())
 	return l.enqueueGap(gap)
 }
 
@@ -187,17 +182,6 @@ func (l *Log) enqueueGap(gap *storedGap) (*Pending, error) {
 	l.newGaps = append(l.newGaps, queuedGap{storedGap: *gap, pending: pending})
 	l.reportGap(gap.Gap)
 	return pending, nil
-}
-
-// forkTime returns the time of the last record that the log is known to share with the history of a lost one. That is
-// the end of the last epoch that ended before the lost record, both by number and by time.
-func (m *manifest) forkTime(lost RecordID) int64 {
-	for _, start := range slices.Backward(m.Epochs) {
-		if start.ID.Seq <= lost.Seq && start.PreviousTime <= lost.Time {
-			return start.PreviousTime
-		}
-	}
-	return min(lost.Time, m.Epochs[0].PreviousTime)
 }
 
 func (l *Log) reportGap(g Gap) {

@@ -2,6 +2,7 @@ package objectlog_test
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -49,7 +50,7 @@ func TestALostSegmentIsAGapAndNotTheEndOfTheLog(t *testing.T) {
 		harm(w.Keys("/0/segment/")[1])
 
 		gap := w.take().onlyGap(t, objectlog.Damaged)
-		assert.Equal(t, kept.Time-objectlog.GapBefore.Milliseconds(), gap.From)
+		assert.Equal(t, int64(math.MinInt64), gap.From)
 		o := w.take()
 		o.write(t, "e", "f", "g", "h")
 		o.cut(t)
@@ -184,7 +185,7 @@ func (w *world) loseWrites() (kept objectlog.Position, lost []objectlog.Position
 
 func TestALostEpochMakesOneGapHoweverManyShowIt(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		kept, lost := w.loseWrites()
+		_, lost := w.loseWrites()
 		for range 2 {
 			time.Sleep(time.Hour)
 			w.take().write(t, "unaware")
@@ -199,7 +200,7 @@ func TestALostEpochMakesOneGapHoweverManyShowIt(t *testing.T) {
 
 		o = w.take()
 		gap := o.onlyGap(t, objectlog.LostEpoch)
-		assert.Equal(t, kept.Time-objectlog.GapBefore.Milliseconds(), gap.From)
+		assert.Equal(t, int64(math.MinInt64), gap.From)
 		assert.Equal(t, gap.Written+objectlog.GapAfter.Milliseconds(), gap.To)
 		o.write(t, "not held up")
 

@@ -45,8 +45,6 @@ type manifest struct {
 type epochStart struct {
 	Epoch uint64   `cbor:"1,keyasint"`
 	ID    RecordID `cbor:"2,keyasint"`
-	// PreviousTime is the time of the record before it.
-	PreviousTime int64 `cbor:"3,keyasint"`
 	// Gap is the id of the gap that the epoch began with, if any.
 	Gap string `cbor:"4,keyasint,omitempty"`
 }
@@ -66,7 +64,7 @@ func (m *manifest) nextEpoch(epoch uint64, gap *storedGap) *manifest {
 	}
 	chained := binary.BigEndian.AppendUint64(nil, m.Head.Digest)
 	id.Digest = xxhash.Sum64(binary.BigEndian.AppendUint64(chained, id.Nonce))
-	start := epochStart{Epoch: epoch, ID: id, PreviousTime: cmp.Or(m.Head.Time, id.Time)}
+	start := epochStart{Epoch: epoch, ID: id}
 
 	next := *m
 	next.Name = name{Epoch: epoch}
@@ -81,19 +79,6 @@ func (m *manifest) nextEpoch(epoch uint64, gap *storedGap) *manifest {
 	reached := m.Epochs[:m.epochIndex(m.Head.Seq)+1]
 	next.Epochs = append(slices.Clip(reached), start)
 	return &next
-}
-
-// lastSegmentTime returns the time of the last record up to the head that is not the start of an epoch. A manifest that
-// never passed the fence may have left out segments which were written after that, and which a later owner kept.
-func (m *manifest) lastSegmentTime() int64 {
-	seq, written := m.Head.Seq, m.Head.Time
-	for _, start := range slices.Backward(m.Epochs) {
-		if start.ID.Seq == seq {
-			seq--
-			written = start.PreviousTime
-		}
-	}
-	return written
 }
 
 // epochIndex returns the index of the epoch that a Seq falls in, or -1 if it is before them all.

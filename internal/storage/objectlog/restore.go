@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 
@@ -199,9 +198,7 @@ func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark) error {
 	detail := "restored from the backup of " + time.UnixMilli(mark.Began).UTC().Format(time.RFC3339)
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
-		gap := newGap(log, Restored, detail, m.lastSegmentTime())
-		// An import since the backup may have had samples of any age, and the backup cannot tell.
-		gap.From = math.MinInt64
+		gap := newGap(log, Restored, detail, m.Head.Time)
 		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
 		if err != nil {
 			return err

@@ -44,7 +44,7 @@ type Limits struct {
 	// A series counts while it has a sample in the last hour, or in the tail.
 	SeriesPerSource, SeriesPerMetric int
 	// Past and Future bound a sample's time against the clock: 106 hours and 10 minutes.
-	// They can only be lowered, since a gap must cover every sample that a lost record may have had.
+	// Future can only be lowered, since a gap must cover every sample that a lost record may have had.
 	Past, Future time.Duration
 }
 
@@ -53,7 +53,7 @@ func (l *Log) SetLimits(limits Limits) {
 	l.limits.Store(&Limits{
 		SeriesPerSource: cmp.Or(limits.SeriesPerSource, 1_000_000),
 		SeriesPerMetric: cmp.Or(limits.SeriesPerMetric, 500_000),
-		Past:            min(cmp.Or(limits.Past, objectlog.GapBefore), objectlog.GapBefore),
+		Past:            cmp.Or(limits.Past, 106*time.Hour),
 		Future:          min(cmp.Or(limits.Future, objectlog.GapAfter), objectlog.GapAfter),
 	})
 }

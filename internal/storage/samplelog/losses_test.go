@@ -72,7 +72,7 @@ func TestALostObjectIsAGapAndTheRecordsAfterItAreKept(t *testing.T) {
 		w.inEveryForm(func() {
 			w.requireStored(floats(`cpu{host="h"}`, 1, at, at+2), floats(`disk{host="h"}`, 3, at+2))
 			require.Positive(w.t, w.warnings(at, at+1))
-			require.Zero(w.t, w.warnings(0, at-objectlog.GapBefore.Milliseconds()-hour))
+			require.Positive(w.t, w.warnings(0, at-200*hour), "the lost records may have had an import")
 		})
 	})
 }

@@ -36,7 +36,7 @@ var designBugs = []bug{
 	// Each lacking position makes a gap.
 	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "return g.Cause == LostEpoch &&", "return false &&")},
 	// A gap covers the times at which the lost records were written.
-	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "min(lastGood, now) - GapBefore.Milliseconds()", "min(lastGood, now)")},
+	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "From:    math.MinInt64,", "From:    min(written, now),")},
 
 	// A watcher counts silence while its own requests to the bucket fail.
 	{"TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls_while", inStore("takeover.go",

@@ -48,8 +48,7 @@ var logBugs = []bug{
 
 // rareLogBugs are named for the scripted test that must catch them.
 var rareLogBugs = []bug{
-	{"TestARestoresGapCoversWhatAFailedTakeoverLeftOut", inLog("restore.go",
-		"gap.From = math.MinInt64", "gap.From = max(math.MinInt64, m.Head.Time-GapBefore.Milliseconds())")},
+	{"TestARestoresGapCoversWhatAFailedTakeoverLeftOut", inLog("gap.go", "From:    math.MinInt64,", "From:    written,")},
 	{"TestOfTwoClaimsByOneNameOneWins", inLog("claim.go",
 		"create(bucket.WithReserve(ctx), objects, claimKey(won.epoch)", "bucket.PutBytes(ctx, objects, claimKey(won.epoch)")},
 	{"TestALongListingIsNotSilent", inLog("claim.go", "func() bool { return true }", "func() bool { return false }")},
