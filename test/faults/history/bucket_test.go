@@ -3,6 +3,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
@@ -35,11 +37,7 @@ var onBucket = storeKind{
 			{name: "stop an owner", prepare: ownerStopped},
 			{name: "add a raw node", prepare: rawAdded},
 			{name: "fill an owner's disk", prepare: func(w *world) harm { return diskFull(w, w.victim("raw")) }},
-			{name: "restore an owner's disk", prepare: func(w *world) harm {
-				h := restored(w, w.victim("raw"))
-				h.noRaw = true
-				return h
-			}},
+			{name: "restore an owner's disk", prepare: ownersDiskRestored},
 		})),
 }
 
@@ -80,34 +78,43 @@ func takeoverFaults() (all []fault) {
 	}})
 }
 
-func (w *world) logOf(host *trial.Host) int {
+func (w *world) logOf(host string) int {
 	layout, err := w.Store.Layout(w.T.Context())
 	w.Must(err)
-	return layout.LogOf(layout.SourceLabels.Of(labels.FromStrings("host", fleet.HostName(host.Number))))
+	return layout.LogOf(layout.SourceLabels.Of(labels.FromStrings("host", host)))
 }
 
-func (w *world) ownerOf(host *trial.Host) *rig.Node { return w.OwnerOf(w.Logs()[w.logOf(host)]) }
+func (w *world) ownerOf(host *trial.Host) *rig.Node {
+	return w.OwnerOf(w.Logs()[w.logOf(fleet.HostName(host.Number))])
+}
 
 func (w *world) depose(owner *rig.Node, how func(*world, *rig.Node) harm) harm {
 	return takeover(w, how(w, owner), owner)
 }
 
 // takeover lets engines refuse until every log has an owner again, which is none of the nodes that are gone.
-// The rest of the harm excuses nothing, and neither does their return.
+// Hosts of other logs must write meanwhile. The rest of the harm excuses nothing, and neither does their return.
 func takeover(w *world, h harm, gone ...*rig.Node) harm {
 	var over func()
-	begin := h.begin
+	var began time.Time
+	begin, during, spared := h.begin, h.during, w.hostsSpared(gone)
 	h.begin = func() {
+		began = time.Now()
 		over = w.Begin(trial.Excuse{Fault: "the takeover", AllEnginesRefuse: true})
 		begin()
+		if len(gone) > 0 {
+			w.writeAs(spared)
+			assert.Error(w.T, w.ownsNothing(gone), "the hosts of other logs waited for the takeover")
+		}
 	}
 	h.during = func() {
 		w.Await("the logs are taken over", func() error { return w.ownsNothing(gone) })
 		w.Logs()
 		taken := time.Now()
-		w.T.Logf("%s every log has an owner, after %v", taken.Format(time.TimeOnly), taken.Sub(w.faultBegan).Round(time.Second))
+		w.T.Logf("%s every log has an owner, after %v", taken.Format(time.TimeOnly), taken.Sub(began).Round(time.Second))
 		w.Must(w.AwaitRounds(w.all("engine"), taken))
 		over()
+		call(during)
 	}
 	mend := h.mend
 	h.mend = func() {
@@ -115,6 +122,36 @@ func takeover(w *world, h harm, gone ...*rig.Node) harm {
 		w.AwaitShares()
 	}
 	return h
+}
+
+// hostsSpared makes up a host for each log of samples that none of some nodes owns.
+func (w *world) hostsSpared(gone rig.Nodes) (hosts []string) {
+	for _, log := range w.Logs() {
+		if log.Log == objectlog.Catalog || slices.Contains(gone, w.OwnerOf(log)) {
+			continue
+		}
+		number := 0
+		for w.logOf(fmt.Sprint("spared-", number)) != log.Log {
+			number++
+		}
+		hosts = append(hosts, fmt.Sprint("spared-", number))
+	}
+	return hosts
+}
+
+// writeAs sends a sample of some hosts, which no query reads, through an agent that is up.
+func (w *world) writeAs(hosts []string) {
+	var batch []series.Series
+	for _, host := range hosts {
+		batch = append(batch, series.Series{Labels: labels.FromStrings("__name__", "spared", "host", host), Samples: []series.Sample{{T: time.Now().UnixMilli()}}})
+	}
+	agent := w.all("agent").Without(w.down...)[0]
+	w.Await("the hosts of other logs write", func() error {
+		if reply := w.Write(agent, batch...); !reply.Taken() {
+			return errors.New(reply.String())
+		}
+		return nil
+	})
 }
 
 // ownsNothing fails if the bucket gives a log to one of some nodes. It calls no node, since an owner that is called keeps its logs.
@@ -196,6 +233,14 @@ func requestsMistreated(w *world) harm {
 			assert.Positive(w.T, w.Fronts[w.all("raw")[0]].Mistreated())
 		},
 	}
+}
+
+// ownersDiskRestored excuses only the kill that puts the old disk back, since the backup follows a clean stop.
+func ownersDiskRestored(w *world) harm {
+	h := restored(w, w.victim("raw"))
+	restore := takeover(w, harm{begin: h.mend})
+	h.mend = inOrder(restore.begin, restore.during, restore.mend)
+	return h
 }
 
 // ownerStopped hands its logs over, so no query may fail.

@@ -76,7 +76,7 @@ func (w *world) play(e episode) {
 		installed = w.newestGeneration(well)
 	}
 	began := time.Now()
-	w.faultBegan = began
+	w.faultBegan, w.down = began, h.down
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
 	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
 	h.begin()

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/test/cluster"
@@ -69,7 +70,7 @@ var logOfKey = regexp.MustCompile(`^stores/[^/]+/logs/(\d+)/`)
 func someLogsRestored(w *world, host *trial.Host) rollback {
 	// Requests that were under way reach the bucket within this time.
 	const landing = 500 * time.Millisecond
-	ctx, parity, nodes := w.T.Context(), w.logOf(host)%2, w.all("raw")
+	ctx, parity, nodes := w.T.Context(), w.logOf(fleet.HostName(host.Number))%2, w.all("raw")
 	objects, err := location.Open(ctx, w.Location)
 	w.Must(err)
 	w.T.Cleanup(func() { w.Must(objects.Close()) })

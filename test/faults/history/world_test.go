@@ -32,8 +32,10 @@ type storeKind struct {
 type world struct {
 	*trial.World
 	// rollouts counts the faults that met a generation that was still staged.
-	rollouts   int
+	rollouts int
+	// faultBegan and down are those of the present fault.
 	faultBegan time.Time
+	down       rig.Nodes
 	// savedGeneration is the newest in the backup of the present loss, and followed ends that loss in the diary.
 	savedGeneration uint64
 	followed        func()
