@@ -17,7 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/store"
 )
 
-var seeds = flag.Int("seeds", 8, "how many stories TestRandomFaults runs")
+var seeds = flag.Int("seeds", 40, "how many stories TestRandomFaults runs")
 
 // story is two agents that share two hosts, under random faults.
 type story struct {

@@ -143,7 +143,7 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 	}
 	_, method, _ := strings.Cut(r.URL.Path, "raw/")
 	err := intercept("raw/"+method, func() error {
-		resp, failure = i.next.RoundTrip(r)
+		resp, failure = i.next.RoundTrip(r) //nolint:bodyclose // It is closed below.
 		if failure != nil {
 			return nil //nolint:nilerr // It reaches the agent as it is.
 		}
