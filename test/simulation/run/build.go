@@ -29,6 +29,7 @@ var steadyRuntime = []edit{
 	{"runtime/alg.go", "hashkey[i] = uintptr(bootstrapRand())", "hashkey[i] = uintptr(i+1) * 0x7f4a7c15"},
 	{"runtime/alg.go", "key[i] = bootstrapRand()", "key[i] = uint64(i+1) * 0x9e3779b97f4a7c15"},
 	{"hash/maphash/maphash_runtime.go", "return runtime_rand()", "return 0x9e3779b97f4a7c15"},
+	{"internal/sync/hashtriemap.go", "ht.seed = uintptr(runtime_rand())", "ht.seed = 0"},
 	// A goroutine keeps the processor while it is in a system call, as a raw node is for its scratch files.
 	{"runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif now != 0 { return 0 }"},
 	// Random numbers follow from the simulated time, and from how many were drawn at that time.
