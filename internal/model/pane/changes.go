@@ -18,7 +18,7 @@ type Change struct {
 // Its methods never change their receiver or arguments, so a value can be shared freely.
 type Changes []Change
 
-// OfAll returns the changes of any metric at the given times. A marker says no more.
+// OfAll returns the changes of any metric at the given times.
 func OfAll(spans ...Span) Changes { return Changes{{Spans: Set(spans...)}}.Merge() }
 
 // Of returns the times at which any of the metrics changed.

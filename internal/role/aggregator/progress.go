@@ -193,8 +193,8 @@ func (s *shard) run(ctx context.Context, agents *crowd, e *errand) (err error) {
 		return nil
 	}
 	declined := setOf(e.reply.Declined)
-	sources = slices.DeleteFunc(slices.Clone(sources), func(name plan.Source) bool { return !declined[name] })
-	found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())
+	rest := slices.DeleteFunc(slices.Clone(sources), func(name plan.Source) bool { return !declined[name] })
+	found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, rest), s.now())
 	e.found = slices.Concat(e.found, found)
 	return err
 }
