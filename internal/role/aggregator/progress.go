@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/census"
@@ -173,13 +172,13 @@ func (s *shard) run(ctx context.Context, agents *crowd, e *errand) (err error) {
 		reply *pull.ProgressReply
 		found []pane.Progress
 	}
-	var answered atomic.Bool
+	answers := e.agent.quiet.answers()
 	first, v := firstOf(ctx, agents, &e.agent.quiet, func(ctx context.Context) (outcome, error) {
 		reply, err := s.askProgress(ctx, e)
-		answered.Store(err == nil)
 		return outcome{&reply, reply.Progress}, err
 	}, func(ctx context.Context) (outcome, error) {
-		if !answered.Load() && e.agent.quiet.begin() {
+		isNew := e.agent.quiet.begin(answers)
+		if isNew {
 			s.log.Info("standing in", "agent", e.agent.id)
 		}
 		found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())

@@ -52,7 +52,7 @@ func TestRace(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var quiet silence
 				if c.silentFor > 0 {
-					quiet.begin()
+					quiet.begin(0)
 					time.Sleep(c.silentFor)
 				}
 				agents, began := &crowd{patience: livePatience}, time.Now()
