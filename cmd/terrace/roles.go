@@ -40,7 +40,7 @@ func (f storeUserFlags) run(ctx context.Context, role wire.Role, run func(contex
 		if err != nil {
 			return err
 		}
-		client, err := storeapi.NewClient(storeapi.Config{Addresses: f.RawURL, HTTP: node.PeerClient(n.Credential), Binding: binding, Account: n.Memory})
+		client, err := storeapi.NewClient(storeapi.Config{Addresses: f.RawURL, HTTP: node.StoreClient(n.Credential), Binding: binding, Account: n.Memory})
 		if err != nil {
 			return fmt.Errorf("--raw-url: %w", err)
 		}

@@ -16,17 +16,22 @@ import (
 // It is patient in connecting, since a controller that is behind leaves new connections to wait.
 func Transport(role wire.Role, credential *certs.Credential, account *memory.Account) wire.Transport {
 	if role == wire.Agent {
-		return dialsEndWithCalls{wire.HTTPTransport{Client: peerClient(credential, 10*time.Second, 5*time.Second), Account: account}}
+		return dialsEndWithCalls{wire.HTTPTransport{Client: peerClient(credential, 10*time.Second, 5*time.Second, 20*time.Second), Account: account}}
 	}
 	return wire.HTTPTransport{Client: PeerClient(credential), Account: account}
 }
 
 // PeerClient returns a client for calls between nodes. credential is nil in a cluster without certificates.
 func PeerClient(credential *certs.Credential) *http.Client {
-	return peerClient(credential, 3*time.Second, 90*time.Second)
+	return peerClient(credential, 3*time.Second, 90*time.Second, 20*time.Second)
 }
 
-func peerClient(credential *certs.Credential, connect, idle time.Duration) *http.Client {
+// StoreClient is a PeerClient for calls to raw nodes. It finds a dead connection sooner, since no other node can answer for a log's owner.
+func StoreClient(credential *certs.Credential) *http.Client {
+	return peerClient(credential, 3*time.Second, 90*time.Second, 5*time.Second)
+}
+
+func peerClient(credential *certs.Credential, connect, idle, pingAfter time.Duration) *http.Client {
 	dialer := &net.Dialer{Timeout: connect, KeepAlive: time.Minute}
 	transport := &http.Transport{
 		DialContext:         dialer.DialContext,
@@ -40,7 +45,7 @@ func peerClient(credential *certs.Credential, connect, idle time.Duration) *http
 		// All calls to a peer share one connection. With one each, a slow call's ping needs a handshake, a cancelled call
 		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
 		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
-		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
 		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dialer.DialContext(ctx, network, address)
 			if err != nil {

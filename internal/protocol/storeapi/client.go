@@ -33,7 +33,7 @@ const (
 type Config struct {
 	// Addresses are the URLs of the raw nodes. Any that is up will do to find the others.
 	Addresses []string
-	// HTTP is from node.PeerClient.
+	// HTTP is from node.StoreClient.
 	HTTP *http.Client
 	// Binding has the node's store. By default the client keeps the first that it meets for as long as it lives.
 	Binding *Binding

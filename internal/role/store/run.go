@@ -29,7 +29,7 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 		Self:    objectlog.Owner{ID: process.ID, Address: process.URL},
 		Dir:     process.Dir,
 		Bucket:  objects,
-		HTTP:    node.PeerClient(process.Credential),
+		HTTP:    node.StoreClient(process.Credential),
 		Account: process.Memory,
 		Logger:  process.Log,
 	}, config)
