@@ -49,6 +49,7 @@ func (c *Cluster) askCounted(source string, at time.Time, all int) (count int, w
 	for _, series := range response.Data.Result {
 		count += int(series.Value.V)
 	}
+	require.LessOrEqual(c.t, count, all, "no warning excuses a sample too many, from %s", source)
 	if len(response.Warnings) == 0 {
 		require.Equal(c.t, all, count, "a hole has no warning, from %s", source)
 	}

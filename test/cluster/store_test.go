@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -154,6 +156,9 @@ func TestAResumedClusterKeepsItsSettings(t *testing.T) {
 	require.NoError(t, json.Unmarshal(out, &status))
 	require.EqualValues(t, 60<<20, status.Tiers[0].Budget)
 	require.EqualValues(t, 777<<20, status.Tiers[2].Budget)
+	info, err := os.Stat(filepath.Join(c.Config.Dir, "data", "cluster.json"))
+	require.NoError(t, err)
+	require.Zero(t, info.Mode().Perm()&0o077, "the settings are their owner's alone")
 
 	// The store's own retention is the catalog's.
 	_, err = c.Terrace("plan", "install", QueryFile(t, "sum(increase(m[30d]))"))

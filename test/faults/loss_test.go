@@ -57,6 +57,9 @@ func (l *ledger) count(source string, draw bool) (count, error) {
 		return count{}, errors.New(response.Error)
 	}
 	require.Equal(l.t, http.StatusOK, status, response.Error)
+	for _, s := range response.Data.Result {
+		require.LessOrEqual(l.t, s.Value.V, float64(l.samples), "no warning excuses a sample too many, from %s", source)
+	}
 	c := count{
 		whole:  slices.ContainsFunc(response.Data.Result, func(s check.Series) bool { return s.Value.V == float64(l.samples) }),
 		warned: slices.ContainsFunc(response.Warnings, trial.WarnsOfGap),

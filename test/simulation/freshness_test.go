@@ -57,14 +57,13 @@ func TestRulersShareRounds(t *testing.T) {
 		callsPerRound := calls.Swap(0)
 
 		var rulers sync.WaitGroup
-		began := time.Now()
 		for range 1000 {
 			rulers.Go(func() { s.evaluateRule(asker, at) })
 			rulers.Go(func() { s.evaluateRule(holder, at) })
 			time.Sleep(10 * time.Millisecond)
 		}
 		rulers.Wait()
-		require.LessOrEqual(s.t, calls.Load()/callsPerRound, int64(time.Since(began)/(50*time.Millisecond))+1, "one round in 50 ms, for 2,000 requests in 10 s")
+		require.LessOrEqual(s.t, calls.Load()/callsPerRound, int64(200), "one round in 50 ms, for 2,000 requests in 10 s")
 	})
 }
 
