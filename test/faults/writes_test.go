@@ -154,12 +154,16 @@ func TestHalfAnAnswerIsNeverGiven(t *testing.T) {
 		requireWithin(t, 100, answer.Data.Result[0].Value.V, answer)
 		require.NoError(t, ctx.Err())
 	}
-	// A graph goes on with all of the hosts, and says how old it is.
-	old := s.Ask(load.Range(total, time.Now(), 5*time.Minute, 15*time.Second))
-	require.Contains(t, strings.Join(old.Warnings, "\n"), "out of date")
-	require.Len(t, old.Data.Result, 1)
-	for _, point := range old.Data.Result[0].Values {
-		require.InDelta(t, 100, point.V, 1e-7)
+	// A graph goes on with all of the hosts. Once it too is older than max_lag, it says so.
+	for dated := false; !dated; time.Sleep(time.Second) {
+		asked := time.Now()
+		graph := s.Ask(load.Range(total, asked, 5*time.Minute, 15*time.Second))
+		require.Len(t, graph.Data.Result, 1)
+		for _, point := range graph.Data.Result[0].Values {
+			require.InDelta(t, 100, point.V, 1e-7)
+		}
+		dated = strings.Contains(strings.Join(graph.Warnings, "\n"), "out of date")
+		require.True(t, dated || float64(asked.Unix())-*graph.Terrace.AsOf <= 60, "an old graph has no warning")
 	}
 
 	require.NoError(t, s.ResumeAll())
