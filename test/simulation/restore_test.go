@@ -293,6 +293,20 @@ func TestARestoresWarningStaysCleared(t *testing.T) {
 	}
 }
 
+// Only a read has seen the write that the snapshot takes, and no query follows.
+func TestARoundShowsTheStoreWhatAReadHasSeen(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute + 7*time.Second))) // A round has just ended.
+		before := s.copyStore()
+		s.writeOne(nil, s.late(0, 1))
+		require.NoError(s.t, s.askRecent(s.all("engine")[0], query.FromStore))
+		s.revertSamples(before)
+		time.Sleep(time.Minute)
+		require.Len(s.t, s.gaps(), 1)
+	})
+}
+
 // An agent's address now leads to a drill's copy of its store.
 func TestAnAgentPoursNothingIntoAnotherStore(t *testing.T) {
 	for name, restart := range map[string]bool{"while it runs": false, "after a restart": true} {

@@ -46,6 +46,7 @@ func (c *collector) confirmPositions(ctx context.Context, cut storeapi.Cut) erro
 	if err != nil {
 		return err
 	}
+	c.keepLastReads()
 	asked := c.positions()
 	if slices.ContainsFunc(asked, func(p objectlog.Position) bool { return p.Store != layout.Store }) {
 		return pull.ErrorOfVerdict(objectlog.OtherStore)
@@ -62,6 +63,17 @@ func (c *collector) confirmPositions(ctx context.Context, cut storeapi.Cut) erro
 		c.keep(cut[log])
 	}
 	return nil
+}
+
+// keepLastReads hands what reads have seen to the round. Otherwise the store would hear of a loss only at the next read,
+// which may come long after an admin has cleared its gap.
+func (c *collector) keepLastReads() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for log, seen := range c.lastReads.Range {
+		c.keep(seen.(objectlog.Position))
+		c.lastReads.CompareAndDelete(log, seen)
+	}
 }
 
 // dropPanes makes the engine as one that has started on an empty disk. Only rounds call it.
@@ -83,13 +95,11 @@ func (c *collector) dropPanes(cause error) {
 // has gone back to a snapshot, the very first read then finds the gap.
 func (c *collector) reader() storage.Queryable {
 	return storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
-		options := storeapi.ReadOptions{
-			Shown:   c.positions(),
-			Observe: func(log int, view storeapi.View) { c.lastReads.Store(log, view.Position) },
-		}
+		options := storeapi.ReadOptions{Observe: func(log int, view storeapi.View) { c.lastReads.Store(log, view.Position) }}
 		for _, seen := range c.lastReads.Range {
 			options.Shown = append(options.Shown, seen.(objectlog.Position))
 		}
+		options.Shown = append(options.Shown, c.positions()...) // These come second, since a round moves positions to them.
 		return c.raw.Queryable(options).Querier(from, to)
 	})
 }

@@ -5,7 +5,7 @@ package main
 var designBugs = []bug{
 	// An agent takes its own first write for the source's.
 	{"TestAnEmptyAgentDoesNotPassForImportedHistory", inAgent("holding.go",
-		"	if receipt.Previous.IsZero() && h.Whole.IsZero() {\n", "	if h.Whole.IsZero() {\n		h.Whole = receipt.Previous\n")},
+		"	if len(h.ahead) == maxAhead {\n", "	if h.Whole.IsZero() { h.Whole = receipt.Previous }\n	if len(h.ahead) == maxAhead {\n")},
 
 	// An agent sends again only samples that are about as new as the lost record.
 	{"TestAnAgentMendsWhatOnlyItHas/a_late_sample", inAgent("holding.go",
