@@ -91,7 +91,7 @@ func TestWrongPointsInEachStory(t *testing.T) {
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
 			if *long && *first == referenceSeed && !*live && s.name == "rolling, empty disks" {
-				xfail.Always(t, "a quantile lacks some points where an heir leads from its first scrape")
+				xfail.OnRequest(t, "a quantile lacks some points where an heir leads from its first scrape")
 			}
 			judgeRuns(t, s, runs(1, 10))
 		})
