@@ -73,24 +73,27 @@ func countSamples(t *testing.T, client *storeapi.Client) (count int, _ error) {
 	return count, set.Err()
 }
 
+// A proxy may turn a broken connection into a clean end.
 func TestAReadThatBreaksOffAtAnyByteIsWholeOrFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := storetest.Start(t, store.Config{})
-		s.Write(someSeries(3)...)
-		for keep, cut := 0, true; cut; keep++ {
-			client := meddledClient(t, s, storeapi.ReadMethod, func(resp *http.Response) {
-				body, err := io.ReadAll(resp.Body)
-				assert.NoError(t, err)
-				cut = keep < len(body)
-				resp.Body = io.NopCloser(bytes.NewReader(body))
-				if cut {
-					resp.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:keep]), iotest.ErrReader(io.ErrUnexpectedEOF)))
-				}
-			})
-			count, err := countSamples(t, client)
-			require.True(t, cut && err != nil || count == 3, "%d bytes gave %d samples, and %v", keep, count, err)
-		}
-	})
+	for _, ending := range []error{io.ErrUnexpectedEOF, io.EOF} {
+		synctest.Test(t, func(t *testing.T) {
+			s := storetest.Start(t, store.Config{})
+			s.Write(someSeries(3)...)
+			for keep, cut := 0, true; cut; keep++ {
+				client := meddledClient(t, s, storeapi.ReadMethod, func(resp *http.Response) {
+					body, err := io.ReadAll(resp.Body)
+					assert.NoError(t, err)
+					cut = keep < len(body)
+					resp.Body = io.NopCloser(bytes.NewReader(body))
+					if cut {
+						resp.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:keep]), iotest.ErrReader(ending)))
+					}
+				})
+				count, err := countSamples(t, client)
+				require.True(t, cut && err != nil || count == 3, "%d bytes and %v gave %d samples, and %v", keep, ending, count, err)
+			}
+		})
+	}
 }
 
 // A proxy or a web server may come to answer at the owner's address, after the client has met the store.
