@@ -24,7 +24,7 @@ const (
 	surveyRequests = 32
 	// releaseTimeout bounds the handing over of a log. After that its successor must wait for silence.
 	releaseTimeout = 8 * time.Second
-	// weighTimeout is how long a stopping node waits to learn whether another can take its logs.
+	// weighTimeout is how long a node waits to learn whether another can take its logs.
 	weighTimeout = time.Second
 )
 
@@ -170,7 +170,7 @@ func (k *keeper) load() (storeapi.Load, error) {
 	return storeapi.Load{Node: k.self, Logs: u.serving + u.replaying, FreeBytes: k.budget - u.expected(0)}, nil
 }
 
-// share releases this node's smallest log to another, if that has at least two fewer, and room for it.
+// share releases this node's smallest log to another, if that has at least two fewer, room for it, and can be called.
 func (k *keeper) share(taker storeapi.Load) (released bool, _ error) {
 	k.sharing.MustEnter()
 	defer k.sharing.Leave()
@@ -188,7 +188,19 @@ func (k *keeper) share(taker storeapi.Load) (released bool, _ error) {
 	// The caller's context is not used: a release that ended halfway would leave the log to wait for a takeover.
 	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
 	defer cancel()
+	// A node that can call out and cannot be called would hold the log until a takeover, and then ask again.
+	_, err := k.weigh(ctx, taker.Node)
+	if err != nil {
+		return false, wire.Errorf(wire.NotReady, "%s cannot call %s: %v", k.self.ID, taker.Node.ID, err)
+	}
 	return true, k.release(ctx, smallest, taker.Node)
+}
+
+// weigh asks another node whether it can take logs.
+func (k *keeper) weigh(ctx context.Context, node objectlog.Owner) (storeapi.Load, error) {
+	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
+	defer cancel()
+	return storeapi.Weigh.Call(ctx, k.transport, storeapi.PeerOf(node), storeapi.Envelope[wire.Empty]{Store: k.layout.Store})
 }
 
 func (k *keeper) release(ctx context.Context, owned *ownedLog, successor objectlog.Owner) error {
@@ -250,12 +262,10 @@ func (k *keeper) findHeirs(ctx context.Context) *heirs {
 		return h
 	}
 	statuses, _ := k.survey() // A log that finds no heir is free for whichever node is asked first.
-	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
-	defer cancel()
 	var calls sync.WaitGroup
 	for holder := range k.otherHolders(statuses) {
 		calls.Go(func() {
-			load, err := storeapi.Weigh.Call(ctx, k.transport, storeapi.PeerOf(holder), storeapi.Envelope[wire.Empty]{Store: k.layout.Store})
+			load, err := k.weigh(ctx, holder)
 			if err == nil {
 				h.mu.Lock()
 				defer h.mu.Unlock()

@@ -110,6 +110,21 @@ func TestWritesResumeWithin15SecondsOfAnOwnersFailure(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotBeCalledIsHandedNoLog(t *testing.T) {
+	inWorld(t, 6, threeNodes, func(t *testing.T, w *world) {
+		finish := w.startWriters()
+		w.net.Wrap("a", func(http.Handler) http.Handler {
+			return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		})
+		time.Sleep(20 * time.Second)
+		for range 120 {
+			require.Zero(t, w.shares()["a"])
+			time.Sleep(time.Second)
+		}
+		assert.Less(t, finish(), 15*time.Second)
+	})
+}
+
 func TestAResumedOwnerAnswersNothingFromItsOldMemory(t *testing.T) {
 	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
 		host, former := w.hostIn(0), w.status(0).Owner
