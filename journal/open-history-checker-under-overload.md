@@ -1,6 +1,6 @@
 # Open: timeouts, refusals and a false direct source in the history checker
 
-**Found by** the history checker at 9924d6b, with seed 60173, at a load average of 200 to over 300 on 28 cores. [Guarantees](../docs/guarantees.md#results) has the counts.
+**Found by** the history checker at 9924d6b, with seed 60173, at a load average of 200 to over 300 on 28 cores. [Its runs](runs-of-the-history-checker.md#the-last-run) have the counts.
 
 | Fault | How it showed |
 |---|---|
@@ -15,3 +15,5 @@
 **Fix.** None has been tried.
 
 **Test.** Only the history checker shows these.
+
+Both stores have since been replaced. [The same overload on the log store](history-checker-on-the-log.md#overload) has a likely cause.

@@ -5,7 +5,7 @@
 **How it showed.** `scrape through an outage in a rollout` followed `replace an agent's machine`. Five minutes after the ring was back, raw reads were still refused, and the check failed.
 
 **Cause.** The check was wrong. A SIGKILL of a whole ring looks like a loss of power, and the destroyed agent had written within the loss, so the leader waited its 5 minutes for it. That wait starts once the ring takes the notice, and ended 2 s after the check.
-The scraping agent had sent everything again 8 s after the ring was back. [Guarantees](../docs/guarantees.md#losses-and-identities) gives the store 5 minutes, and reads a minute more if an agent was destroyed. This check alone asked an engine what the store had.
+The scraping agent had sent everything again 8 s after the ring was back. [Guarantees](../docs/guarantees.md#the-history-checker) gives the store 5 minutes, and reads a minute more if an agent was destroyed. This check alone asked an engine what the store had.
 
 **Fix.** It asks the store, within the same 5 minutes. It then waits for reads as other losses do, and asks the engine too.
 

@@ -90,3 +90,26 @@ and the store's was its head's chunks. Goroutines and open files were level on a
   The store now [hides late ones too](late-write-shows-in-part.md), and the soak excuses no such answer.
 - **A raw query over 24 hours passed the client's 30 s**, during a rollout, with two clusters and two checkers on 6 cores. One check took
   342 s. The time limit stayed, and the checker now gets half of the cores.
+
+## The last run on the embedded TSDB
+
+`-duration 62m -seed 4817` at commit ab212ae, on 6 cores of a shared AMD EPYC. Its readings were judged by the present rule afterwards, and all 64 measures were within it.
+
+| | |
+|---|---|
+| Events | 117 faults, 8 of them kills of the raw store; 18 rollouts; 42 hosts replaced, 38 held back, and 24 with old samples |
+| Answers | 36,999 right and none wrong, loose or stale; 33,262 from summaries, 1,846 of them from leaders. 109 were refused and 84 failed, each as its fault allows. |
+| Samples | 41,187,520 read back; none lost or changed |
+
+Each cell has the three thirds, for the node that came nearest to its limit.
+
+| Role | Memory, MiB | Disk, MiB | Goroutines | Open files | Lag |
+|---|---|---|---|---|---|
+| Agent | 15, 17, 18 | 4.6, 5.7, 14: 4.5 bytes a sample | 31, 32, 35 | 55, 57, 62 | 10, 12, 12 ms |
+| Aggregator | 188, 187, 186 | Under 0.1 | 153, 143, 109 | 121, 102, 81 | No late agents |
+| Engine | 422, 461, 489 | 101, 102, 102 | 267, 301, 286 | 138, 149, 147 | 4.1, 5.1, 5.1 s |
+| Controller | 32, 36, 39 | 122, 123, 123 | 126, 134, 133 | 47, 54, 54 | |
+| Raw store | 117, 172, 218: 7.6 bytes a sample | 201, 255, 338: 13.6 bytes a sample | 41, 62, 63 | 56, 79, 83 | |
+
+The memory of that agent, engine and controller still rose by 6 to 9% in the last third. The raw store's head and logs shrink only every two hours,
+and did not in the two thirds that were judged.
