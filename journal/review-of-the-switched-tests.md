@@ -21,7 +21,7 @@ share one connection. The old client pinged it after 5 s and closed it 5 s later
 | Finding | What became of it |
 |---|---|
 | The history checker took any answer that warned of an unmended gap, and checked nothing more. Before, no warning excused a value. | Its generation, `via` and reason are checked again. **Its values are not.** See below. |
-| Counts in `test/cluster` and `test/faults` took any number with a warning. | A warned count may be too low, and never too high. |
+| Counts in `test/cluster`, `test/faults` and the history checker's brief restores took any number with a warning. | A warned count may be too low, and never too high. |
 | A takeover did not require that hosts of other logs go on writing, as the loss of a ring did. | Required again |
 | An old disk on an owner excused refusals for the whole fault. | Only its kill is excused. |
 | The agent's random faults went from 40 seeds to 8, and lost kills in the middle of a call and damaged files. The fault at every step was gone. | 40 seeds again. `crash_test.go` has the rest, with the store going back twice. It found no bug, and fails if the journal is not synced. |
@@ -32,18 +32,20 @@ share one connection. The old client pinged it after 5 s and closed it 5 s later
 ## Still open
 
 - **The history checker does not judge the values of an answer that warns of an unmended gap.** It knows only prefixes of a host's writes,
-  and live writes follow the hole, so even a rate can be too high. The simulation judges each sample of such answers.
+  and live writes follow the hole, so even a rate can be too high. In one run of a brief restore, 68 of 2,520 answers were passed so.
+  The simulation judges each sample of such answers.
 - **No test steps the clock of a raw node or a controller by days.** The history checker goes to two hours, and the simulation to five minutes.
   A store whose clock is a year ahead is tested, and one whose clock then comes back is not.
 - **No test has a folder meet a real disk whose writes fail, or a quota.** Failed syncs are tested on a model of a disk, and full disks and power cuts on real ones.
 - A query's refusal names only the store when the store and another tier are frozen. It used to name both.
+- The edge test's largest histograms no longer reach a limit of the store, so their refusal is not tested there.
 - An upgrade from Cortex is no longer checked under live load.
 
 ## Four earlier changes
 
 | Change | Verdict |
 |---|---|
-| The margin when an heir leads from its first scrape | It reads no later beat, and stays within the 2 minutes that a header covers. But it trades one fault for another: "rolling, empty disks" in `test/pairs -long` has 5 gaps without it and 15 with it, for a ceiling of 5. **That test fails, is not marked, and is not in CI.** |
+| The margin when an heir leads from its first scrape | It reads no later beat, and stays within the 2 minutes that a header covers. But it trades one fault for another: "rolling, empty disks" in `test/pairs -long` has 5 gaps without it and 15 with it, for a ceiling of 5. That test is not in CI. It failed with no mark, and is now marked as an open bug. |
 | The test of the columns' meter | As strict. The tolerance is the same, and a mean over many stores removes only the heap's noise. |
 | The test of the columns' compaction | Its workload changed: it no longer saves both summaries in one flush. It still fails with compaction off. |
 | Two planted bugs of a restore's gap | Each still plants what its name says. The second has since moved to `gap.go`. |

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -148,6 +149,10 @@ func restartedAtOnce(w *world, host *trial.Host, store rollback) harm {
 				for r := r; await.Sleep(ctx, 20*time.Millisecond); r.Draw = !r.Draw {
 					answer, err := w.Ask(engine, r)
 					if err == nil && len(answer.Warnings) == 0 && !assert.Equal(w.T, whole.Data, answer.Data, "%s passed a hole off as whole", engine) {
+						return
+					}
+					tooMany := func(s check.Series) bool { return s.Value.V > whole.Data.Result[0].Value.V }
+					if err == nil && !assert.False(w.T, slices.ContainsFunc(answer.Data.Result, tooMany), "%s counts a sample too many", engine) {
 						return
 					}
 				}
