@@ -31,13 +31,14 @@ The first 800 seeds gave no wrong answer. The old stories found more, since they
 | A story | A header had one set of times for all metrics of a record. A late sample of one metric caused 18 repairs of another's summary. |
 | Four stories | The archive was unused after a restart. A merger pulled old panes twice. A dead agent whose host had moved was not late. A long-dead agent was still called. |
 | 4 of 1,000 seeds with restores | A cleared warning came back minutes later, with 2 minutes of refusals, when an engine showed a position from before the restore. |
+| 2 of 703 seeds, after that fix | The same after a snapshot. An engine showed what its last read had seen only with its next read. Rounds now show it. |
 
 The first alarm was the harness's own: 20 of 80 seeds failed, because its direct questions to the agents dropped the warnings of gaps.
 
 ## What it missed
 
 Stories go blind when the product changes under them, and still pass. An idle shard now needs no call, so six stories no longer met their fault until they wrote a sample.
-Two others lost a method by its exact name, and its version had changed. The mark of an open bug passed only because rounds had become quicker: at ten late writes a second the bug is still there.
+One depended on the second at which the cluster had started. Several lost a method by its exact name, and its version had changed. The mark of an open bug passed only because rounds had become quicker: at ten late writes a second the bug is still there.
 
 Of 23 new planted bugs for the design's sequences, 6 were not caught at first.
 
@@ -47,9 +48,18 @@ Of 23 new planted bugs for the design's sequences, 6 were not caught at first.
 | Mending is refused for age | The store takes 106 hours, and an agent keeps about half of that. The plant was dropped. |
 | Four others | A second defence made each harmless, such as the router's list of all aggregators. They were planted deeper. |
 
-These were found by other tests, and no seed can meet them: an import that a snapshot loses, which was older than its gap, and anything that needs memory to run short.
+Another test found that a snapshot could lose an import that was older than its gap. No seed imports, and none runs short of memory.
 No seed has HA pairs, two values for one sample, or a store with a wrong clock. One story each covers the first two. No seed lasts long enough for a cut into blocks.
 
 ## Cost
 
-COST
+These are single runs on a machine whose load was 30 to 200, except the first figure, whose machine was idle. So the ratio for a seed is too high.
+
+| | Before | Now |
+|---|---|---|
+| A seed, in core-seconds | 1.2 | About 3 |
+| 670 seeds, with 33 storms of copies, in core-minutes | Not measured | 41 |
+| `go test ./test/simulation`, in core-minutes | 15 | 19, with the collector's default |
+
+The profile is flat. Coding calls is a fifth of it, and serving the store's calls under a tenth.
+A running controller writes to its log every 2 s, so a lull of 59 hours had not ended after 166 s. Controllers now stop in long lulls.
