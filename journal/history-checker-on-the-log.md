@@ -23,7 +23,7 @@ Direct writes got stricter. They counted within 5 minutes, and now count from th
 |---|---|---|---|
 | `corrupt agent`, and the same of an aggregator and an engine | The node never started again. | A damaged `store-id` was fatal. | It counts as absent. Positions name their store, so an agent's journal still cannot go to another. |
 | `mute an owner` | No takeover in 3 minutes. | Each caller had up to 32 idle connections. Each carried one more request, and an owner beat whenever it was called. | A caller says when it has had no answer, and only other calls make an owner beat. |
-| `deafen an owner` | Its logs were taken in 22 s, and then stopped again every 17 s. | It could still call out, so it asked for its share and got it. | A node calls the taker before it hands a log over. |
+| `deafen an owner` | Its logs were taken in 22 s, and 6 s after each takeover two logs stopped again. | It could still call out, so it asked for its share and got it. | A node calls the taker before it hands a log over. |
 
 The store's own tests cut links in both directions at once, and so had missed the last two.
 Closing a doubted peer's idle connections would also have mended the second. It was not tried: Go closes them only for all peers, and a fleet would make handshakes whenever the store was slow.
@@ -37,7 +37,7 @@ Closing a doubted peer's idle connections would also have mended the second. It 
 ## Overload
 
 The first pass had 15 clusters beside other work, at a load of 150 to 200, with 35% of the processor's time stolen. Of 28 clusters 21 failed, most only by time-outs and refusals for overload.
-No value was wrong and no sample lost. The failures fell in the same seconds in clusters with different faults. Faults that had failed so passed when played again at a load of about 40.
+No value was wrong and no sample lost. The failures fell in the same seconds in clusters with different faults. Those that were played again, at a load of about 40, passed.
 
 An engine with two cores has three slots for slow raw queries, and holds one while it waits for the store. With no plan it gets four such queries a second, so a queue builds once a read takes 0.75 s.
 That is why a restore shows overload first. The limits and the load were left as they were. The checker now builds before it starts, boots three clusters at a time, judges on six cores, and shares one limit on clusters among its kinds.
@@ -46,4 +46,4 @@ When the store falls silent, a query that asks the agents takes up to 21 s to be
 
 ## Times
 
-In that first pass, 35 restores were mended in 1 to 76 s, with a median of 12 s. The longest were under an idle agent, which calls once a minute. Takeovers of a dead or paused owner took 11 to 28 s.
+In that first pass, 35 restores were mended in 1 to 76 s, with a median of 12 s. One of the longest was under an idle agent, which calls once a minute. Takeovers of a dead or paused owner took 11 to 28 s.
