@@ -70,10 +70,12 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	unsound := func(source plan.Source) bool {
-		return a.holdings.Sources[source] == nil || !a.holdings.Sources[source].isSound()
+	// A checkpoint may have dropped an idle holding. One that has taken its place lacks records from before these headers.
+	unfit := func(source plan.Source) bool {
+		held := a.holdings.Sources[source]
+		return held == nil || !held.isSound() || held.Whole.Seq < after.Seq
 	}
-	if a.holdings.era != era || slices.ContainsFunc(sources, unsound) || !a.holdings.advance(log, shown, head) {
+	if a.holdings.era != era || slices.ContainsFunc(sources, unfit) || !a.holdings.advance(log, shown, head) {
 		return errChanged
 	}
 	for _, source := range sources {

@@ -231,3 +231,32 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		require.True(t, wire.Is(err, wire.Unavailable))
 	})
 }
+
+func TestAHoldingThatIsDroppedDuringACatchUpDoesNotPassForWhole(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(time.Hour), now()))
+		then := now()
+		pass(60 * time.Hour)
+		m.reboot(memdisk.New())
+		require.NoError(t, m.prepare(sums(1, 5*day, 0)))
+		m.write(point("c", "two", now(), 1))
+		m.requireGives("one", now()) // The holding has the old record's position, and none of its samples.
+
+		w.store.Write(point("c", "one", now(), 1))
+		m.setIntercept(func(method string, call func() error) error {
+			if method == storeapi.Headers.Name {
+				m.setIntercept(nil)
+				defer time.Sleep(time.Second)
+			}
+			return call()
+		})
+		request := m.request("one", now())
+		go func() { _, _ = m.panes(request) }()
+		pass(time.Second / 2)
+		require.NoError(t, m.prepare(sums(2, 6*day, 0), 1)) // Its checkpoint finds the holding idle.
+		m.write(point("x", "one", now(), 1))
+		pass(time.Second)
+		m.requireGives("one", then)
+	})
+}

@@ -129,6 +129,7 @@ func (h *holdings) doubt(log int) {
 
 // note adds an entry to a journal. It must come before the copy gains the entry's samples.
 func (h *holdings) note(held *holding, position objectlog.Position, spans pane.Spans, confirmed bool) {
+	h.Retention.pin(position.Time, spans)
 	before := len(held.Journal)
 	held.Journal = append(held.Journal, entry{Position: position, Spans: spans, Whole: held.Whole, confirmed: confirmed})
 	most := journalEntries

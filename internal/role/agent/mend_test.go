@@ -354,3 +354,20 @@ func TestAnAgentMendsABlockThatWasGivenUp(t *testing.T) {
 		require.EqualValues(t, len(want), m.metric("samples_resent_total"), "it does so once")
 	})
 }
+
+func TestALateSampleIsMendedThoughItsEntryHasBeenMerged(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.steady("one", time.Minute)
+		goBack := w.store.Backup()
+		m.write(point("late", "one", ago(45*time.Hour), 1))
+		for range 6 * 30 {
+			pass(10 * time.Minute)
+			m.write(point("c", "one", now(), 1))
+		}
+		want := w.stored("one")
+		goBack()
+		pass(idleCall)
+		require.Equal(t, want, w.stored("one"))
+	})
+}

@@ -31,6 +31,9 @@ type retention struct {
 	// Samples may have been deleted before From, and all but those of Metrics before Thinned. 0 means never.
 	From, Thinned int64
 	Metrics       []string
+	// Pins has, for each hour, the span from the oldest sample of that hour's records to the time of the last of them.
+	// A journal cannot tell that, since it merges a late sample's entry with later ones.
+	Pins map[int64]pane.Span
 	// Witnessed is a time that has come, since the raw store took a sample of it.
 	Witnessed int64
 
@@ -57,6 +60,22 @@ func (r *retention) witness(t int64) int64 {
 	}
 	r.Witnessed, r.witnessedAt = max(r.Witnessed, t), now
 	return r.Witnessed
+}
+
+// pin keeps some samples for as long as a record of some time is mendable. It leaves out history that was older than that.
+func (r *retention) pin(written int64, samples pane.Spans) {
+	if len(samples) == 0 {
+		return
+	}
+	if r.Pins == nil {
+		r.Pins = map[int64]pane.Span{}
+	}
+	pin := pane.Span{From: max(samples[0].From, written-mendable), To: written}
+	other, found := r.Pins[written/hour]
+	if found {
+		pin = pane.Span{From: min(pin.From, other.From), To: max(pin.To, other.To)}
+	}
+	r.Pins[written/hour] = pin
 }
 
 // setKeep reports whether that changes anything. The change takes effect at the next checkpoint.
@@ -100,6 +119,7 @@ func (h *holdings) expire(wall int64) expiry {
 	}
 	r.From, r.Thinned, r.Metrics = from, thinned, r.Keep.Metrics
 
+	maps.DeleteFunc(r.Pins, func(_ int64, pin pane.Span) bool { return pin.To < now-mendable })
 	pinned := h.oldestMendable(now)
 	e := expiry{before: min(from, pinned), pinned: pinned}
 	if thinned != 0 {
@@ -116,12 +136,10 @@ func (h *holdings) expire(wall int64) expiry {
 // oldestMendable returns the time of the oldest sample that is owed, or that a recent write may have had.
 func (h *holdings) oldestMendable(now int64) int64 {
 	oldest := now - mendable
+	for _, pin := range h.Retention.Pins {
+		oldest = min(oldest, pin.From)
+	}
 	for _, held := range h.Sources {
-		for _, e := range held.Journal {
-			if len(e.Spans) > 0 && e.Position.Time >= now-mendable {
-				oldest = min(oldest, max(e.Spans[0].From, e.Position.Time-mendable))
-			}
-		}
 		if len(held.Owed) > 0 {
 			oldest = min(oldest, held.Owed[0].From)
 		}
