@@ -6,9 +6,13 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -115,6 +119,41 @@ func (s *Store) Gaps() (gaps []objectlog.Gap) {
 		gaps = append(gaps, log.Gaps...)
 	}
 	return gaps
+}
+
+// ClearGaps clears them all.
+func (s *Store) ClearGaps() {
+	for _, gap := range s.Gaps() {
+		require.NoError(s.t, s.Admin().ClearGap(s.t.Context(), gap))
+	}
+}
+
+// GiveUpBlocks destroys the samples of every block, and then is `terrace store repair-block` for each.
+func (s *Store) GiveUpBlocks() {
+	s.Down()
+	for _, key := range s.Bucket.Keys("") {
+		if strings.Contains(key, "/chunks/") {
+			require.NoError(s.t, s.Bucket.Delete(s.t.Context(), key))
+		}
+	}
+	s.Up()
+	for damage := s.readAll(); damage != nil; damage = s.readAll() {
+		named := regexp.MustCompile(` block (\w+)`).FindStringSubmatch(damage.Error())
+		require.NotEmpty(s.t, named, damage)
+		_, err := s.Admin().RepairBlock(s.t.Context(), named[1])
+		require.NoError(s.t, err)
+	}
+}
+
+func (s *Store) readAll() error {
+	q, err := s.Admin().Querier(0, time.Now().UnixMilli())
+	require.NoError(s.t, err)
+	defer q.Close()
+	set := q.Select(s.t.Context(), false, nil, labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+"))
+	for set.Next() {
+		continue
+	}
+	return set.Err()
 }
 
 // Backup is `terrace backup`. Its result is `terrace restore`, which writes a gap in each log.

@@ -140,8 +140,8 @@ type ConfirmReply struct {
 	Verdicts []objectlog.Verdict
 	// Usable is true for a copy that has every record of its source up to the cut, and none that the log lacks.
 	Usable []bool
-	// Gaps are those that no admin has cleared.
-	Gaps []objectlog.Gap `cbor:",omitempty"`
+	// Repairs are the gaps of the blocks that were given up. The cleared ones are there for agents that were away.
+	Repairs []objectlog.Gap `cbor:",omitempty"`
 	// Clock is the owner's, in Unix milliseconds.
 	Clock int64
 	// Head contains the cut, each contained position and each usable copy, and so stands for them all.

@@ -153,10 +153,6 @@ func (h *holdings) lose(times pane.Span) {
 func (h *holdings) oweRepairs(log int, gaps []objectlog.Gap) {
 	var repairs []string
 	for _, gap := range gaps {
-		// A gap for lost records ends after it was written, and those show by their positions.
-		if gap.Cause != objectlog.Damaged || gap.To >= gap.Written+objectlog.GapAfter.Milliseconds() {
-			continue
-		}
 		repairs = append(repairs, gap.ID)
 		if slices.Contains(h.Repairs[log], gap.ID) {
 			continue

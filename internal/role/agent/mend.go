@@ -117,7 +117,7 @@ func (a *Agent) checkOnce(ctx context.Context, log int) (settled bool, _ error) 
 			a.holdings.era++
 		}
 	}
-	a.holdings.oweRepairs(log, last.Gaps)
+	a.holdings.oweRepairs(log, last.Repairs)
 	return len(a.holdings.inLog(log, inDoubt)) == 0, nil
 }
 

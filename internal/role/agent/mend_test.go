@@ -1,14 +1,12 @@
 package agent_test
 
 import (
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -327,31 +325,28 @@ func TestAnAgentMendsABlockThatWasGivenUp(t *testing.T) {
 		m.write(run("one", ago(time.Hour), now()))
 		want := w.stored("one")
 		pass(2 * time.Hour)
-		w.store.Down()
-		for _, key := range w.store.Bucket.Keys("") {
-			if strings.Contains(key, "/chunks/") {
-				require.NoError(t, w.store.Bucket.Delete(t.Context(), key))
-			}
-		}
-		w.store.Up()
-		for {
-			q, err := w.store.Admin().Querier(0, now())
-			require.NoError(t, err)
-			set := q.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "host", "one"))
-			set.Next()
-			damage := set.Err()
-			require.NoError(t, q.Close())
-			if damage == nil {
-				break
-			}
-			_, err = w.store.Admin().RepairBlock(t.Context(), regexp.MustCompile(` block (\w+)`).FindStringSubmatch(damage.Error())[1])
-			require.NoError(t, err)
-		}
+		w.store.GiveUpBlocks()
 		require.Empty(t, w.stored("one"))
 		pass(idleCall)
 		require.Equal(t, want, w.stored("one"))
 		pass(10 * time.Minute)
 		require.EqualValues(t, len(want), m.metric("samples_resent_total"), "it does so once")
+	})
+}
+
+func TestAnAgentMendsABlockWhoseGapWasClearedWhileItWasOff(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(time.Hour), now()))
+		want := w.stored("one")
+		m.stop()
+		pass(2 * time.Hour)
+		w.store.GiveUpBlocks()
+		w.store.ClearGaps()
+		require.Empty(t, w.stored("one"))
+		m.boot()
+		pass(idleCall)
+		require.Equal(t, want, w.stored("one"))
 	})
 }
 

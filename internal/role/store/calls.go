@@ -104,8 +104,8 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 		log.samples.SetRoom(*request.Room)
 	}
 	reply.Usable, err = confirmCopies(ctx, log, request)
-	applied := log.objects.Applied()
-	reply.Head, reply.Gaps = applied.Position, applied.Gaps
+	reply.Head = log.objects.Applied().Position
+	reply.Repairs = log.objects.Repairs()
 	if log.samples != nil {
 		reply.ForgottenBefore = log.samples.ForgottenBefore()
 	}

@@ -130,6 +130,19 @@ func (l *Log) openGaps() []Gap {
 	return open
 }
 
+// Repairs returns the gaps that WriteGap has written, cleared or not. No position shows those losses.
+func (l *Log) Repairs() (repairs []Gap) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, g := range l.gaps {
+		// A gap for lost records ends after it was written.
+		if g.Cause == Damaged && g.To < g.Written+GapAfter.Milliseconds() {
+			repairs = append(repairs, g.Gap)
+		}
+	}
+	return repairs
+}
+
 // recordLoss returns once the log has a durable gap for a record that it lacks.
 func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
 	pending, err := l.enqueueLoss(lost)
