@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 type storeCommands struct {
@@ -183,17 +184,23 @@ func printMended(ctx context.Context, client *storeapi.Client, gap objectlog.Gap
 	if err != nil {
 		return err
 	}
+	fmt.Println("  A source may lack more than this. Wait until terrace status names no late agent, and these counts stand still.")
 	for _, row := range table.Sources {
-		switch {
-		case row.MendedAt >= gap.Written:
-			fmt.Printf("  %q: mended; %d samples have come back in all\n", row.Source, row.Mended)
-		case row.Newest.Time >= gap.Written:
-			fmt.Printf("  %q: has written since, and sent nothing again\n", row.Source)
-		default:
-			fmt.Printf("  %q: silent since, so nothing has come back\n", row.Source)
-		}
+		fmt.Printf("  %q: %s\n", row.Source, describeMending(row, gap))
 	}
 	return nil
+}
+
+// describeMending says only what has happened. The store cannot know what it has lost, so it never calls a source whole.
+func describeMending(row header.Source, gap objectlog.Gap) string {
+	switch {
+	case row.MendedAt >= gap.Written:
+		last := time.UnixMilli(row.MendedAt).UTC().Format(time.RFC3339)
+		return fmt.Sprintf("%d samples have come back in all, the last at %s", row.Mended, last)
+	case row.Newest.Time >= gap.Written:
+		return "has written since, and sent nothing again"
+	}
+	return "silent since, so nothing has come back"
 }
 
 type storeRetentionCommand struct {

@@ -133,6 +133,9 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 		}
 		return nil
 	}))
+	_, warned, err := c.askCounted("store", at.Add(-100*time.Hour), 0)
+	require.NoError(t, err)
+	require.True(t, warned, "no agent has what the former store had of that time")
 }
 
 func TestAResumedClusterKeepsItsSettings(t *testing.T) {

@@ -61,7 +61,7 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 	assert.Regexp(t, `0 +raw-0 .* 10d\n(.*\n)+Gap \w+ in log 0`, run("status"))
 	assert.True(t, wire.Is(agent.SetRetention(t.Context(), 100*time.Hour), wire.Denied))
 	listed := run("clear-gap", "--all", "--dry-run")
-	assert.Contains(t, listed, `"host=0": mended; 20 samples`)
+	assert.Contains(t, listed, `"host=0": 20 samples have come back`)
 	assert.Contains(t, listed, `"host=1": has written since`)
 	assert.Contains(t, listed, `"host=2": silent since`)
 	_, err = s.command("clear-gap", "nonesuch")

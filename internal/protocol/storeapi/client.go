@@ -124,6 +124,8 @@ func (c *Client) describe(ctx context.Context, node wire.Peer) (Layout, error) {
 	return layout, nil
 }
 
+func (c *Client) replaces(layout Layout) bool { return layout.Store == c.config.Binding.replacement }
+
 // retry makes attempts until one gets an answer that another would not change, or the client's patience ends.
 func (c *Client) retry(ctx context.Context, attempt func() error) error {
 	giveUp := time.Now().Add(c.config.Patience)
@@ -194,7 +196,7 @@ func callHeld[Request, Reply any](ctx context.Context, c *Client, method Method[
 		exchange := c.beginExchange(ctx, log, owner)
 		defer exchange.end()
 		return exchange.await(held, func() error {
-			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: c.inDoubt(log)}
+			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: c.inDoubt(log), Replaces: c.replaces(layout)}
 			reply, err = method.Call(exchange.ctx, c.transport, owner, envelope)
 			return err
 		})

@@ -69,7 +69,7 @@ func (q *querier) route(ctx context.Context, matchers []*labels.Matcher) (logs [
 			continue
 		}
 		if q.logs[log] == nil {
-			request := Envelope[Scope]{Store: layout.Store, Log: log, Request: Scope{Sources: sources[log], AtLeast: q.options.AtLeast[log]}}
+			request := Envelope[Scope]{Store: layout.Store, Log: log, Replaces: q.client.replaces(layout), Request: Scope{Sources: sources[log], AtLeast: q.options.AtLeast[log]}}
 			for _, p := range q.options.Shown {
 				if p.Log == log && len(request.Request.Shown) < MaxListed {
 					request.Request.Shown = append(request.Request.Shown, p)

@@ -89,6 +89,12 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if envelope.Replaces {
+		err := log.Objects().NoteReplacement(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	snapshot, err := scopedSnapshot(ctx, log, scope)
 	if err != nil {
 		return err

@@ -85,8 +85,23 @@ func at[Log, Request, Reply any](
 		if !e.Unheard {
 			n.beat(ctx, e.Store, e.Log)
 		}
+		if e.Replaces {
+			err := n.noteReplacement(ctx, e.Store, e.Log)
+			if err != nil {
+				return reply, err
+			}
+		}
 		return handle(ctx, log, e.Request)
 	}
+}
+
+// noteReplacement gives a log of samples its gap for all that the store before it had.
+func (n *Node) noteReplacement(ctx context.Context, store objectlog.StoreID, log int) error {
+	owned, err := n.anyLog(ctx, store, log)
+	if err != nil || log == objectlog.Catalog {
+		return err
+	}
+	return owned.objects.NoteReplacement(ctx)
 }
 
 // beat has a log that this node serves show that it is alive, and that its callers hear it.

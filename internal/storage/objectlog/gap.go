@@ -28,6 +28,8 @@ const (
 	Damaged Cause = "damage"
 	// LostEpoch means that a node showed a position that the log no longer has.
 	LostEpoch Cause = "lost_epoch"
+	// Replaced means that the store has taken the place of another, which is gone.
+	Replaced Cause = "replaced"
 )
 
 // Gap says that a log has lost records, or may have. It holds nothing up, and stays until it is cleared.
@@ -157,18 +159,48 @@ func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
 func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if slices.ContainsFunc(l.gaps, func(g storedGap) bool { return g.explains(lost) }) {
-		return nil, nil
-	}
-	for _, queued := range l.newGaps {
-		if queued.explains(lost) {
-			return queued.pending, nil
-		}
+	pending, found := l.findGapRecord(func(g storedGap) bool { return g.explains(lost) })
+	if found {
+		return pending, nil
 	}
 	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, lost.Time)
 	gap.Nonce = lost.Nonce
 	return l.enqueueGap(gap)
+}
+
+// NoteReplacement returns once the log has a durable gap for all that a former store had. It writes only one, for good.
+func (l *Log) NoteReplacement(ctx context.Context) error {
+	pending, err := l.enqueueReplacement()
+	if pending == nil {
+		return err
+	}
+	_, err = pending.Wait(ctx)
+	return err
+}
+
+// enqueueReplacement returns the gap's record, or nil if that is durable already.
+func (l *Log) enqueueReplacement() (*Pending, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	pending, found := l.findGapRecord(func(g storedGap) bool { return g.Cause == Replaced })
+	if found {
+		return pending, nil
+	}
+	return l.enqueueGap(newGap(l.number, Replaced, "this store has taken the place of one that is gone", 0))
+}
+
+// findGapRecord reports whether any gap passes a test, and returns its record unless that is durable. It must be called with l.mu held.
+func (l *Log) findGapRecord(test func(storedGap) bool) (_ *Pending, found bool) {
+	if slices.ContainsFunc(l.gaps, test) {
+		return nil, true
+	}
+	for _, queued := range l.newGaps {
+		if test(queued.storedGap) {
+			return queued.pending, true
+		}
+	}
+	return nil, false
 }
 
 // WriteGap records that the Machine has lost the samples from one time to another, in Unix milliseconds, with an object
