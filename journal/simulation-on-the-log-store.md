@@ -19,6 +19,7 @@ On the log store every answer rests on positions, gaps and owners. A model of th
 The store draws nonces and jitter, and writes scratch files. So the steady runtime also fixes `crypto/rand`, `math/rand`, hash keys and the hand-off in system calls.
 Seed 12 of the first 30 still parted, at call 24,321. It is the dearest seed, and the guess was that the collector ran in it. It did, but the seed parted without it too.
 Tracing every object showed two gaps written in either order. An engine listed its positions from a `sync.Map`, which has a hash seed of its own.
+Seed 2 then parted in the same way, over an agent's positions. The compiler seeds a map that starts on the stack by another route than other maps.
 
 ## What it found
 
@@ -59,7 +60,7 @@ These are single runs on a machine whose load was 30 to 200, except the first fi
 |---|---|---|
 | A seed, in core-seconds | 1.2 | About 3 |
 | 670 seeds, with 33 storms of copies, in core-minutes | Not measured | 41 |
-| `go test ./test/simulation`, in core-minutes | 15 | 19, with the collector's default |
+| `go test ./test/simulation`, in core-minutes | 15 | 19, or 14.5 with the collector at 400% |
 
 The profile is flat. Coding calls is a fifth of it, and serving the store's calls under a tenth.
 A running controller writes to its log every 2 s, so a lull of 59 hours had not ended after 166 s. Controllers now stop in long lulls.

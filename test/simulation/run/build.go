@@ -30,6 +30,10 @@ var steadyRuntime = []edit{
 	{"runtime/alg.go", "key[i] = bootstrapRand()", "key[i] = uint64(i+1) * 0x9e3779b97f4a7c15"},
 	{"hash/maphash/maphash_runtime.go", "return runtime_rand()", "return 0x9e3779b97f4a7c15"},
 	{"internal/sync/hashtriemap.go", "ht.seed = uintptr(runtime_rand())", "ht.seed = 0"},
+	// The compiler seeds a map on the stack from this. Names of temporary files would too, and must still differ.
+	{"runtime/rand.go", "\nfunc rand() uint64 {", "\nfunc rand() uint64 {\nif getg().bubble != nil { return 0x1234567 }"},
+	{"os/tempfile.go", "func nextRandom() string {", "var names uint32\nfunc nextRandom() string {\nnames++"},
+	{"os/tempfile.go", "uint32(runtime_rand())", "uint32(runtime_rand())+uint32(Getpid())<<10+names"},
 	// A goroutine keeps the processor while it is in a system call, as a raw node is for its scratch files.
 	{"runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif now != 0 { return 0 }"},
 	// Random numbers follow from the simulated time, and from how many were drawn at that time.
