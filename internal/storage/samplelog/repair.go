@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 )
 
@@ -51,6 +52,15 @@ func (l *Log) RepairBlock(ctx context.Context, id string) (lost int64, err error
 	if err != nil {
 		return 0, err
 	}
+	var times pane.Spans
+	if lost > 0 {
+		times = pane.Set(pane.Span{From: damaged[0].MinTime, To: damaged[0].MaxTime})
+	}
+	// A kill may come before the headers that follow the change.
+	err = l.announce(ctx, times)
+	if err != nil {
+		return 0, err
+	}
 	// Damage may lie in a part of the index that this read did not need, so the block is replaced in any case.
 	err = l.changeArchive(ctx, func(a *archive) { a.Blocks = append(without(a.Blocks, damaged), kept...) })
 	if err != nil {
@@ -64,5 +74,38 @@ func (l *Log) RepairBlock(ctx context.Context, id string) (lost int64, err error
 			s.put(src)
 		}
 	})
-	return lost, nil
+	return lost, l.announce(ctx, times)
+}
+
+// sourcesPerAnnouncement keeps a record of headers small.
+const sourcesPerAnnouncement = 64
+
+// announce appends a header for each source that has samples at some times, so that their panes are built again.
+func (l *Log) announce(ctx context.Context, times pane.Spans) error {
+	var updates []update
+	for _, src := range l.current().sources.all() {
+		u := update{source: src.name, home: src.home}
+		for _, e := range src.history {
+			for _, change := range e.written {
+				change.Spans = change.Spans.Intersect(times)
+				if len(change.Spans) == 0 {
+					continue
+				}
+				u.written = mergeChanges(u.written, pane.Changes{change})
+				if len(e.revised) > 0 {
+					u.revised = joinSpans(u.revised.Union(revisedBy(change.Spans, false)))
+				}
+			}
+		}
+		if len(u.written) > 0 {
+			updates = append(updates, u)
+		}
+	}
+	for some := range slices.Chunk(updates, sourcesPerAnnouncement) {
+		_, err := l.enqueue(&record{writer: importer, updates: some}, anyPeriod)
+		if err != nil {
+			return err
+		}
+	}
+	return l.drain(ctx)
 }

@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAPaneLosesTheSamplesOfABlockThatWasGivenUp(t *testing.T) {
-	xfail.Always(t, "giving up a block writes no header, so a pane keeps the samples that no agent has mended")
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		r.state.Plans[1].Summaries[0].History = (4 * time.Hour).Milliseconds()
