@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -47,7 +48,7 @@ func (k *kept) lostIn(s State) bool {
 	return !listed && (k.Store != s.Position.Store || k.Gap != s.Catalog.Gap)
 }
 
-// keepQueries has the copy keep the queries of the newest generation. Nobody else has them if the raw store is
+// keepQueries has the copy keep the queries that a user installed last. Nobody else has them if the raw store is
 // restored, so those that the catalog has lost are replaced only once a controller has taken them back.
 func (f *Follower) keepQueries(ctx context.Context) error {
 	if !f.keeping.CompareAndSwap(false, true) {
@@ -60,10 +61,11 @@ func (f *Follower) keepQueries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		state.Kept = nil
-		f.setKept(nil)
+		// This copy is from before the offer, so what to keep is left to the next.
+		f.setKept(&kept{Queries: state.Kept.Queries, Store: state.Position.Store, Gap: state.Catalog.Gap})
+		return nil
 	}
-	newest, installed := state.Catalog.Numbered(state.Catalog.Newest())
+	newest, installed := state.Catalog.Numbered(cmp.Or(state.Catalog.Lost, state.Catalog.Newest()))
 	if !installed || state.Kept != nil && state.Kept.Queries.Generation.ID == newest.ID && state.Kept.Queries.Generation.Digest == newest.Digest {
 		return nil
 	}

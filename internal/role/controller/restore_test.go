@@ -37,17 +37,25 @@ func TestAfterTheLogGoesBackItsQueriesAreServedAgainAndTheLostOnesCanBe(t *testi
 		save func(*cluster) (goBack func())
 		// restarted are down while the store goes back.
 		restarted []string
+		twice     bool
 	}{
+		"two restores":                     {save: func(c *cluster) func() { return c.store.Backup() }, twice: true},
 		"restore":                          {save: func(c *cluster) func() { return c.store.Backup() }},
-		"restore with every node stopped":  {func(c *cluster) func() { return c.store.Backup() }, []string{"c0", "c1", "c2", "e0", "e1"}},
+		"restore with every node stopped":  {save: func(c *cluster) func() { return c.store.Backup() }, restarted: []string{"c0", "c1", "c2", "e0", "e1"}},
 		"snapshot":                         {save: func(c *cluster) func() { return c.store.Snapshot() }},
-		"snapshot that only followers see": {func(c *cluster) func() { return c.store.Snapshot() }, replicas},
+		"snapshot that only followers see": {save: func(c *cluster) func() { return c.store.Snapshot() }, restarted: replicas},
 	} {
 		t.Run(name, func(t *testing.T) {
 			serving(t, func(c *cluster) {
 				goBack := test.save(c)
 				c.install("c")
 				require.EqualValues(c, 3, c.install("d"))
+				past := 3
+				if test.twice {
+					goBack()
+					time.Sleep(10 * time.Second)
+					past++
+				}
 				c.stop(test.restarted...)
 				goBack()
 				for _, id := range test.restarted {
@@ -60,7 +68,7 @@ func TestAfterTheLogGoesBackItsQueriesAreServedAgainAndTheLostOnesCanBe(t *testi
 				time.Sleep(10 * time.Second)
 
 				require.Equal(c, []plan.State{plan.Void, plan.Void, plan.Active}, c.states())
-				require.EqualValues(c, 4, c.plan(plan.Active).Generation, "it is numbered past all that nodes have had")
+				require.EqualValues(c, past+1, c.plan(plan.Active).Generation, "it is numbered past all that nodes have had")
 				require.Equal(c, []string{"a", "b"}, c.inputs(plan.Active))
 				require.Equal(c, c.state().Published(), c.followers["e0"].State().Position)
 				require.NotEmpty(c, c.store.Gaps())
@@ -68,7 +76,7 @@ func TestAfterTheLogGoesBackItsQueriesAreServedAgainAndTheLostOnesCanBe(t *testi
 				require.Equal(c, []string{"plan_lost"}, problemCodes(c.status()))
 				require.EqualValues(c, 3, c.status().LostGeneration)
 
-				require.EqualValues(c, 5, ask(c, admin.RollbackMethod, admin.RollbackRequest{Token: "t"}).Generation)
+				require.EqualValues(c, past+2, ask(c, admin.RollbackMethod, admin.RollbackRequest{Token: "t"}).Generation)
 				time.Sleep(3 * time.Second)
 				require.Equal(c, []string{"d"}, c.inputs(plan.Active))
 				require.Empty(c, c.status().Problems)

@@ -81,10 +81,10 @@ func (c *Change) TakeBack(kept controlapi.Kept) error {
 	if err != nil {
 		return err
 	}
-	c.head.Lost = max(c.head.Lost, g.Number)
+	c.head.Catalog.Lost = max(c.head.Catalog.Lost, g.Number)
 	c.prune()
 	return nil
 }
 
 // Lost returns a generation that the log had lost and an engine has handed back, or 0 if a user has installed any since.
-func (s *State) Lost() uint64 { return s.head.Lost }
+func (s *State) Lost() uint64 { return s.head.Catalog.Lost }
