@@ -47,7 +47,7 @@ type judge struct {
 	byKey  hashIndex
 	// othersLatest is a time that no sample of any other series of the source is later than.
 	othersLatest int64
-	// counted and perMetric are how many of them count towards the source's limits.
+	// counted and perMetric are how many of them are active, and so count towards the source's limits.
 	counted   int
 	perMetric map[pane.Metric]int
 	// activeWeight is what they count towards the node's limit.
@@ -197,12 +197,10 @@ func (j *judge) add(s knownSeries) uint32 {
 }
 
 func (j *judge) count(s *knownSeries, sign int) {
-	if s.isBeat {
+	if s.isBeat || !s.active {
 		return
 	}
-	if s.active {
-		j.activeWeight += int64(sign) * int64(s.weight)
-	}
+	j.activeWeight += int64(sign) * int64(s.weight)
 	j.counted += sign
 	j.perMetric[s.metric] += sign
 	if j.perMetric[s.metric] == 0 {

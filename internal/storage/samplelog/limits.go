@@ -41,7 +41,7 @@ var storableTimes = pane.Span{From: -1 << 60, To: 1 << 60}
 // Limits bounds what a log takes from ordinary writes. A zero field means its default.
 type Limits struct {
 	// SeriesPerSource defaults to a million, and SeriesPerMetric, which is for one metric of one source, to half of that.
-	// A series counts while it has a sample in the last hour, or in the tail.
+	// A series counts while it has a sample in the last hour.
 	SeriesPerSource, SeriesPerMetric int
 	// Past and Future bound a sample's time against the clock: 106 hours and 10 minutes.
 	// Future can only be lowered, since a gap must cover every sample that a lost record may have had.

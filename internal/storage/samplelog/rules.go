@@ -66,8 +66,8 @@ func (t *trial) refuseForAge(index int, at int64) error {
 	return nil
 }
 
-// limitOn returns the limit that a series would pass by being new to the judge or by becoming active, or "".
-func (t *trial) limitOn(s *knownSeries, name labels.Labels, isNew, activates bool) (cause string) {
+// limitOn returns the limit that a series would pass by its source being new or by becoming active, or "".
+func (t *trial) limitOn(s *knownSeries, name labels.Labels, activates bool) (cause string) {
 	j, r := t.judge, t.rules
 	switch {
 	case r.mending || s.isBeat:
@@ -76,9 +76,9 @@ func (t *trial) limitOn(s *knownSeries, name labels.Labels, isNew, activates boo
 		return fmt.Sprintf("the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", j.name)
 	case j.home == nil && r.lackOfRoom(j.name) != "":
 		return r.lackOfRoom(j.name)
-	case isNew && j.counted >= r.SeriesPerSource:
+	case activates && j.counted+t.activatedSeries >= r.SeriesPerSource:
 		cause = fmt.Sprintf("the source %.200q is at its series limit of %d; send fewer series, or raise the limit", j.name, r.SeriesPerSource)
-	case isNew && j.perMetric[s.metric] >= r.SeriesPerMetric:
+	case activates && j.perMetric[s.metric]+t.activatedOf[s.metric] >= r.SeriesPerMetric:
 		cause = fmt.Sprintf("the metric %.200q of the source %.200q is at its series limit of %d; send fewer series, or raise the limit",
 			name.Get(model.MetricNameLabel), j.name, r.SeriesPerMetric)
 	case activates && !r.resources.hasRoomForSeries(t.activated+int64(s.weight)):

@@ -24,8 +24,10 @@ type trial struct {
 	// knownBefore is the judge's series at the start, and bytesBefore its size.
 	knownBefore []knownSeries
 	bytesBefore int64
-	// activated is the weight of the series that the trial makes active.
-	activated int64
+	// These are the weight, the number and the metrics of the series that the trial makes active.
+	activated       int64
+	activatedSeries int
+	activatedOf     map[pane.Metric]int
 
 	kept     []keptSeries
 	refusals []series.Refusal
@@ -148,13 +150,13 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 		return nil
 	}
 	activates := !known.active && t.rules.isRecent(samples[len(samples)-1].T)
-	cause := t.limitOn(known, s.Labels, !found, activates)
+	cause := t.limitOn(known, s.Labels, activates)
 	if cause != "" {
 		t.refuse(index, series.KindLimit, cause, series.Times(samples)...)
 		return nil
 	}
-	if activates {
-		t.activated += int64(known.weight)
+	if activates && !known.isBeat {
+		t.activate(known)
 	}
 	if !found {
 		at = j.add(*known)
@@ -163,6 +165,15 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 	j.series[at].slot = uint32(len(t.kept))
 	t.kept = append(t.kept, keptSeries{at: at, labels: s.Labels, samples: samples})
 	return nil
+}
+
+func (t *trial) activate(s *knownSeries) {
+	if t.activatedOf == nil {
+		t.activatedOf = map[pane.Metric]int{}
+	}
+	t.activated += int64(s.weight)
+	t.activatedSeries++
+	t.activatedOf[s.metric]++
 }
 
 // plainlyNew reports whether samples are floats that rise from after latest, within the times that are accepted.
