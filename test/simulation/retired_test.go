@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
@@ -30,7 +31,16 @@ func (s *story) count(test func(message) bool, f func()) int64 {
 
 // readsSamples reports whether a call reads the store, and is no mere probe.
 func readsSamples(m message) bool {
-	return m.method == storeapi.ReadMethod && !bytes.Contains(m.body, []byte(storewatch.Probe.Value))
+	if m.method != storeapi.ReadMethod {
+		return false
+	}
+	rest := bytes.NewBuffer(m.body)
+	_, prefaceErr := storeapi.ReadPreface(rest)
+	request, err := snappy.Decode(nil, rest.Bytes())
+	if prefaceErr != nil || err != nil {
+		panic("a read has another format now")
+	}
+	return !bytes.Contains(request, []byte(storewatch.Probe.Value))
 }
 
 func standInRead(m message) bool {
