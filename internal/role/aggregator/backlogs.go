@@ -71,7 +71,7 @@ func (b *backlog) noteReport(writer *agent, report *pane.Progress) {
 func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, now int64) error {
 	reported, direct := s.backlogsOf(fresh, now)
 	known := map[plan.Source][]pane.Progress{}
-	for batch := range slices.Chunk(slices.Sorted(maps.Keys(reported)), contributorSources) {
+	for batch := range batches(slices.Sorted(maps.Keys(reported)), func(name plan.Source) plan.Source { return name }) {
 		// Only the store shows whether the series of a backlog have gone on through another writer.
 		tails, err := s.standIns.tails(ctx, s.scope(cut, batch), time.UnixMilli(now))
 		if err != nil {
@@ -149,8 +149,10 @@ func (s *shard) readDirect(ctx context.Context, cut objectlog.Position, times ma
 		// A read of progress takes in two lookbacks on either side.
 		at := slices.Max(slices.Collect(maps.Values(times)))
 		var batch []plan.Source
+		var size batchSize
 		for _, name := range slices.Sorted(maps.Keys(times)) {
-			if times[name] > at-samples.Silence && len(batch) < contributorSources {
+			if times[name] > at-samples.Silence && !size.full() {
+				size.add(name)
 				batch = append(batch, name)
 			}
 		}

@@ -55,6 +55,8 @@ type errand struct {
 	sources []*source
 	// ofBacklogs are the sources in the request's Shared.
 	ofBacklogs []*source
+	// size is that of both.
+	size batchSize
 
 	// reply is nil unless the agent answered.
 	reply *pull.ProgressReply
@@ -102,7 +104,7 @@ func (s *shard) errands(now int64) (errands []*errand, cut objectlog.Position) {
 	open := map[*agent]*errand{}
 	errandOf := func(a *agent) *errand {
 		e := open[a]
-		if e == nil || len(e.sources) == contributorSources || len(e.ofBacklogs) == contributorSources {
+		if e == nil || e.size.full() {
 			e = &errand{agent: a, request: pull.ProgressRequest{Cut: s.roster.cut}}
 			open[a], errands = e, append(errands, e)
 		}
@@ -118,9 +120,11 @@ func (s *shard) errands(now int64) (errands []*errand, cut objectlog.Position) {
 		if moved || candidate != src.asked {
 			e := errandOf(candidate)
 			e.sources = append(e.sources, src)
+			e.size.add(src.name)
 			for _, writer := range src.backlog.takeWriters(candidate) {
 				other := errandOf(writer)
 				other.ofBacklogs = append(other.ofBacklogs, src)
+				other.size.add(src.name)
 				other.request.Shared = append(other.request.Shared, src.name)
 			}
 		}

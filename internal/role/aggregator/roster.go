@@ -14,9 +14,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// contributorSources is the most sources of one contributor. It keeps each call within storeapi.MaxListed.
-const contributorSources = 4096
-
 // roster is a shard's part of the log's table of sources, cut into contributors. The shard's lock guards it and all that it holds.
 type roster struct {
 	// cut is the position up to which it has every header.
@@ -220,7 +217,7 @@ func (r *roster) regroup() {
 	}
 	r.contributors = nil
 	for _, a := range agents {
-		for sources := range slices.Chunk(groups[a], contributorSources) {
+		for sources := range batches(groups[a], func(src *source) plan.Source { return src.name }) {
 			c := sources[0].contributor
 			if c == nil || c.agent != a || !slices.Equal(c.sources, sources) {
 				c = r.newContributor(a, sources)
