@@ -42,7 +42,27 @@ No value was wrong and no sample lost. The failures fell in the same seconds in 
 An engine with two cores has three slots for slow raw queries, and holds one while it waits for the store. With no plan it gets four such queries a second, so a queue builds once a read takes 0.75 s.
 That is why a restore shows overload first. The limits and the load were left as they were. The checker now builds before it starts, boots three clusters at a time, judges on six cores, and shares one limit on clusters among its kinds.
 
+CI then failed in 4 clusters, beside background work at the lowest priority and a load of about 100. Three had 4 to 11 time-outs each after a restore.
+The fourth had no loss: raw queries slowed for 35 s around a rollout, to 25 s at worst, and the engine's estimates, which are wall times, then refused nine.
+CI now gives the checker a quiet machine. That avoids the overload and does not mend it: an engine still queues a query for up to its own 2 minutes, far past a client's 30 s.
+No profile was taken, so the slots are a likely cause and not a proven one.
+
 When the store falls silent, a query that asks the agents takes up to 21 s to be refused, where others take 9. The checker's clients give up at 30 s, so that leaves little room.
+
+## Planted bugs
+
+Each ran under `restore raw under a paused agent`, by `GOFLAGS=-overlay=FILE`.
+
+| Bug | Caught as |
+|---|---|
+| An answer from summaries has no warning of a gap | 145 wrong answers, and no warning before the gap was cleared |
+| Requests that are not for drawing are answered in a gap's first 2 minutes | 40 such answers |
+| An agent leaves one metric out when it mends | 282 samples still lost after 5 minutes |
+
+## The soak
+
+It ran once, for 6 minutes in place of 62. All 3,885 answers were right, and none of 24,272,784 samples was lost, with 7 kills of the store, 3 of them in a cut.
+It failed on seven measures of memory and disk that had not levelled off, such as the raw node's memory: 57, 142 and 193 MiB by thirds. So short a run cannot tell a leak from a cache that is filling.
 
 ## Times
 
