@@ -10,7 +10,7 @@ So the code was also read for sequences that need days, or a race. Each suspicio
 | A sample comes 45 hours late, the host writes on for 30 hours, and the store is restored. | The sample was not mended. Retention went by the time of the journal's entry, and merging moves that time forward. The test of late samples wrote nothing afterwards, so it never merged. | Retention keeps a pin for each hour of records. |
 | A block is given up, and its gap is cleared while an agent is off. | The agent never heard of it. The store stayed without samples that the agent had. | `confirm` lists those gaps, cleared or not. |
 | A source has been idle for 51 hours, and the agent lacks its history. While headers are on their way, a checkpoint drops its holding and a write makes a new one. | The new holding took headers that began after the old one's position, and passed for whole. It gave a blank pane, which the store confirmed. | A catch-up fails if a holding is behind the position that it asked from. |
-| A block is given up, no agent has its samples, and the gap is cleared. | Panes keep those samples, with no warning, so they differ from raw until they are rebuilt. | Open, with a test marked to fail. |
+| A block is given up, no agent has its samples, and the gap is cleared. | Panes keep those samples, with no warning, so they differ from raw until they are rebuilt. | A repair writes a header for each source with samples at those times, before and after it replaces the block. |
 
 For the first, dropping the bound on how far back an entry pins was simpler, but one fetch of a month would then keep every metric for that month.
 For the last, an engine could mark the gap's times as changed, but aggregators would answer from their caches and archives. The repair should append a header for each source of the block, as an import does.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"text/tabwriter"
@@ -197,6 +198,8 @@ func describeMending(row header.Source, gap objectlog.Gap) string {
 	case row.MendedAt >= gap.Written:
 		last := time.UnixMilli(row.MendedAt).UTC().Format(time.RFC3339)
 		return fmt.Sprintf("%d samples have come back in all, the last at %s", row.Mended, last)
+	case gap.From != math.MinInt64: // Giving up a block writes a header for each source, whether or not it is live.
+		return "nothing has come back"
 	case row.Newest.Time >= gap.Written:
 		return "has written since, and sent nothing again"
 	}

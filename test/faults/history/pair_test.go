@@ -139,7 +139,7 @@ func (p *pair) judge() {
 		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
 		points := stored[i].Values
 		for j, point := range points {
-			require.True(t, mayShow(p.sent[all], point), "%v has %v, which was never sent", want, point)
+			require.True(t, mayShow(p.sent[all], points, point), "%v has %v, which was never sent", want, point)
 			if j > 0 {
 				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
 				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
@@ -164,12 +164,13 @@ func (p *pair) judge() {
 
 // mayShow reports whether a point is a sample that was sent. At a change of leader, one that is below the other replica's
 // scrape just before it may have that scrape's value.
-func mayShow(sent []series.Sample, point check.Point) bool {
+func mayShow(sent []series.Sample, shown []check.Point, point check.Point) bool {
 	i := slices.IndexFunc(sent, func(s series.Sample) bool { return s.T == point.T })
 	if i < 0 || sent[i].F > point.V {
 		return false
 	}
-	return sent[i].F == point.V || slices.Contains(sent, series.Sample{T: point.T - secondPhase, F: point.V})
+	ledBefore := slices.ContainsFunc(shown, func(p check.Point) bool { return p.T == point.T-pairInterval.Milliseconds() })
+	return sent[i].F == point.V || !ledBefore && slices.Contains(sent, series.Sample{T: point.T - secondPhase, F: point.V})
 }
 
 // judgeEachReplica checks that the store has every sample of a series that was acknowledged, and none that was never sent.
