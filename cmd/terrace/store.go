@@ -185,7 +185,7 @@ func printMended(ctx context.Context, client *storeapi.Client, gap objectlog.Gap
 	if err != nil {
 		return err
 	}
-	fmt.Println("  A source may lack more than this. Wait until terrace status names no late agent, and these counts stand still.")
+	fmt.Println("  A source may lack more than this. An agent takes up to a minute to look, so wait until these counts have stood still for two, and no agent is down.")
 	for _, row := range table.Sources {
 		fmt.Printf("  %q: %s\n", row.Source, describeMending(row, gap))
 	}
