@@ -22,7 +22,7 @@ One thing differs from the design. `sources_behind` has a call of its own, made 
 | [A host moves](rounds-from-the-log.md) | Only its shard, and the graph stays | 27 kB pulled for 373, and no time off summaries for 67 s | met |
 | A sample is 5 hours late | The same | Only its shard is evaluated, but the engine pulls each touched pane whole. Over a slowed link the graph was off summaries for 67 s, for 73. | missed |
 | A ruler writes a series for each host | Agents still evaluate | No stand-in, for 114. 0.95 s of processor a minute, for 3.0. | met |
-| [40,000 new host names a minute](room-for-sources.md) | Known hosts write, and no node passes its ceiling | @FLOOD@ | @FLOODMET@ |
+| [40,000 new host names a minute](room-for-sources.md) | Known hosts write, and no node passes its ceiling | On default nodes the flood got 400 after 13 minutes and 524,000 names. Known hosts wrote, and every query came from summaries. The aggregator peaked at 1,918 of 2,112 MiB. | met for 25 minutes |
 | [A restore under load](history-checker-on-the-log.md) | Mended in 5 minutes, and no silent hole | 35 restores took 1 to 76 s. 20 agents sent 7.2 million samples in 3.1 s. | met, at small size |
 
 ## The rest

@@ -59,9 +59,10 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 	}
 	readsOnlyItsOwn()
 
-	t.Log("An emptied agent refills.")
+	t.Log("An emptied agent refills what it is asked for. A stand-in may have built the history while it was down.")
 	require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
 	require.NoError(t, Await("the emptied agent to refill", func() error {
+		require.NoError(t, c.Rebuild(c.Context(), "--certs", filepath.Join(c.Config.Dir, "data", "certs", "admin"), c.Config.Queries[0]))
 		c.Wait()
 		metrics, err := Get(publicURLs(t, c)["agent-0"] + "/metrics")
 		if err != nil || !strings.Contains(string(metrics), "\nterrace_agent_samples_refilled_total 1\n") {
