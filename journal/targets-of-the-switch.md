@@ -57,5 +57,7 @@ Owners, the small plan, quotas, `auto`, and summaries only for the agents that h
 - An engine that offers a lost plan after a user has installed a newer one makes all engines keep the older. A second restore then loses the newer install.
 - Some calls between aggregators and agents are still cut by the count of sources alone, and not by the size of their names.
 - A seed of the simulation costs 3 core-seconds, for 1.2. Its five commands take about 130 core-minutes.
-- Two planted bugs went uncaught in CI. One acknowledged a failed write only after its caller had given up, and now does so for any failed write. The other needed an archive to be ready before the first pull, and has a story that holds that pull back. Nobody else has checked these two changes, or that of `TestAnAgentsKeyReadsNoOtherHost`, which now asks the emptied agent before it expects a refill.
+- Three planted bugs went uncaught in CI. One acknowledged a failed write only after its caller had given up, and now does so for any failed write.
+  For another, a race with the first pull was a wrong guess. Stories drew their ids and nonces from the system's randomness, and the third was missed in 21 of 96 runs. Those are now seeded, and a planted bug gets up to eight seeds.
+  Nobody else has checked these changes, or that of `TestAnAgentsKeyReadsNoOtherHost`, which now asks the emptied agent before it expects a refill.
 - `test/ledger` passed but for one node at 257 MiB under a ceiling of 256.

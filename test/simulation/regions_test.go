@@ -165,13 +165,6 @@ func TestALateHostCostsOnlyItsOwnShard(t *testing.T) {
 			s.reviewBursts(s.sent, s.bursts)
 			return 1
 		},
-		"with an archive that is ready before the first pull": func(s *story) int {
-			s.delayed(2*time.Second, func(m message) bool { return m.method == pull.ShardPanes.Name })
-			restartAll(s, func() { s.writeOne(s.all("agent")[1], sample{1, s.bursts[1] - 70_000}) })
-			s.meddle(nil)
-			s.reviewBursts(s.sent, s.bursts)
-			return 1
-		},
 		"with damaged files": func(s *story) int {
 			restartAll(s, func() {
 				for _, m := range s.all("aggregator") {
