@@ -22,7 +22,7 @@ One thing differs from the design. `sources_behind` has a call of its own, made 
 | [A host moves](rounds-from-the-log.md) | Only its shard, and the graph stays | 27 kB pulled for 373, and no time off summaries for 67 s | met |
 | A sample is 5 hours late | The same | Only its shard is evaluated, but the engine pulls each touched pane whole. Over a slowed link the graph was off summaries for 67 s, for 73. | missed |
 | A ruler writes a series for each host | Agents still evaluate | No stand-in, for 114. 0.95 s of processor a minute, for 3.0. | met |
-| [40,000 new host names a minute](room-for-sources.md) | Known hosts write, and no node passes its ceiling | On default nodes the flood got 400 after 13 minutes and 524,000 names. Known hosts wrote, and every query came from summaries. The aggregator peaked at 1,918 of 2,112 MiB. | met for 25 minutes |
+| [40,000 new host names a minute](room-for-sources.md) | Known hosts write, and no node passes its ceiling | On default nodes the flood got 400 after 13 minutes and 524,000 names. Over the hour all 1,414 writes of known hosts were taken, and all 707 queries came from summaries. The aggregator peaked at 1,918 of 2,112 MiB, and the raw node at 5.1 GiB. New hosts of that shard stay shut out until retention. | met |
 | [A restore under load](history-checker-on-the-log.md) | Mended in 5 minutes, and no silent hole | 35 restores took 1 to 76 s. 20 agents sent 7.2 million samples in 3.1 s. | met, at small size |
 
 ## The rest
@@ -36,6 +36,23 @@ One thing differs from the design. `sources_behind` has a call of its own, made 
 | [An independent record](breaking-the-switch.md) keeps every promise | It found five bugs in rare repairs, and [a reading of the code](reading-the-switch.md) three more. Each was fixed. | see its entry |
 | No wrong answer is known beyond the five limits | The README has seven rows. Three are of HA pairs, and were not touched. | missed |
 | The history checker passes whole, with two seeds | A whole run needs 40 minutes of an idle machine. See [Guarantees](../docs/guarantees.md#results) for what has run. | missed |
+
+## What it cost
+
+8b12857 against 2e7af7c, alternately and three times each, on an idle machine with 32 AMD EPYC cores. So this includes [split summaries](cost-of-split-summaries.md). None of 6,084 answers on either side was bad.
+
+    compare run links --no-peers --loads faults --rounds 2 --phase 5s --seed 81233
+
+| | 8b12857 | Now |
+|---|---|---|
+| p99 under faults, first set of queries | 75.7, 66.6, 86.7 ms | 77.8, 81.5, 87.3 ms |
+| The same, second set | 55.7, 58.7, 63.2 ms | 61.9, 64.1, 78.6 ms |
+| Median | 2.0 to 2.1 ms | 2.3 to 2.5 ms |
+| Loading 145 million samples | 58, 61, 64 s | 20, 30, 32 s |
+| Summaries are ready after that | 3, 3, 8 s | 72, 57, 70 s |
+| Processor time of the whole run | 1,571, 1,507, 1,595 s | 1,287, 1,735, 1,852 s |
+
+p99 is 8 to 9% higher at the median of the runs, about as before the switch. A day loads in half the time, but its summaries are ready 26 to 31 s later. Why was not traced.
 
 ## Many teams: the planner and the importer
 
@@ -57,6 +74,7 @@ Owners, the small plan, quotas, `auto`, and summaries only for the agents that h
 - An engine that offers a lost plan after a user has installed a newer one makes all engines keep the older. A second restore then loses the newer install.
 - Some calls between aggregators and agents are still cut by the count of sources alone, and not by the size of their names.
 - A seed of the simulation costs 3 core-seconds, for 1.2. Its five commands take about 130 core-minutes.
+- A planted bug of the log no longer compiled, and so hid those after it. It is mended.
 - Three planted bugs went uncaught in CI. One acknowledged a failed write only after its caller had given up, and now does so for any failed write.
   For another, a race with the first pull was a wrong guess. Stories drew their ids and nonces from the system's randomness, and the third was missed in 21 of 96 runs. Those are now seeded, and a planted bug gets up to eight seeds.
   Nobody else has checked these changes, or that of `TestAnAgentsKeyReadsNoOtherHost`, which now asks the emptied agent before it expects a refill.

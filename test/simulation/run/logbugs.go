@@ -42,7 +42,7 @@ var logBugs = []bug{
 		"	epoch := m.epochIndex(p.Seq)\n", "	epoch := m.epochIndex(p.Seq)\n	return Contained, nil\n")},
 	{"a lacking position makes no gap", inLog("history.go", "if verdict != Lacking {", "if verdict != 0 {")},
 	{"an owner goes on after a restore", inLog("fence.go", "return l.store.CheckUnchanged(ctx)", "return nil")},
-	{"a restore makes no gap", inLog("restore.go", "m.nextEpoch(m.Name.Epoch+1, gap)", "m.nextEpoch(m.Name.Epoch+1, nil)")},
+	{"a restore makes no gap", inLog("restore.go", "m.nextEpoch(m.Name.Epoch+1, gap))", "m.nextEpoch(m.Name.Epoch+1, nil)); _ = gap")},
 	{"a backup's pin holds nothing back", inLog("sweep.go", "due = nil", "")},
 }
 
