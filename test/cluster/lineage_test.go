@@ -17,7 +17,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func constant(name, host string, value float64, at time.Time) prompb.TimeSeries {
@@ -259,7 +258,6 @@ func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {
 }
 
 func TestAnEmptiedStoreRefusesItsOwnClientsWithoutAController(t *testing.T) {
-	xfail.OnRequest(t, "an emptied store passes for a new one until some node calls it, which without a controller can take 20 s")
 	c, at := Start(t, rig.Config{}), pastMinute()
 	c.Write(0, constant("orders", "web", 7, at))
 	for _, id := range c.IDs("controller") {

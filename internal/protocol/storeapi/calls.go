@@ -226,6 +226,8 @@ type LogStatus struct {
 	Owner objectlog.Owner `json:"owner"`
 	Epoch uint64          `json:"epoch"`
 	Gaps  []objectlog.Gap `json:"gaps"`
+	// HasCatalog is set for the catalog's log, once it has a record.
+	HasCatalog bool `json:"has_catalog,omitempty"`
 	// The rest is 0 for the catalog's log.
 	RetentionSeconds int64 `json:"retention_seconds"`
 	Sources          int64 `json:"sources"`

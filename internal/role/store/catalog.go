@@ -119,6 +119,12 @@ func openCatalog(ctx context.Context, store *objectlog.Store, claim objectlog.Cl
 	return c, nil
 }
 
+func (c *catalogLog) isEmpty() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.last().id == objectlog.RecordID{}
+}
+
 // Load implements objectlog.Machine.
 func (c *catalogLog) Load(ctx context.Context, checkpoint objectlog.Checkpoint, data bucket.Bucket) error {
 	if len(checkpoint.State) == 0 {

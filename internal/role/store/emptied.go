@@ -2,71 +2,111 @@ package store
 
 import (
 	"context"
-	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
+
+// A node whose disk is lost or not mounted makes a new store, and cannot tell that from a first start. Other nodes
+// refuse it by its id, but a user's client would take its empty answers for true. So users may read a store only once
+// somebody has put it to use.
 
 const (
 	// doubtLasts is how long a call from a node of another store counts. Such a node calls again sooner.
 	doubtLasts = 2 * time.Minute
-	// firstCallWithin is how long after its start a node that has no samples waits for such a call. A controller makes one each second.
+	// firstCallWithin is how long a node with an empty disk waits for such a call. A controller makes one each second.
 	firstCallWithin = 3 * time.Second
 )
 
-// foreignCall is a call from a node of another store.
+// standing is what a node knows of whether its store is the one that users mean.
+type standing struct {
+	// hasSamples and hasCatalog are set once seen. Only a controller of this very store can write its catalog.
+	hasSamples, hasCatalog atomic.Bool
+	// foreign is the last call from a node of another store, or nil.
+	foreign atomic.Pointer[foreignCall]
+	// listenUntil is when the wait for a first such call ends.
+	listenUntil time.Time
+}
+
 type foreignCall struct {
 	store objectlog.StoreID
 	at    time.Time
 }
 
+func (s *standing) isSure() bool { return s.hasSamples.Load() && s.hasCatalog.Load() }
+func (s *standing) isUsed() bool { return s.hasSamples.Load() || s.hasCatalog.Load() }
+
+func (s *standing) isDoubted() bool {
+	call := s.foreign.Load()
+	return call != nil && time.Since(call.at) <= doubtLasts
+}
+
 // noteCaller remembers a caller that belongs to another store than own.
 func (n *Node) noteCaller(theirs, own objectlog.StoreID) {
 	if theirs != "" && theirs != own {
-		n.foreign.Store(&foreignCall{theirs, time.Now()})
+		n.standing.foreign.Store(&foreignCall{theirs, time.Now()})
 	}
 }
 
-// checkNotEmptied fails if the store has no samples, and nodes of another store are calling it. Its disk is then
-// likely lost or not mounted. Those nodes refuse it, but a user's client would take its empty answers for true.
+// checkNotEmptied fails if the store has neither samples nor a catalog. It also fails if the store lacks one of them
+// while nodes of another store are calling it.
 func (n *Node) checkNotEmptied(ctx context.Context) error {
-	doubted := func() bool {
-		call := n.foreign.Load()
-		return call != nil && time.Since(call.at) <= doubtLasts
-	}
-	wait := firstCallWithin - time.Since(n.started)
-	if wait <= 0 && !doubted() {
+	s := &n.standing
+	if s.isSure() || s.isUsed() && !s.isDoubted() && time.Now().After(s.listenUntil) {
 		return nil
 	}
-	heads, err := n.client.Heads(ctx)
-	if slices.ContainsFunc(heads, func(h header.Head) bool { return len(h.Shards) > 0 }) {
+	err := n.learnStanding(ctx)
+	if s.isSure() {
 		return nil
 	}
-	if err != nil {
+	await.Sleep(ctx, time.Until(s.listenUntil))
+	switch {
+	case s.isUsed() && !s.isDoubted():
+		return ctx.Err()
+	case err != nil:
 		return err
+	case s.isDoubted():
+		return wire.Errorf(wire.Unavailable, "this store is new, and nodes of the store %.40q are calling it; check its disk, or their --raw-url", s.foreign.Load().store)
 	}
-	await.Sleep(ctx, wait)
-	if !doubted() {
-		return nil
+	return wire.Errorf(wire.Unavailable, "this store is new, and answers once it has a sample or a controller; if it had data, check its disk")
+}
+
+func (n *Node) learnStanding(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	logs, err := n.client.Status(ctx)
+	for _, log := range logs {
+		if log.Sources > 0 {
+			n.standing.hasSamples.Store(true)
+		}
+		if log.HasCatalog {
+			n.standing.hasCatalog.Store(true)
+		}
 	}
-	return wire.Errorf(wire.Unavailable, "this store is empty, and nodes of the store %.40q are calling it; check its disk, or their --raw-url", n.foreign.Load().store)
+	return err
 }
 
 // unlessEmptied is the store as users read it.
 func (n *Node) unlessEmptied(store storage.Queryable) storage.Queryable {
 	return storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
-		ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
-		defer cancel()
-		err := n.checkNotEmptied(ctx)
+		err := n.checkNotEmptied(n.ctx)
 		if err != nil {
 			return nil, err
 		}
 		return store.Querier(from, to)
 	})
+}
+
+func (n *Node) metadataUnlessEmptied(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
+	err := n.checkNotEmptied(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return n.client.Metadata(ctx, metric)
 }

@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -62,10 +61,8 @@ type Node struct {
 	admission *admission
 	metrics   *metrics
 	// client reaches all logs for users' requests.
-	client  *storeapi.Client
-	started time.Time
-	// foreign is the last call from a node of another store, or nil.
-	foreign atomic.Pointer[foreignCall]
+	client   *storeapi.Client
+	standing standing
 
 	// ctx ends when the node does. Its cause is the failure, if there was one.
 	ctx     context.Context
@@ -91,7 +88,10 @@ func Start(env Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{started: time.Now(), env: env, config: config, binding: binding, unready: errors.New("opening the store")}
+	n := &Node{env: env, config: config, binding: binding, unready: errors.New("opening the store")}
+	if binding.ID() == "" {
+		n.standing.listenUntil = time.Now().Add(firstCallWithin)
+	}
 	n.client, err = storeapi.NewClient(storeapi.Config{
 		Addresses: []string{env.Self.Address}, HTTP: env.HTTP, Binding: binding, Account: env.Account, Local: n.localView,
 	})
