@@ -39,7 +39,10 @@ An operator can forget a ring, give one replica of three, or upgrade a store tha
 The old controller wrote a pulse to each ring every second, and saved the time of a recent one. That is a witness from outside the store, and costs one look-up in the newest blocks.
 Two ingesters of each ring must have it, since each write reached two. The first check of the oldest sample looked at the whole input, so one ring's bucket hid that another's was missing. It now goes by ring.
 
-786a945 wrote no pulses, so nothing checks its input. A bucket that was copied in part is not found either, unless its oldest blocks are missing.
+786a945 wrote no pulses, and a bucket that was copied in part has them all. Both were first listed as impossible to find. That was wrong: we had looked only for witnesses of our own.
+Cortex lists its blocks twice. An ingester names those that it has uploaded, which shows a bucket that is missing or old. The compactor's index names all the others, though our settings never read it.
+A copy in order of names reaches the index last, so a bucket whose blocks were made over more than 6 hours must have one. Each ring's stamp, even at 786a945, says how many rings there are.
+Looking for holes in time was considered and dropped: a stopped cluster leaves one, and a missing block of late samples leaves none. The index's check has run only on files made by hand, after Cortex 1.21's source.
 
 An overdue loss is refused like an open one, though a dead host can keep it for 46 hours. Its agent may hold the only copy, and deletes that once it meets the new store.
 Having new agents send old samples again would keep the old agent's format and its repair for one release. `--salvage` turns the loss into a gap instead.

@@ -140,9 +140,10 @@ func TestTheMoveFromTwoRingsOfCortex(t *testing.T) {
 			store = buckettest.StartMinIO(t).NewLocation(t)
 		}
 		move := []string{"upgrade", "--store", store, "--logs", "4", s.data(), rings[0].dir}
-		if release != peers.FirstRelease { // The first release wrote no pulses.
-			s.requireRefused("Cortex's ring 1", move...)
-		}
+		s.requireRefused("Cortex's ring 1", move...)
+		ingesters, err := filepath.Glob(rings[1].dir + "/replica-*")
+		require.NoError(t, err)
+		s.requireRefused("in no bucket that was given", append(move, ingesters...)...)
 		output, err := s.run(append(move, rings[1].dir)...)
 		require.NoError(t, err, output)
 		require.Equal(t, files, fingerprint(t, rings[0].dir, rings[1].dir))

@@ -30,6 +30,9 @@ const (
 // ringOf counts from 0, as the catalog does.
 func ringOf(stamp series.Sample) int { return max(0, int(int64(stamp.F)>>ringShift)-1) }
 
+// ringCount is how many rings a stamp says that the store has. Its lowest bits count its own and the later ones.
+func ringCount(stamp series.Sample) int { return ringOf(stamp) + int(int64(stamp.F)%(1<<ringShift)) }
+
 // ringInput is what the input has of one ring.
 type ringInput struct {
 	// pulses has the time of the newest in each folder of a server.
@@ -61,20 +64,33 @@ func ringsOf(ctx context.Context, input *blockimport.Plan) (map[int]ringInput, e
 		ring.pulses = append(ring.pulses, pulses[server.Dir].T)
 		rings[number] = ring
 	}
+	for _, stamp := range stamps {
+		for number := range ringCount(stamp) {
+			_, given := rings[number]
+			if !given {
+				rings[number] = ringInput{}
+			}
+		}
+	}
 	return rings, nil
 }
 
-// checkWhole returns a flaw for each part of the store that the catalog knows of, and the input lacks.
+// checkWhole returns a flaw for each part of the store that the catalog or a ring knows of, and the input lacks.
 func checkWhole(ctx context.Context, catalog oldCatalog, input *blockimport.Plan, from Folders) (flaws []flaw, _ error) {
 	rings, err := ringsOf(ctx, input)
 	if err != nil {
 		return nil, err
 	}
-	for _, number := range slices.Sorted(maps.Keys(catalog.Rings)) {
+	numbers := slices.AppendSeq(slices.Collect(maps.Keys(rings)), maps.Keys(catalog.Rings))
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
 		ring, acknowledged := rings[number], catalog.Rings[number].Pulse
 		copies := len(slices.DeleteFunc(ring.pulses, func(pulse int64) bool { return pulse < acknowledged }))
 		switch {
-		case acknowledged == 0:
+		case acknowledged == 0 && len(from.Cortex) > 0 && copies < cortexQuorum:
+			problem := fmt.Sprintf("only %d of the ingesters' folders of Cortex's ring %d were found", copies, number)
+			flaws = append(flaws, flaw{problem: problem, remedy: "give those of all its replicas", lacks: new(allUntilNow())})
+		case acknowledged == 0: // The first release wrote no pulses.
 		case len(from.Cortex) == 0 && copies == 0:
 			problem := fmt.Sprintf("the earlier store's folder lacks a write of %s, so it is an old copy, or not the cluster's store", timeText(acknowledged))
 			flaws = append(flaws, flaw{problem: problem, remedy: "give the right folders, or " + letAgentsMend, lacks: new(allUntilNow())})

@@ -86,9 +86,13 @@ func (u Upgrade) Run(ctx context.Context) error {
 
 func (u Upgrade) runWith(ctx context.Context, catalog oldCatalog, flaws []flaw) error {
 	gaps, open := catalog.losses()
-	flaws = append(flaws, open...)
+	partial, err := checkBuckets(u.From.Cortex)
+	if err != nil {
+		return err
+	}
+	flaws = slices.Concat(flaws, open, partial)
 	// Reading the store's logs can take minutes.
-	err := u.refuse(flaws)
+	err = u.refuse(flaws)
 	if err != nil {
 		return err
 	}

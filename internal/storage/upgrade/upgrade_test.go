@@ -236,6 +236,18 @@ func TestInputThatMayNotBeWholeIsRefusedOrBecomesAGap(t *testing.T) {
 			from.Cortex = append(from.Cortex, runTSDB(t, t.TempDir(), marker(ringWriter, age, 1<<ringShift)))
 			return from
 		}, "the folders of ring 1 begin at"},
+		"one replica, and no pulses": {func(t *testing.T, _ *oldCatalog) Folders {
+			return Folders{Cortex: []string{runTSDB(t, t.TempDir(), load("a", 0))}}
+		}, "only 1 of the ingesters' folders of Cortex's ring 0"},
+		"the first of two rings, and no pulses": {func(t *testing.T, _ *oldCatalog) Folders {
+			samples := []sample{load("a", 0), marker(ringWriter, 0, 1<<ringShift+2)}
+			return Folders{Cortex: []string{runTSDB(t, t.TempDir(), samples...), runTSDB(t, t.TempDir(), samples...)}}
+		}, "only 0 of the ingesters' folders of Cortex's ring 1"},
+		"a bucket is missing": {func(t *testing.T, c *oldCatalog) Folders {
+			from := withRings(1, 1, 2, 2)(t, c)
+			writeJSON(t, from.Cortex[0]+"/thanos.shipper.json", map[string]any{"uploaded": []string{"01ARZ3NDEKTSV4RRFFQ69G5FAV"}})
+			return from
+		}, "in no bucket that was given"},
 		"a restored catalog": {func(t *testing.T, c *oldCatalog) Folders {
 			c.Catalog.Setbacks = map[int]any{0: nil}
 			return embedded(t, load("a", 0))
