@@ -23,7 +23,7 @@ import (
 
 type storeCommands struct {
 	Status      storeStatusCommand    `cmd:"" help:"Show each log's owner, size and gaps."`
-	ClearGap    storeClearGapCommand  `cmd:"" help:"List what has come back since a gap, and end its warnings."`
+	ClearGap    storeClearGapCommand  `cmd:"" help:"Wait for the agents to mend a gap, list what has come back, and end its warnings."`
 	RepairBlock storeRepairCommand    `cmd:"" help:"Give up what cannot be read of a damaged block, and keep the rest."`
 	Retention   storeRetentionCommand `cmd:"" help:"Set how long the store keeps samples."`
 }
@@ -123,37 +123,63 @@ type storeClearGapCommand struct {
 	IDs    []string `arg:"" optional:"" name:"id" help:"Ids of gaps, from terrace store status."`
 	All    bool     `help:"Clear every gap."`
 	DryRun bool     `help:"Only list what has come back."`
+	NoWait bool     `help:"Do not wait for agents, as for a drill's store, which has none."`
 }
 
 func (c storeClearGapCommand) Run(ctx context.Context) error {
 	if c.All == (len(c.IDs) > 0) {
 		return errors.New("give either the ids of gaps, or --all")
 	}
-	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error {
-		gaps, err := c.chosenGaps(ctx, client)
+	// A gap that is written during the wait is not among these.
+	var gaps []objectlog.Gap
+	err := c.use(ctx, func(limited context.Context, client *storeapi.Client) (err error) {
+		gaps, err = c.chosenGaps(limited, client)
 		if err != nil {
 			return err
 		}
-		if len(gaps) == 0 {
-			fmt.Println("The store has no gap.")
-		}
-		for _, gap := range gaps {
-			fmt.Println(describeGap(gap))
-			err := printMended(ctx, client, gap)
-			if err != nil {
-				return err
-			}
-			if c.DryRun {
-				continue
-			}
-			err = client.ClearGap(ctx, gap)
-			if err != nil {
-				return err
-			}
-			fmt.Println("  Cleared.")
-		}
-		return nil
+		return c.awaitAgents(ctx, client, gaps)
 	})
+	if err != nil {
+		return err
+	}
+	if len(gaps) == 0 {
+		fmt.Println("The store has no gap.")
+		return nil
+	}
+	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error { return c.clear(ctx, client, gaps) })
+}
+
+// awaitAgents returns once the agents that are up have mended some gaps.
+func (c storeClearGapCommand) awaitAgents(ctx context.Context, client *storeapi.Client, gaps []objectlog.Gap) error {
+	hasSamples := func(gap objectlog.Gap) bool { return gap.Log != objectlog.Catalog }
+	if c.DryRun || c.NoWait || !slices.ContainsFunc(gaps, hasSamples) {
+		return nil
+	}
+	fmt.Printf("Waiting until no agent has sent a sample again for %v. An idle one looks every %v.\n", storeapi.MendingQuiet, storeapi.CheckInterval)
+	err := client.AwaitMending(ctx)
+	if err != nil {
+		return fmt.Errorf("no gap was cleared: %w", err)
+	}
+	return nil
+}
+
+func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client, gaps []objectlog.Gap) error {
+	for _, gap := range gaps {
+		fmt.Println(describeGap(gap))
+		err := printMended(ctx, client, gap)
+		if err != nil {
+			return err
+		}
+		if c.DryRun {
+			continue
+		}
+		err = client.ClearGap(ctx, gap)
+		if err != nil {
+			return err
+		}
+		fmt.Println("  Cleared.")
+	}
+	return nil
 }
 
 func (c storeClearGapCommand) chosenGaps(ctx context.Context, client *storeapi.Client) (gaps []objectlog.Gap, _ error) {
@@ -185,7 +211,7 @@ func printMended(ctx context.Context, client *storeapi.Client, gap objectlog.Gap
 	if err != nil {
 		return err
 	}
-	fmt.Println("  A source may lack more than this. An agent takes up to a minute to look, so wait until these counts have stood still for two, and no agent is down.")
+	fmt.Println("  A source may lack more than this. An agent that is down sends its samples when it is back.")
 	for _, row := range table.Sources {
 		fmt.Printf("  %q: %s\n", row.Source, describeMending(row, gap))
 	}

@@ -84,7 +84,7 @@ func (c *Cluster) awaitWarnedCount(source string, at time.Time, all, want int) {
 func (c *Cluster) awaitMended(at time.Time, all int) {
 	c.t.Helper()
 	c.awaitWarnedCount("store", at, all, all)
-	c.run("store", "clear-gap", "--all", "--url", c.RawQuery)
+	c.run("store", "clear-gap", "--all", "--no-wait", "--url", c.RawQuery)
 	c.awaitCounted(at, all, false)
 }
 

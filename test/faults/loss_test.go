@@ -100,7 +100,7 @@ func (l *ledger) requireMended() {
 	require.NoError(l.t, l.ResumeAll())
 	l.await(count{whole: true, warned: true}, "store", true)
 
-	l.run("store", "clear-gap", "--all", "--url", l.RawQuery)
+	l.run("store", "clear-gap", "--all", "--no-wait", "--url", l.RawQuery)
 	require.NoError(l.t, cluster.Await("the plan is back", func() error {
 		_, err := l.Terrace("plan", "install", l.Config.Queries[0])
 		return err

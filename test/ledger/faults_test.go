@@ -214,7 +214,7 @@ func (w *load) tryBackup(ctx context.Context, r *rand.Rand, store string) {
 	defer drill.stop()
 	a, err := readByQuery(w.t.Context(), drill.nodes[0].url(), question{halves[1], w.newest, w.newest, began})
 	assert.True(w.t, a.warned, "after a restore: %v", err)
-	_, err = drill.command("store", "clear-gap", "--all", "--url", drill.nodes[0].url())
+	_, err = drill.command("store", "clear-gap", "--all", "--no-wait", "--url", drill.nodes[0].url())
 	assert.NoError(w.t, err)
 	q := question{matching("__name__", ".+"), w.newest - 200*hour, w.newest, began}
 	a, err = readByCalls(w.t.Context(), drill.client(), storeapi.ReadOptions{}, q)

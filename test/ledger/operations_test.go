@@ -150,7 +150,7 @@ func TestARestoreUnderRunningNodesIsNeverSilent(t *testing.T) {
 	w.stop()
 	w.workers.Wait()
 	assert.Positive(t, l.counts["reads with a warning"])
-	_, err := c.command("store", "clear-gap", "--all", "--url", c.nodes[0].url())
+	_, err := c.command("store", "clear-gap", "--all", "--no-wait", "--url", c.nodes[0].url())
 	require.NoError(t, err)
 	w.readAll(c, began)
 }

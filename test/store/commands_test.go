@@ -3,6 +3,7 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -66,8 +67,23 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 	assert.Contains(t, listed, `"host=2": silent since`)
 	_, err = s.command("clear-gap", "nonesuch")
 	assert.ErrorContains(t, err, "no open gap")
-	assert.Contains(t, run("clear-gap", "--all"), "Cleared")
+	assert.Contains(t, s.firstLine("clear-gap", "--all"), "Waiting until no agent")
+	assert.Contains(t, run("status"), "Gap", "an idle agent has yet to look")
+	assert.Contains(t, run("clear-gap", "--all", "--no-wait"), "Cleared")
 	assert.NotContains(t, run("status"), "Gap")
+}
+
+// firstLine runs terrace store as the admin, and kills it once it has printed a line.
+func (s *site) firstLine(args ...string) string {
+	args = append(append([]string{"store"}, args...), "--url", "https://"+s.nodes[0].peer, "--certs", s.certs())
+	command := exec.CommandContext(s.t.Context(), binary, args...)
+	output, err := command.StdoutPipe()
+	require.NoError(s.t, err)
+	require.NoError(s.t, command.Start())
+	line, _ := bufio.NewReader(output).ReadString('\n')
+	_ = command.Process.Kill()
+	_ = command.Wait()
+	return line
 }
 
 func TestOneCommandStartsTheRawNodesOfADescription(t *testing.T) {

@@ -247,7 +247,7 @@ func TestALossIsMendedBeforeTheUpgradeOrWarnedOfAfterIt(t *testing.T) {
 	var drawn answer
 	s.get("/api/v1/query", map[string][]string{"query": {"count(jobs_total)"}, "time": {fmt.Sprint(s.now.Unix())}, "draw": {"true"}}, &drawn)
 	require.NotEmpty(t, drawn.Warnings)
-	output, err := s.run("store", "clear-gap", "--all", "--url", s.running.RawQuery)
+	output, err := s.run("store", "clear-gap", "--all", "--no-wait", "--url", s.running.RawQuery)
 	require.NoError(t, err, output)
 	require.Contains(t, output, "the earlier store may have lost writes")
 	s.await("the warning ends", func() error {

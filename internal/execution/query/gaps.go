@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -48,6 +49,17 @@ func (r *request) knownGaps() []Gap {
 		gaps = append(gaps, r.fleet.Gaps...)
 	}
 	return gaps
+}
+
+// learnGaps adds those that were written while the fleet was asked. The repair of a block keeps every position, so
+// nothing else shows its hole.
+func (r *request) learnGaps(ctx context.Context) error {
+	if r.fleet.OpenGaps == nil {
+		return nil
+	}
+	gaps, err := r.fleet.OpenGaps(ctx)
+	r.fleet.Gaps = append(r.fleet.Gaps, gaps...)
+	return err
 }
 
 // judgeGaps has a complete answer warn of the gaps that it reaches, or refuses it. reads returns its sample times.

@@ -20,7 +20,7 @@ import (
 )
 
 // watchInterval is how often each log is shown its newest position, even if nothing is written to it.
-const watchInterval = time.Minute
+const watchInterval = storeapi.CheckInterval
 
 // watch finds out what one log has lost, and sends that again.
 func (a *Agent) watch(ctx context.Context, log int) {

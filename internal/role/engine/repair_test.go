@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 func TestAPaneLosesTheSamplesOfABlockThatWasGivenUp(t *testing.T) {
@@ -29,5 +30,55 @@ func TestAPaneLosesTheSamplesOfABlockThatWasGivenUp(t *testing.T) {
 			defer answer.Close()
 			require.Empty(t, query.Plain(answer.Value), "from %v, with the annotations %v", origin, answer.Annotations)
 		}
+	})
+}
+
+func TestALivePaneThatIsFirstToReadARepairedBlockWarns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const longWindow = "sum(sum_over_time(x[4h]))"
+		r := newRig(t)
+		s := r.state.Plans[1].Summaries[0]
+		s.Input, s.Reach = "sum_over_time(x[4h])", (4 * time.Hour).Milliseconds()
+		time.Sleep(2 * time.Hour)
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		newest := func() *query.Answer {
+			now := time.Now().UnixMilli()
+			answer, err := a.Queries.Query(t.Context(), query.Request{Query: longWindow, Start: now, End: now, MaxLag: query.DefaultMaxLag, Origin: query.FromSummary, Draw: true})
+			require.NoError(t, err)
+			t.Cleanup(answer.Close)
+			return answer
+		}
+		require.Len(t, query.Plain(newest().Value), 1)
+
+		repaired := make(chan struct{})
+		r.before(pull.ShardPanes.Name, func() {
+			r.store.GiveUpBlocks()
+			close(repaired)
+		})
+		<-repaired
+		time.Sleep(500 * time.Millisecond)
+		answer := newest()
+		require.Empty(t, query.Plain(answer.Value))
+		warnings, _ := answer.Notes(longWindow)
+		require.Len(t, warnings, 1)
+	})
+}
+
+func TestAQueryOnAgentsWarnsOfABlockThatIsGivenUpMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		time.Sleep(2 * time.Hour)
+		c := r.start("c", t.TempDir()) // It holds no summary, so only the query asks for panes.
+		c.Queries.AskAllAgents = true
+		twoRounds()
+		r.before(pull.ShardPanes.Name, r.store.GiveUpBlocks)
+		answer, err := c.Queries.Query(t.Context(), query.Request{Query: total, Start: r.old, End: r.old, Origin: query.FromRaw, Draw: true})
+		require.NoError(t, err)
+		defer answer.Close()
+		require.Empty(t, answer.Stats.NotAgents)
+		require.Empty(t, query.Plain(answer.Value))
+		warnings, _ := answer.Notes(total)
+		require.Len(t, warnings, 1)
 	})
 }

@@ -134,7 +134,7 @@ func (r *rig) serveShards(p *plan.Plan) {
 		for _, row := range table.Sources {
 			sources = append(sources, row.Source)
 		}
-		evaluator, err := evaluate.Prepare(p)
+		evaluator, err := evaluate.Prepare(cmp.Or(request.Plan, p))
 		if err != nil {
 			return pull.PanesReply{}, err
 		}

@@ -86,7 +86,7 @@ func (w *world) endLoss() {
 	}
 	ctx, cancel := context.WithTimeout(w.T.Context(), cluster.Patience)
 	defer cancel()
-	_, err := rig.Command(ctx, w.Binary, "store", "clear-gap", "--all", "--url", w.RawQuery)
+	_, err := rig.Command(ctx, w.Binary, "store", "clear-gap", "--all", "--no-wait", "--url", w.RawQuery)
 	w.Must(err)
 	w.Settle()
 	w.Await("no engine warns or refuses", func() error {
