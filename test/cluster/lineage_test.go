@@ -91,7 +91,7 @@ func TestNodesDropWhatARestoredCatalogHasLost(t *testing.T) {
 		return err
 	}))
 	c.Wait()
-	c.run("store", "clear-gap", "--all", "--url", c.RawQuery) // A new gap refuses what is not for drawing.
+	c.run("store", "clear-gap", "--all", "--no-wait", "--url", c.RawQuery) // A new gap refuses what is not for drawing.
 	c.Wait()
 	require.InDelta(t, 7, c.Value("sum(errors)", at, "summary"), 0)
 	require.InDelta(t, 4, c.Value("sum(errors)", at.Add(-time.Hour), "summary"), 0)
@@ -112,7 +112,7 @@ func TestARestoreServesItsOwnQueriesAndCanBeRolledForward(t *testing.T) {
 	text, err := c.Terrace("status")
 	require.NoError(t, err)
 	require.Contains(t, string(text), "terrace store clear-gap "+status.Store.Logs[0].Gaps[0].ID)
-	c.run("store", "clear-gap", "--all", "--url", c.RawQuery)
+	c.run("store", "clear-gap", "--all", "--no-wait", "--url", c.RawQuery)
 	c.Wait()
 	require.InDelta(t, 1, c.Value("sum(disk)", at, "summary"), 0)
 
