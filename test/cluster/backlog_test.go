@@ -9,7 +9,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // All hosts write every second, with samples that are an hour old. b writes through a balancer. c and d have a second queue
@@ -57,7 +56,7 @@ func TestADirectSenderWithABacklogIsCounted(t *testing.T) {
 }
 
 func TestOneLateQueueOfADirectSenderIsCounted(t *testing.T) {
-	xfail.OnRequest(t, "a source that is written straight to the store is not counted if only some of its series are over five minutes behind")
+	t.Parallel()
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}})
 	for began := time.Now(); c.Ask(load.Instant(expr, time.Now())).Terrace.SourcesBehind == 0; time.Sleep(time.Second) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestSourcesBehindAreThoseThatTheQueryMisses(t *testing.T) {
@@ -52,11 +51,13 @@ func TestSourcesBehindAreThoseThatTheQueryMisses(t *testing.T) {
 	require.Zero(t, behind(queries[0], "raw"))
 }
 
-func TestALateHostCountsForAQueryThatDoesNotReadIt(t *testing.T) {
-	xfail.Always(t, "sources_behind leaves out late hosts whose series the query cannot read")
+func TestALateHostCountsOnlyForQueriesThatMayReadIt(t *testing.T) {
+	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, `sum(whole)`)}, Agents: 1}), time.Now().Add(-15*time.Second).Truncate(15*time.Second)
 	c.Write(0, Steady(at.Add(-5*time.Minute), at, "__name__", "whole", "host", "a"),
 		Steady(at.Add(-5*time.Minute), at.Add(-time.Minute), "__name__", "other", "host", "b"))
 	c.Wait()
-	require.Equal(t, 1, c.Ask(load.Instant(`sum(whole)`, at)).Terrace.SourcesBehind)
+	for query, want := range map[string]int{`sum(whole)`: 0, `sum(other)`: 1, `sum(whole) + sum(other)`: 1, `count({host=~".+"})`: 1} {
+		require.Equal(t, want, c.Ask(load.Instant(query, at)).Terrace.SourcesBehind, query)
+	}
 }

@@ -190,13 +190,14 @@ func ProgressOfAll(ctx context.Context, q storage.Queryable, sourceLabels plan.S
 	return progress(ctx, q, &sourceSet{labels: sourceLabels, all: true}, now, selectors)
 }
 
-// Tails returns the ends of the sources' recent series, from which Progress is taken.
-func Tails(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64) (*samples.Tails, error) {
-	return recentTails(ctx, q, newSourceSet(sourceLabels, sources), now, nil)
+// Observe gives tails the samples of the sources that Progress would read at a time.
+func Observe(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, at int64, tails *samples.Tails) error {
+	return observe(ctx, q, newSourceSet(sourceLabels, sources), at, nil, tails)
 }
 
 func progress(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector) ([]pane.Progress, error) {
-	tails, err := recentTails(ctx, q, sources, now, selectors)
+	tails := samples.NewTails(sources.labels)
+	err := observe(ctx, q, sources, now, selectors, tails)
 	if err != nil {
 		return nil, err
 	}
@@ -206,14 +207,13 @@ func progress(ctx context.Context, q storage.Queryable, sources *sourceSet, now 
 	return tails.Progress(sources.list), nil
 }
 
-func recentTails(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector) (*samples.Tails, error) {
+func observe(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector, tails *samples.Tails) error {
 	// Answers trail now by up to a minute. A series that is overdue in one has a sample in the five minutes
 	// before, and its interval shows in five more. Samples are accepted up to ten minutes ahead.
 	recent := pane.Span{From: now - 2*samples.Silence - samples.Patience, To: now + 2*samples.Silence}
 	if len(selectors) == 0 {
 		selectors = []pane.Selector{nil}
 	}
-	tails := samples.NewTails(sources.labels)
 	var all []written.Sample
 	for _, selector := range selectors {
 		err := eachSeries(ctx, q, sources, recent, selector, func(ls labels.Labels, run *samples.Run) {
@@ -221,8 +221,8 @@ func recentTails(ctx context.Context, q storage.Queryable, sources *sourceSet, n
 			tails.Observe(written.Series{Labels: ls, Samples: all})
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return tails, nil
+	return nil
 }

@@ -25,8 +25,6 @@ type Lag struct {
 	Backlog bool `cbor:",omitempty"`
 	// Partial marks a backlog of only some of the source's series, so that recent samples of the source do not show its end.
 	Partial bool `cbor:",omitempty"`
-	// Series has the hashes of all of a backlog's series, or of none. They show whether it has gone on through another writer.
-	Series []uint64 `cbor:",omitempty"`
 }
 
 // Through returns the progress of the sources that are behind at some time up to t, less what falls due later.
@@ -47,56 +45,14 @@ func Through(all []Progress, t int64) (behind []Progress) {
 	return behind
 }
 
-// Shared returns the progress that one of a source's several writers has reported. Another may have its other series, and
-// keep those current. Or the sender has turned to that one, and ended the series that would show it. So the backlog is partial only for a minute after its last write.
-func (p Progress) Shared() Progress {
-	const early = 4 * 60_000 // a backlog lasts for five
-	lags := slices.Clone(p.Lags)
-	for _, lag := range p.Lags {
-		if lag.Backlog && !lag.Partial && len(lag.Spans) > 0 {
-			hull := lag.Spans.Hull()
-			lag.Spans, lag.Partial = Set(Span{From: hull.From, To: hull.To - early}), true
-			lags = append(lags, lag)
-		}
-	}
-	p.Lags = lags
-	return p
-}
-
-// LessOvertaken returns p without the backlogs whose series have all gone on through another writer, and come near enough to now that the raw
-// store speaks for them. seenUntil has, for some series, the last time at which PromQL sees their newest sample in the store.
-func (p Progress) LessOvertaken(seenUntil map[uint64]int64, now int64) Progress {
-	p.Lags = slices.DeleteFunc(slices.Clone(p.Lags), func(lag Lag) bool {
-		// A backlog begins where PromQL stops seeing the reporter's own samples.
-		behind := func(series uint64) bool { return seenUntil[series] < max(now, lag.Spans.Hull().From) }
-		return len(lag.Series) > 0 && !slices.ContainsFunc(lag.Series, behind)
-	})
-	return p
-}
-
-// WithoutPartial returns progress less its partial backlogs.
-func WithoutPartial(all []Progress) []Progress {
-	partial := func(lag Lag) bool { return lag.Partial }
-	all = slices.Clone(all)
-	for i, p := range all {
-		if slices.ContainsFunc(p.Lags, partial) {
-			all[i].Lags = slices.DeleteFunc(slices.Clone(p.Lags), partial)
-		}
-	}
-	return all
-}
-
 // KeepBacklogs returns newer progress, with the older for the sources that have a backlog at t and of which the newer
-// shows nothing that recent. Only an agent sees samples arrive, so progress that is read from the raw store has no backlogs.
+// shows nothing that recent. Progress that is read from the raw store has no backlogs, since it does not show when samples arrived.
 func KeepBacklogs(older, newer []Progress, t int64) []Progress {
 	reaches := func(lag Lag) bool { return len(lag.Spans) > 0 && lag.Spans.Hull().To >= t }
 	kept := map[string]Progress{}
 	for _, p := range older {
 		if slices.ContainsFunc(p.Lags, func(lag Lag) bool { return lag.Backlog && reaches(lag) }) {
 			p.Lags = slices.Clone(p.Lags)
-			if other, twice := kept[p.Source]; twice { // each of its writers may have reported it
-				p.Lags, p.Labels = append(p.Lags, other.Lags...), p.Labels.Union(other.Labels)
-			}
 			kept[p.Source] = p
 		}
 	}

@@ -43,7 +43,6 @@ type Samples interface {
 	// Crowded returns the indexes of the new series that cannot be remembered within so many bytes.
 	Crowded(batch []series.Series, room int64) []int
 	Progress([]plan.Source) []pane.Progress
-	Backlogs(sources []plan.Source, now int64) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64
 	Sync(note []byte) error

@@ -1,173 +1,200 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// A sender that works through a backlog is live, though its samples are old. Only the agent that it writes to sees them
-// arrive, and that need not be the one that is asked for the source. If it writes straight to the raw store, none does.
+// A sender that works through a backlog is live, though its samples are old. Headers show old samples arriving, whoever
+// writes them, and the raw store shows whether any series ends there. An agent that gets all of a source's late samples
+// knows both, so its word saves the read. That matters after an outage, when the whole fleet has a backlog.
 
-// backlogSearch bounds what a census spends on reading the backlogs of direct writes. It may then miss those that are furthest behind.
-const backlogSearch = time.Second
+const (
+	// backlogSearch bounds what a census spends on those reads. A backlog that it has no time for counts until a later one has.
+	backlogSearch = time.Second
+	// searchAtOnce is how many sources are read between looks at the clock.
+	searchAtOnce = 8
+	// mostFronts is how many of a source's late queues are followed.
+	mostFronts = 8
+)
 
-// backlog is what is known of the late samples that a source gets from others than the agent that is asked for it.
-// The shard's lock guards it.
+// backlog is what headers have shown of a source's late samples. The shard's lock guards it.
 type backlog struct {
-	// writers have written since the last census, and reports has what each last said.
-	writers []*agent
-	reports map[*agent]pane.Progress
-	// direct has the times of the direct writes since the last census.
-	direct   pane.Spans
-	arrivals samples.Arrivals
+	fronts []front
+	// writer sent the last of them, and is nil for a direct write. At is when, by the store's clock.
+	writer *agent
+	at     int64
+	// otherAt is when another writer last sent any.
+	otherAt int64
 }
 
-// noteBacklog takes in a write by such a writer, which is nil for a direct one, at some time by the store's clock.
-func (src *source) noteBacklog(writer *agent, times pane.Spans, at int64) {
-	late := len(times) > 0 && times[0].From < at-punctualWithin
-	if src.backlog == nil && !late {
-		return
-	}
-	if src.backlog == nil {
-		src.backlog = &backlog{reports: map[*agent]pane.Progress{}}
-	}
-	b := src.backlog
-	_, reported := b.reports[writer]
-	switch {
-	case writer == nil:
-		b.direct = b.direct.Union(times)
-	case (late || reported) && !slices.Contains(b.writers, writer):
-		b.writers = append(b.writers, writer)
+// front is how far one queue of late samples has come.
+type front struct {
+	samples.Advance
+	metrics pane.Metrics
+	// counted means that the source's progress reflects its last move.
+	counted bool
+}
+
+// noteBacklog takes in a write. Its writer is nil for a direct one.
+func (src *source) noteBacklog(writer *agent, h header.Header) {
+	arrived := h.Position.Time
+	for _, change := range h.Written {
+		for _, span := range change.Spans {
+			if span.From >= arrived-samples.Patience {
+				break
+			}
+			if src.backlog == nil {
+				src.backlog = &backlog{}
+			}
+			b := src.backlog
+			if writer != b.writer {
+				b.otherAt = b.at
+			}
+			b.writer, b.at = writer, arrived
+			if span.To < arrived-samples.Patience {
+				b.advance(span, change.Metrics, arrived)
+			}
+		}
 	}
 }
 
-// takeWriters returns those to ask for their backlogs, beside the agent that is asked for all progress.
-func (b *backlog) takeWriters(asked *agent) []*agent {
+// advance moves the front that a span of samples goes on from, or begins one.
+func (b *backlog) advance(span pane.Span, metrics pane.Metrics, arrived int64) {
+	f := front{metrics: metrics}
+	at := slices.IndexFunc(b.fronts, func(f front) bool {
+		return span.From-samples.Silence < f.Newest() && f.Newest() < span.To+samples.Silence
+	})
+	if at >= 0 {
+		f = b.fronts[at]
+		b.fronts = slices.Delete(b.fronts, at, at+1)
+	}
+	if len(b.fronts) == mostFronts {
+		b.fronts = slices.Delete(b.fronts, 0, 1)
+	}
+	if !slices.Equal(f.metrics, metrics) {
+		f.metrics = f.metrics.Union(metrics)
+	}
+	f.Note(span.To, arrived)
+	f.counted = false
+	b.fronts = append(b.fronts, f)
+}
+
+// isDue reports whether a census must look at the front. While PromQL still sees its samples, they count without it.
+func (f *front) isDue(now int64) bool {
+	return !f.counted && f.LiveUntil() >= now && f.Newest()+samples.Silence < now+samples.Patience
+}
+
+func (b *backlog) isDue(now int64) bool {
+	return b != nil && slices.ContainsFunc(b.fronts, func(f front) bool { return f.isDue(now) })
+}
+
+func (b *backlog) takeDue(now int64) (due []samples.Backlog) {
 	if b == nil {
 		return nil
 	}
-	writers := slices.DeleteFunc(b.writers, func(a *agent) bool { return a == asked })
-	b.writers = nil
-	delete(b.reports, asked)
-	return writers
-}
-
-func (b *backlog) noteReport(writer *agent, report *pane.Progress) {
-	delete(b.reports, writer)
-	if report != nil {
-		b.reports[writer] = *report
-	}
-}
-
-// addBacklogs adds to some sources' fresh progress the backlogs that it does not show: those that other writers report,
-// those of direct writes, and those that the last census knew.
-func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, now int64) error {
-	reported, direct := s.backlogsOf(fresh, now)
-	known := map[plan.Source][]pane.Progress{}
-	for batch := range batches(slices.Sorted(maps.Keys(reported)), func(name plan.Source) plan.Source { return name }) {
-		// Only the store shows whether the series of a backlog have gone on through another writer.
-		tails, err := s.standIns.tails(ctx, s.scope(cut, batch), time.UnixMilli(now))
-		if err != nil {
-			return err
-		}
-		for _, name := range batch {
-			seenUntil := tails.SeenUntil(reported[name])
-			for _, p := range reported[name] {
-				known[name] = append(known[name], p.LessOvertaken(seenUntil, now).Shared())
-			}
+	for i, f := range b.fronts {
+		if f.isDue(now) {
+			b.fronts[i].counted = true
+			due = append(due, samples.Backlog{Newest: f.Newest(), Until: f.LiveUntil(), Metrics: f.metrics})
 		}
 	}
-	arrived := s.readDirect(ctx, cut, direct)
+	return due
+}
 
+// isOnlyOf reports whether no other writer has lately sent late samples.
+func (b *backlog) isOnlyOf(writer *agent, now int64) bool {
+	since := now - samples.Silence
+	return b == nil || b.otherAt <= since && (b.writer == writer || b.at <= since)
+}
+
+// suspect is a source that may have backlogs beside those in its fresh progress.
+type suspect struct {
+	*source
+	backlogs []samples.Backlog
+	// witnessed means that the progress is from the one agent that gets its late samples.
+	witnessed bool
+}
+
+// takeSuspects returns those among some sources, the longest unsearched first. Agents gave the progress of those in vouched.
+func (s *shard) takeSuspects(fresh map[*source]*pane.Progress, vouched map[*source]bool, now int64) (suspects []suspect) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for src, progress := range fresh {
-		older := known[src.name]
-		if arrived[src.name] != nil {
-			p, isBacklog := src.backlog.arrivals.Note(*arrived[src.name], now)
-			if isBacklog {
-				older = append(older, p)
+		known := samples.BacklogsOf(src.progress, now)
+		next := suspect{src, append(known, src.backlog.takeDue(now)...), vouched[src] && src.backlog.isOnlyOf(src.asked, now)}
+		// An agent that restarts forgets a backlog, so the store must confirm that one has ended.
+		ended := len(known) > 0 && len(samples.BacklogsOf(progress, now)) == 0
+		if len(next.backlogs) > 0 && (ended || !next.witnessed) {
+			suspects = append(suspects, next)
+		}
+	}
+	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Or(cmp.Compare(a.searched, b.searched), cmp.Compare(a.name, b.name)) })
+	return suspects
+}
+
+// addBacklogs adds to some sources' fresh progress the backlogs that it does not show.
+func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, vouched map[*source]bool, now int64) {
+	began := time.Now()
+	for batch := range slices.Chunk(s.takeSuspects(fresh, vouched, now), searchAtOnce) {
+		var found map[plan.Source]*pane.Progress
+		err := context.DeadlineExceeded
+		if time.Since(began) < backlogSearch {
+			found, err = s.readBacklogs(ctx, cut, batch, now)
+		}
+		s.mu.Lock()
+		for _, src := range batch {
+			switch {
+			case err == nil:
+				fresh[src.source], src.searched = found[src.name], now
+			case !src.witnessed:
+				fresh[src.source], src.moved = samples.WithBacklogs(src.name, fresh[src.source], src.backlogs), true
 			}
 		}
-		if len(older) == 0 {
-			older = pane.WithoutPartial(listOf(src.progress)) // Only an agent can say that those go on.
-		}
-		fresh[src] = nil
-		for _, p := range pane.KeepBacklogs(older, listOf(progress), now) {
-			fresh[src] = &p
-		}
+		s.mu.Unlock()
 	}
-	return nil
 }
 
-func listOf(p *pane.Progress) []pane.Progress {
-	if p == nil {
-		return nil
+// readBacklogs returns some sources' progress in the raw store, with those of the suspected backlogs at which a series ends.
+func (s *shard) readBacklogs(ctx context.Context, cut objectlog.Position, suspects []suspect, now int64) (map[plan.Source]*pane.Progress, error) {
+	type place struct {
+		at   int64
+		name plan.Source
 	}
-	return []pane.Progress{*p}
-}
-
-// backlogsOf returns what other writers have reported of some sources. For those that have had only old samples,
-// written directly, it also returns the time of the newest.
-func (s *shard) backlogsOf(fresh map[*source]*pane.Progress, now int64) (reported map[plan.Source][]pane.Progress, direct map[plan.Source]int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	reported, direct = map[plan.Source][]pane.Progress{}, map[plan.Source]int64{}
-	for src, progress := range fresh {
-		b := src.backlog
-		if b == nil {
-			continue
-		}
-		maps.DeleteFunc(b.reports, func(_ *agent, p pane.Progress) bool {
-			return !slices.ContainsFunc(p.Lags, func(lag pane.Lag) bool { return lag.Spans.Hull().To >= now })
-		})
-		if len(b.reports) > 0 {
-			reported[src.name] = slices.Collect(maps.Values(b.reports))
-		}
-		old := b.direct.Intersect(pane.Spans{{From: now - plan.AgentsKeep, To: now - samples.Silence}})
-		b.direct = nil
-		if len(old) > 0 && (progress == nil || samples.Newest(*progress) <= now-samples.Silence) {
-			direct[src.name] = old.Hull().To
+	var places []place
+	backlogs := map[plan.Source][]samples.Backlog{}
+	for _, src := range suspects {
+		backlogs[src.name] = src.backlogs
+		places = append(places, place{now, src.name})
+		for _, b := range src.backlogs {
+			places = append(places, place{b.Newest, src.name})
 		}
 	}
-	return reported, direct
-}
+	slices.SortFunc(places, func(a, b place) int { return cmp.Compare(b.at, a.at) })
 
-// readDirect returns the progress that the store shows of each source around a time, unless its samples go on past that.
-func (s *shard) readDirect(ctx context.Context, cut objectlog.Position, times map[plan.Source]int64) map[plan.Source]*pane.Progress {
-	ctx, cancel := context.WithTimeout(ctx, backlogSearch)
-	defer cancel()
-	arrived := map[plan.Source]*pane.Progress{}
-	for len(times) > 0 {
-		// A read of progress takes in two lookbacks on either side.
-		at := slices.Max(slices.Collect(maps.Values(times)))
-		var batch []plan.Source
-		var size batchSize
-		for _, name := range slices.Sorted(maps.Keys(times)) {
-			if times[name] > at-samples.Silence && !size.full() {
-				size.add(name)
-				batch = append(batch, name)
-			}
+	tails := samples.NewTails(s.labels)
+	for len(places) > 0 {
+		// A read takes in two lookbacks on either side, so it serves the places in the one before it.
+		at := places[0].at
+		var near []plan.Source
+		for len(places) > 0 && places[0].at > at-samples.Silence {
+			near = append(near, places[0].name)
+			places = places[1:]
 		}
-		found, err := s.standIns.progress(ctx, s.scope(cut, batch), time.UnixMilli(at))
+		slices.Sort(near)
+		err := s.standIns.observe(ctx, s.scope(cut, slices.Compact(near)), tails, time.UnixMilli(at))
 		if err != nil {
-			break
-		}
-		for name, p := range bySource(found) {
-			if samples.Newest(*p) <= times[name]+samples.Silence {
-				arrived[name] = p
-			}
-		}
-		for _, name := range batch {
-			delete(times, name)
+			return nil, err
 		}
 	}
-	return arrived
+	tails.Await(backlogs)
+	return bySource(tails.Progress(tails.Sources())), nil
 }

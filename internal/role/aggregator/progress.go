@@ -36,16 +36,15 @@ type pace struct {
 	progress *pane.Progress
 	// written has the times of its samples since the last census.
 	written pane.Spans
-	// backlog is nil unless it gets late samples past the agent that is asked.
+	// backlog is nil unless it has had late samples.
 	backlog *backlog
+	// searched is when the store was last read for its backlogs.
+	searched int64
 }
 
 func (src *source) noteWrite(writer *agent, h header.Header) {
-	times := h.Written.Times()
-	src.moved, src.written = true, src.written.Union(times)
-	if writer == nil || writer != src.asked {
-		src.noteBacklog(writer, times, h.Position.Time)
-	}
+	src.moved, src.written = true, src.written.Union(h.Written.Times())
+	src.noteBacklog(writer, h)
 }
 
 // errand is what a census asks of one agent, or of the store alone, and what comes of it.
@@ -53,10 +52,7 @@ type errand struct {
 	agent   *agent
 	request pull.ProgressRequest
 	sources []*source
-	// ofBacklogs are the sources in the request's Shared.
-	ofBacklogs []*source
-	// size is that of both.
-	size batchSize
+	size    batchSize
 
 	// reply is nil unless the agent answered.
 	reply *pull.ProgressReply
@@ -83,15 +79,12 @@ func (s *shard) takeCensus(ctx context.Context) error {
 	agents := &crowd{patience: progressPatience}
 	s.probe(ctx, agents)
 	err = each(ctx, len(errands), func(ctx context.Context, i int) error { return s.run(ctx, agents, errands[i]) })
-	var fresh map[*source]*pane.Progress
-	if err == nil {
-		fresh = s.noteReplies(errands)
-		err = s.addBacklogs(ctx, cut, fresh, now)
-	}
 	if err != nil {
 		s.postpone(errands)
 		return err
 	}
+	fresh, vouched := s.noteReplies(errands)
+	s.addBacklogs(ctx, cut, fresh, vouched, now)
 	s.silences.note(s.noteProgress(fresh, now), now)
 	s.silences.lookUp(ctx)
 	return nil
@@ -117,16 +110,10 @@ func (s *shard) errands(now int64) (errands []*errand, cut objectlog.Position) {
 			continue
 		}
 		candidate := src.candidate()
-		if moved || candidate != src.asked {
+		if moved || candidate != src.asked || src.backlog.isDue(now) {
 			e := errandOf(candidate)
 			e.sources = append(e.sources, src)
 			e.size.add(src.name)
-			for _, writer := range src.backlog.takeWriters(candidate) {
-				other := errandOf(writer)
-				other.ofBacklogs = append(other.ofBacklogs, src)
-				other.size.add(src.name)
-				other.request.Shared = append(other.request.Shared, src.name)
-			}
 		}
 	}
 	for _, e := range errands {
@@ -217,12 +204,14 @@ func (s *shard) askProgress(ctx context.Context, e *errand) (pull.ProgressReply,
 	return reply, nil
 }
 
-// noteReplies moves sources to and from the agents that have answered. It returns each source's progress, which may be nil.
+// noteReplies moves sources to and from the agents that have answered. It returns each source's progress, which may be nil,
+// and the sources for which an agent gave it.
 // What an agent says of a source that it was not asked about is ignored.
-func (s *shard) noteReplies(errands []*errand) map[*source]*pane.Progress {
+func (s *shard) noteReplies(errands []*errand) (_ map[*source]*pane.Progress, vouched map[*source]bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fresh, changed := map[*source]*pane.Progress{}, false
+	vouched = map[*source]bool{}
 	for _, e := range errands {
 		found := bySource(e.found)
 		for _, src := range e.sources {
@@ -236,18 +225,15 @@ func (s *shard) noteReplies(errands []*errand) map[*source]*pane.Progress {
 			if declined[src.name] {
 				changed = src.decline(e.agent) || changed
 			} else {
+				vouched[src] = true
 				changed = src.accept(e.agent) || changed
 			}
-		}
-		backlogs := bySource(e.reply.Backlogs)
-		for _, src := range e.ofBacklogs {
-			src.backlog.noteReport(e.agent, backlogs[src.name])
 		}
 	}
 	if changed {
 		s.roster.regroup()
 	}
-	return fresh
+	return fresh, vouched
 }
 
 // noteProgress ends a census, and returns what it has learned of each source that may count as behind or silent.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // A sender that works through a backlog is live, though its newest sample may be hours old. The times of its samples cannot
@@ -12,15 +13,15 @@ import (
 // sustained is how long old samples must keep coming, in milliseconds. A quick load of history says nothing of who is live.
 const sustained = 10_000
 
-// advance is how the newest sample of a family has moved, by the clock.
-type advance struct {
+// Advance is how the newest sample of some series has moved, by the clock.
+type Advance struct {
 	newest int64
 	// since and last are when it began to move, and when it last did. They are 0 until a write has moved it.
 	since, last int64
 }
 
-// note takes in the newest sample of a series. Now is 0 for one that no write has just brought.
-func (a *advance) note(newest, now int64) {
+// Note takes in the newest sample of a series. Now is 0 for one that no write has just brought.
+func (a *Advance) Note(newest, now int64) {
 	if newest <= a.newest {
 		return
 	}
@@ -30,7 +31,10 @@ func (a *advance) note(newest, now int64) {
 	a.newest = newest
 }
 
-func (a *advance) moved(to, now int64) {
+// Newest returns the time of that sample.
+func (a *Advance) Newest() int64 { return a.newest }
+
+func (a *Advance) moved(to, now int64) {
 	if now-a.last > Silence {
 		a.since = now
 	}
@@ -46,7 +50,7 @@ func (f *family) follow(t *tail, now int64) {
 	switch {
 	case t.trails:
 		f.trailing.moved(t.newest, now)
-	case leaps && f.advance.liveUntil() >= now && f.trailing.liveUntil() < now:
+	case leaps && f.advance.LiveUntil() >= now && f.trailing.LiveUntil() < now:
 		f.trailing, f.leftAt = f.advance, f.advance.newest
 	}
 }
@@ -54,11 +58,11 @@ func (f *family) follow(t *tail, now int64) {
 // awaits reports whether a series is in a queue that is still sending old samples. One that the queue has left behind has ended.
 func (f *family) awaits(t tail) bool {
 	trails := t.trails || !t.stale && t.newest <= f.leftAt
-	return trails && f.trailing.liveUntil() != 0 && t.newest > f.trailing.newest-Silence
+	return trails && f.trailing.LiveUntil() != 0 && t.newest > f.trailing.newest-Silence
 }
 
-// liveUntil returns until when a family with a backlog counts as live, or 0 if it has none.
-func (a *advance) liveUntil() int64 {
+// LiveUntil returns until when series with a backlog count as live, or 0 if they have none.
+func (a *Advance) LiveUntil() int64 {
 	if a.last-a.since < sustained || a.last-a.newest <= Patience {
 		return 0
 	}
@@ -70,26 +74,70 @@ func (f *family) backlog() pane.Spans {
 	if len(f.overdue) == 0 || f.overdue.Hull().To < f.advance.newest {
 		return nil
 	}
-	return pane.Set(pane.Span{From: f.overdue.Hull().To + 1, To: f.advance.liveUntil()})
+	return pane.Set(pane.Span{From: f.overdue.Hull().To + 1, To: f.advance.LiveUntil()})
 }
 
-// Arrivals is advance for a whole source, of which only its progress in the raw store is seen, now and then.
-type Arrivals struct{ advance advance }
+// Backlog is a queue of old samples that a source may be working through.
+type Backlog struct {
+	// Newest is about how far it has come, and Until the last moment at which that shows its series to be live.
+	Newest, Until int64
+	Metrics       pane.Metrics
+}
 
-// Note takes in that progress. If the source has a backlog, it returns the progress with that.
-func (a *Arrivals) Note(p pane.Progress, now int64) (_ pane.Progress, backlog bool) {
-	a.advance.note(Newest(p), now)
-	until := a.advance.liveUntil()
-	if until < now {
-		return p, false
+// BacklogsOf returns those that some progress has at now. The progress may be nil.
+func BacklogsOf(p *pane.Progress, now int64) (all []Backlog) {
+	if p == nil {
+		return nil
 	}
-	p.Lags = slices.Clone(p.Lags)
 	for _, lag := range p.Lags {
-		if end := lag.Spans.Hull().To; end >= a.advance.newest { // The other metrics have ended.
-			p.Lags = append(p.Lags, pane.Lag{Spans: pane.Set(pane.Span{From: end + 1, To: until}), Metrics: lag.Metrics, Backlog: true})
+		if span := lag.Spans.Hull(); lag.Backlog && span.To >= now {
+			all = append(all, Backlog{Newest: span.From - Silence, Until: span.To, Metrics: lag.Metrics})
 		}
 	}
-	return p, true
+	return all
+}
+
+// WithBacklogs returns a source's progress, which may be nil, with backlogs whose series are unknown.
+func WithBacklogs(name plan.Source, p *pane.Progress, backlogs []Backlog) *pane.Progress {
+	with := &pane.Progress{Source: string(name), Labels: pane.LabelValues{Open: true}}
+	if p != nil {
+		with.Lags = slices.Clone(p.Lags)
+	}
+	for _, b := range backlogs {
+		spans := pane.Set(pane.Span{From: b.Newest + Silence, To: b.Until})
+		with.Lags = append(with.Lags, pane.Lag{Spans: spans, Metrics: b.Metrics, Backlog: true, Partial: true})
+	}
+	return with
+}
+
+// Await takes the series that end where a backlog of their source has come to be in it. It is for tails that saw no sample arrive.
+func (t *Tails) Await(backlogs map[plan.Source][]Backlog) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	ofFamily := make([][]Backlog, len(t.families))
+	for name, s := range t.sources {
+		for key, i := range s.families {
+			ofFamily[i] = slices.DeleteFunc(slices.Clone(backlogs[name]), func(b Backlog) bool { return !b.Metrics.Meets(pane.Metrics{key.metric}) })
+		}
+	}
+	for _, tail := range t.byHash {
+		f := &t.families[tail.family]
+		for _, b := range ofFamily[tail.family] {
+			if !tail.stale && b.Newest-Silence < tail.newest && tail.newest < b.Newest+Silence {
+				f.await(pane.Span{From: tail.newest + Silence, To: b.Until})
+			}
+		}
+	}
+}
+
+// await adds the times at which a series is in a backlog. Queues that are far apart stay so, since BacklogsOf must find each again.
+func (f *family) await(span pane.Span) {
+	at := slices.IndexFunc(f.awaited, func(other pane.Span) bool { return span.From/Patience == other.From/Patience })
+	if at < 0 {
+		f.awaited = append(f.awaited, span)
+		return
+	}
+	f.awaited[at] = hull(f.awaited[at], span)
 }
 
 // Newest returns the time of the newest sample behind some progress that was read from the raw store.

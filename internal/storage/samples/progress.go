@@ -110,9 +110,11 @@ type family struct {
 	// ofReplica has the ends of its series remembered, since they also end those of a dead partner.
 	ofReplica bool
 	// advance is that of all its series, and trailing that of those which trail.
-	advance, trailing advance
+	advance, trailing Advance
 	// leftAt is how far all had come when some last leapt out of a backlog, or 0.
 	leftAt int64
+	// awaited has the backlogs that Await has found, in no order.
+	awaited []pane.Span
 	// overdue, trail and kept are scratch space for a pass over all tails.
 	overdue pane.Spans
 	trail   pane.Span
@@ -141,7 +143,7 @@ func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
 	for _, tail := range t.byHash {
 		f := &t.families[tail.family]
 		if f.add(tail.overdue()); f.awaits(tail) {
-			f.trail = pane.Span{From: min(f.trail.From, tail.newest+Silence), To: f.trailing.liveUntil()}
+			f.trail = pane.Span{From: min(f.trail.From, tail.newest+Silence), To: f.trailing.LiveUntil()}
 		}
 	}
 	for _, name := range sources {
@@ -209,6 +211,10 @@ func (t *Tails) lags(s *source) (lags []pane.Lag) {
 		add(metric, pane.Lag{Spans: f.backlog(), Backlog: true, Partial: f.advance.newest < s.newest-Silence})
 		if !f.trail.Empty() {
 			add(metric, pane.Lag{Spans: pane.Spans{f.trail}, Backlog: true, Partial: true})
+		}
+		slices.SortFunc(f.awaited, func(a, b pane.Span) int { return cmp.Compare(a.From, b.From) })
+		for _, span := range f.awaited {
+			add(metric, pane.Lag{Spans: pane.Set(span), Backlog: true, Partial: span.From <= s.newest})
 		}
 	}
 	return lags

@@ -72,7 +72,7 @@ func (t *Tails) observe(batch []series.Series, now int64) {
 		if ok && now != 0 && tail.newest > before {
 			t.families[tail.family].follow(&tail, now)
 		}
-		t.families[tail.family].advance.note(tail.newest, now)
+		t.families[tail.family].advance.Note(tail.newest, now)
 		source := t.families[tail.family].source
 		t.byHash[hash], t.newest, source.newest = tail, max(t.newest, tail.newest), max(source.newest, tail.newest)
 	}
@@ -116,10 +116,10 @@ func (t *Tails) forgetBefore(limit int64) {
 	for hash, tail := range t.byHash {
 		f := &t.families[tail.family]
 		oldest := max(newest-recentTime, f.source.newest-sourceTime)
-		if f.advance.liveUntil() >= now {
+		if f.advance.LiveUntil() >= now {
 			oldest = min(oldest, f.advance.newest-sourceTime)
 		}
-		if f.awaits(tail) && f.trailing.liveUntil() >= now {
+		if f.awaits(tail) && f.trailing.LiveUntil() >= now {
 			oldest = tail.newest
 		}
 		if tail.stale && !f.ofReplica || tail.newest < max(oldest, limit) {

@@ -79,9 +79,6 @@ func (s store) Progress(sources []plan.Source) []pane.Progress {
 	return progress
 }
 
-// Backlogs finds none, since this store does not note when samples arrive.
-func (store) Backlogs([]plan.Source, int64) []pane.Progress { return nil }
-
 func (s store) Oldest() int64 {
 	oldest := int64(math.MinInt64) // all that a dead disk can say
 	_ = s.disk.read(s.whole(func() {
