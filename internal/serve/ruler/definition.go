@@ -1,0 +1,101 @@
+package ruler
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const (
+	// paneStep divides the times that every summary has panes for.
+	paneStep = 15 * time.Second
+	// The files' evaluations of one time begin over a sixth of their interval, and over at most mostSpread.
+	mostSpread = 10 * time.Second
+	// readerDelay lets a group that reads recorded metrics see what the other groups of its file record for the same time.
+	readerDelay = 2 * time.Second
+)
+
+// definition is an installed group. It is immutable.
+type definition struct {
+	rulefmt.RuleGroup
+	installed plan.RuleGroup
+	owner     string
+	// key names the group on every engine, and across edits.
+	key      string
+	interval time.Duration
+	// phase is the remainder of its evaluation times by the interval.
+	phase time.Duration
+	// An evaluation reflects the writes of up to settle after its time, and begins delay after its time.
+	settle, delay time.Duration
+}
+
+// define parses one owner's groups. It leaves out those that are invalid, and says why.
+func define(owner string, groups []plan.RuleGroup, defaultInterval, sealDelay time.Duration) (defined []*definition, err error) {
+	seen := map[string]int{}
+	for _, installed := range groups {
+		parsed, errs := rulefmt.Parse([]byte(installed.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
+		if len(errs) > 0 {
+			err = errors.Join(err, fmt.Errorf("%s: %w", installed.File, errs[0]))
+			continue
+		}
+		// The folder is left out, since it depends on where the file was installed from.
+		file := fmt.Sprintf("%q %q", owner, path.Base(installed.File))
+		for _, group := range parsed.Groups {
+			name := fmt.Sprintf("%s %q", file, group.Name)
+			seen[name]++
+			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: fmt.Sprint(name, seen[name])}
+			d.interval = cmp.Or(time.Duration(group.Interval), defaultInterval)
+			d.schedule(xxhash.Sum64String(file), sealDelay)
+			defined = append(defined, d)
+		}
+	}
+	return defined, err
+}
+
+// schedule spreads the files over time by their hash. Evaluation times stay on the grid of panes if the interval is.
+func (d *definition) schedule(hash uint64, sealDelay time.Duration) {
+	if d.interval%paneStep == 0 {
+		d.phase = time.Duration(hash%uint64(d.interval/paneStep)) * paneStep
+	}
+	d.settle = sealDelay
+	if d.QueryOffset != nil {
+		d.settle += time.Duration(*d.QueryOffset)
+	}
+	d.delay = d.settle + min(d.interval/6, mostSpread)*time.Duration(hash>>56)/256
+	if d.readsOtherGroups() {
+		d.delay += readerDelay
+	}
+}
+
+// readsOtherGroups reports whether a rule names a metric that looks recorded, and that this group does not record.
+func (d *definition) readsOtherGroups() bool {
+	own := map[string]bool{}
+	for _, rule := range d.Rules {
+		own[rule.Record] = true
+	}
+	for _, rule := range d.Rules {
+		for _, name := range recordedNames(rule.Expr) {
+			if !own[name] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// due returns the newest time whose evaluation may have begun. All engines agree on these times,
+// so two that run a group write the same samples, and the store keeps one of each.
+func (d *definition) due(now time.Time) time.Time {
+	latest := now.Add(-d.delay - d.phase).UnixMilli()
+	return time.UnixMilli(latest - latest%d.interval.Milliseconds()).Add(d.phase).UTC()
+}
