@@ -13,7 +13,16 @@ const roundsStalledAfter = 25_000
 // lacksWritesForRuler reports whether the request is a ruler's, and an answer as of some moment may lack an earlier write.
 // Both times are cut to milliseconds, so a round of the same millisecond may have begun before the request.
 func (r *request) lacksWritesForRuler(asOf int64) bool {
-	return r.Punctual && asOf <= r.arrival
+	return r.Punctual && asOf <= r.lastWriteForRuler()
+}
+
+// lastWriteForRuler returns the last millisecond whose writes a ruler's answer must reflect. The engines' own rules
+// name the start of a regular round, so they need no other.
+func (r *request) lastWriteForRuler() int64 {
+	if r.WritesBefore == 0 {
+		return r.arrival
+	}
+	return min(r.arrival, r.WritesBefore-1)
 }
 
 // awaitRoundForRuler says why panes as of some moment will not do, and asks for the round that would.
@@ -21,7 +30,7 @@ func (r *request) awaitRoundForRuler(asOf int64) unserved {
 	_, fills := r.summaries.(Filling)
 	soon := fills && !r.waited && r.arrival-asOf < roundsStalledAfter
 	if soon {
-		r.askForRound(r.arrival)
+		r.askForRound(r.lastWriteForRuler())
 	}
 	return unserved{soon: soon, reason: fmt.Sprintf("an instant query with a step, as a ruler sends, reflects every write before it, "+
 		"and its summaries only those before %s; see `terrace status`", formatTime(asOf))}

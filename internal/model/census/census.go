@@ -74,10 +74,11 @@ type Census struct {
 	outages *lru.Cache[[2]string, []Outage]
 }
 
-// placed is a list, and the number of its first row.
+// placed is a list, the number of its first row, and its region.
 type placed struct {
 	Overdue
-	first int
+	first  int
+	region string
 }
 
 // setKey is either a set of metrics and a time, or a matcher.
@@ -94,7 +95,7 @@ type rowSet []uint64
 func New(shards ...Shard) *Census {
 	c := &Census{regions: regionsOf(shards)}
 	for _, shard := range shards {
-		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows})
+		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows, shard.Region})
 		c.rows += len(shard.Overdue.Sources)
 		c.bytes += shard.Bytes()
 	}

@@ -90,6 +90,8 @@ func (p *jsonParser) parse() *yaml.Node {
 			node.Content = append(node.Content, p.parse())
 		}
 		_, _ = p.Token()
+	case string:
+		node.Tag, node.Value = "!!str", token
 	case nil:
 		node.Tag = "!!null"
 	default:

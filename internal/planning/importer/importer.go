@@ -27,6 +27,8 @@ const (
 type Result struct {
 	// Queries has one entry for each expression, in the order read. Their names differ.
 	Queries []plan.Query
+	// Groups are the groups of rules, if Options.Evaluate is set.
+	Groups []plan.RuleGroup
 	// Notes say what was passed over, and why.
 	Notes []string
 
@@ -44,6 +46,8 @@ var exprKey = regexp.MustCompile(`\bexpr["']?\s*:|PrometheusTimeSeriesQuery`)
 type Options struct {
 	// ScrapeInterval is that of a data source which no provisioning file gives one for. The default is Grafana's, 15s.
 	ScrapeInterval time.Duration
+	// Evaluate keeps the groups of rules, and refuses any that Prometheus would.
+	Evaluate bool
 }
 
 type reader struct {
@@ -192,6 +196,8 @@ func (r *reader) readDocument(d value) error {
 		return r.readQueryFile(d)
 	case d.get("groups").isList():
 		return r.readRules(d)
+	case hasExpr(d.get("groups")) && r.options.Evaluate:
+		return d.get("groups").errorf(`"groups" must be a list, each starting with "- name:"`)
 	case hasExpr(d.get("groups")):
 		r.note(d.get("groups"), `skipped the rules: "groups" must be a list, each starting with "- name:"`)
 		return nil

@@ -2,13 +2,20 @@ package importer
 
 import (
 	"cmp"
+	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// readRules reads the expressions of recording and alerting rules, and ignores the rest.
+// readRules reads the expressions of recording and alerting rules.
 func (r *reader) readRules(file value) error {
 	groups := file.get("groups").items()
 	related := len(groups) == 0
@@ -30,13 +37,61 @@ func (r *reader) readRules(file value) error {
 			if _, err := parse(q.Expr); err != nil {
 				q.Skipped = err.Error()
 			}
+			if q.Skipped != "" && r.options.Evaluate {
+				return rule.errorf("rule %q cannot be evaluated: %s", q.Name, q.Skipped)
+			}
 			r.add(q, rule.get("expr"))
 		}
 	}
 	if !related {
 		return errUnrelated
 	}
+	if !r.options.Evaluate {
+		return nil
+	}
+	return r.keepGroups(groups)
+}
+
+// keepGroups writes each group as a rule file of its own.
+func (r *reader) keepGroups(groups []value) error {
+	named := map[string]bool{}
+	for _, group := range groups {
+		name := group.get("name").text()
+		if named[name] {
+			return group.errorf("group %q is repeated in the same file", name)
+		}
+		named[name] = true
+		text, err := yaml.Marshal(map[string][]*yaml.Node{"groups": {group.standalone()}})
+		if err != nil {
+			return group.errorf("group %q: %v", name, err)
+		}
+		_, errs := rulefmt.Parse(text, false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
+		if len(errs) > 0 {
+			return group.errorf("group %q cannot be evaluated: %s", name, withoutPlaces(errs[0]))
+		}
+		r.Groups = append(r.Groups, plan.RuleGroup{File: r.file, Text: string(text)})
+	}
 	return nil
+}
+
+// standalone returns a copy of v with no aliases or comments.
+func (v value) standalone() *yaml.Node {
+	node := &yaml.Node{Kind: v.node.Kind, Tag: v.node.Tag, Value: v.node.Value}
+	for _, item := range v.items() {
+		node.Content = append(node.Content, item.standalone())
+	}
+	for _, e := range v.entries() {
+		node.Content = append(node.Content, e.key.standalone(), e.value.standalone())
+	}
+	if strings.Contains(node.Value, "\n") { // The library cannot write every such text as a block.
+		node.Style = yaml.DoubleQuotedStyle
+	}
+	return node
+}
+
+// withoutPlaces drops the line numbers of an error in a group's copy, which are not those of the user's file.
+func withoutPlaces(err error) string {
+	return strings.Join(strings.Fields(regexp.MustCompile(`\b(\d+:\d+|line \d+): `).ReplaceAllString(err.Error(), "")), " ")
 }
 
 // hasExpr reports whether group is a rule, or has any under some key.

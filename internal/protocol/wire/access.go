@@ -141,8 +141,8 @@ func callersOf(method string) []Role {
 		return []Role{Raw, Controller, Aggregator, Engine, Agent, Admin}
 	case "raw/head", "raw/writers", "raw/look-up", "raw/metadata", "raw/status":
 		return []Role{Raw, Controller, Aggregator, Engine, Admin}
-	case "raw/append": // A raw node passes on an admin's direct write.
-		return []Role{Agent, Raw, Admin}
+	case "raw/append": // A raw node passes on an admin's direct write, and an engine writes what its rules record.
+		return []Role{Agent, Raw, Engine, Admin}
 	case "raw/catalog-follow":
 		return []Role{Controller, Aggregator, Engine, Admin}
 	case "raw/catalog-append", "raw/catalog-snapshot":

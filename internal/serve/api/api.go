@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/serve/ruler"
 )
 
 // MetadataFunc returns the metadata of one metric, or of all if metric is empty.
@@ -20,6 +21,8 @@ type MetadataFunc = func(ctx context.Context, metric string) (map[string][]metad
 type server struct {
 	answerer *query.Answerer
 	metadata MetadataFunc
+	// ruler is nil on a node that runs no rules.
+	ruler *ruler.Ruler
 }
 
 // handler writes a successful response, or returns an error having written nothing.
@@ -27,7 +30,12 @@ type handler func(http.ResponseWriter, *http.Request) error
 
 // Register serves the API on mux. A nil metadata means that none is kept.
 func Register(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFunc) {
-	s := &server{answerer, metadata}
+	RegisterWithRules(mux, answerer, metadata, nil)
+}
+
+// RegisterWithRules is Register for a node that runs rules.
+func RegisterWithRules(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFunc, rules *ruler.Ruler) {
+	s := &server{answerer, metadata, rules}
 	for path, handle := range map[string]handler{
 		"query":               s.instant,
 		"query_range":         s.ranged,
@@ -37,11 +45,11 @@ func Register(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFun
 		"metadata":            s.metricMetadata,
 		"format_query":        s.formatQuery,
 		"status/buildinfo":    s.buildInfo,
-		// Terrace keeps no exemplars, runs no rules and scrapes nothing, so these lists are empty.
+		"rules":               s.rules,
+		"alerts":              s.alerts,
+		"alertmanagers":       s.alertmanagers,
+		// Terrace keeps no exemplars and scrapes nothing, so these lists are empty.
 		"query_exemplars":  s.exemplars,
-		"rules":            s.rules,
-		"alerts":           s.constant(`{"alerts":[]}`),
-		"alertmanagers":    s.constant(`{"activeAlertmanagers":[],"droppedAlertmanagers":[]}`),
 		"targets":          s.constant(`{"activeTargets":[],"droppedTargets":[],"droppedTargetCounts":{}}`),
 		"targets/metadata": s.constant(`[]`),
 	} {

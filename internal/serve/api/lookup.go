@@ -187,13 +187,6 @@ func (s *server) exemplars(w http.ResponseWriter, r *http.Request) error {
 	return s.constant(`[]`)(w, r)
 }
 
-func (s *server) rules(w http.ResponseWriter, r *http.Request) error {
-	if kind := strings.ToLower(r.FormValue("type")); kind != "" && kind != "alert" && kind != "record" {
-		return badParameter("type", fmt.Errorf("%q is neither alert nor record", kind))
-	}
-	return s.constant(`{"groups":[]}`)(w, r)
-}
-
 func (s *server) constant(data string) handler {
 	return func(w http.ResponseWriter, _ *http.Request) error {
 		respond(w, s.rawAnswer(), "", func(out *encoder) { out.raw(data) })

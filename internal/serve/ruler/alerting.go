@@ -28,10 +28,10 @@ const (
 // and keeps nothing. The other tracks `for` and `keep_firing_for`. Between the two, alerts can be restored and held.
 type alerting struct {
 	labels, annotations labels.Labels
-	ruler *Ruler
+	ruler               *Ruler
 	// mu keeps alerts from being sent while they are half updated, or out of order.
-	mu sync.Mutex
-	tracker                             *rules.AlertingRule
+	mu      sync.Mutex
+	tracker *rules.AlertingRule
 	// tracked is the last time at which the tracker's alerts were known to hold.
 	tracked time.Time
 }

@@ -40,7 +40,7 @@ type definition struct {
 }
 
 // define parses one owner's groups. It leaves out those that are invalid, and says why.
-func define(owner string, groups []plan.RuleGroup, defaultInterval, sealDelay time.Duration) (defined []*definition, err error) {
+func define(owner string, groups []plan.RuleGroup, settings Settings, sealDelay time.Duration) (defined []*definition, err error) {
 	seen := map[string]int{}
 	for _, installed := range groups {
 		parsed, errs := rulefmt.Parse([]byte(installed.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
@@ -54,8 +54,12 @@ func define(owner string, groups []plan.RuleGroup, defaultInterval, sealDelay ti
 			name := fmt.Sprintf("%s %q", file, group.Name)
 			seen[name]++
 			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: fmt.Sprint(name, seen[name])}
-			d.interval = cmp.Or(time.Duration(group.Interval), defaultInterval)
-			d.schedule(xxhash.Sum64String(file), sealDelay)
+			d.interval = cmp.Or(time.Duration(group.Interval), settings.Interval)
+			d.settle = sealDelay + settings.QueryOffset
+			if group.QueryOffset != nil {
+				d.settle = sealDelay + time.Duration(*group.QueryOffset)
+			}
+			d.schedule(xxhash.Sum64String(file))
 			defined = append(defined, d)
 		}
 	}
@@ -63,13 +67,9 @@ func define(owner string, groups []plan.RuleGroup, defaultInterval, sealDelay ti
 }
 
 // schedule spreads the files over time by their hash. Evaluation times stay on the grid of panes if the interval is.
-func (d *definition) schedule(hash uint64, sealDelay time.Duration) {
+func (d *definition) schedule(hash uint64) {
 	if d.interval%paneStep == 0 {
 		d.phase = time.Duration(hash%uint64(d.interval/paneStep)) * paneStep
-	}
-	d.settle = sealDelay
-	if d.QueryOffset != nil {
-		d.settle += time.Duration(*d.QueryOffset)
 	}
 	d.delay = d.settle + min(d.interval/6, mostSpread)*time.Duration(hash>>56)/256
 	if d.readsOtherGroups() {

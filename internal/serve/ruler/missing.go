@@ -35,8 +35,8 @@ const (
 
 // Fleet knows which hosts' data is missing.
 type Fleet interface {
-	// Shortfalls has an entry for each region. Current is false if they are from before a break in the engine's rounds.
-	Shortfalls(context.Context) (_ []census.Shortfall, current bool)
+	// Shortfalls has an entry for each region. Age is how long ago they were counted.
+	Shortfalls() (_ []census.Shortfall, age time.Duration)
 	// Presence has an entry for each alert's labels. Only a host of one of the regions can be Missing.
 	Presence(ctx context.Context, at time.Time, regions []string, alerts []labels.Labels) ([]Presence, error)
 }
@@ -91,7 +91,7 @@ type outages struct {
 	waiting           bool
 }
 
-func (o *outages) update(now time.Time, storeDown bool, shortfalls []census.Shortfall, current bool) {
+func (o *outages) update(now time.Time, storeDown bool, shortfalls []census.Shortfall, age time.Duration) {
 	var fleet census.Shortfall
 	o.open = nil
 	for _, s := range shortfalls {
@@ -106,7 +106,8 @@ func (o *outages) update(now time.Time, storeDown bool, shortfalls []census.Shor
 	if storeDown {
 		o.storeDown = now
 	}
-	caughtUp := current && !fleet.IsLarge() || now.Sub(o.storeDown) >= catchUpFor
+	back := now.Sub(o.storeDown)
+	caughtUp := age < back && !fleet.IsLarge() || back >= catchUpFor
 	o.waiting = storeDown || o.waiting && !caughtUp
 	if o.waiting {
 		o.waited = now

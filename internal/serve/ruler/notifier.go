@@ -26,16 +26,16 @@ const queueCapacity = 100_000
 // Config is an engine's flags for rules.
 type Config struct {
 	Alertmanager   []string `placeholder:"URL" help:"Addresses of the Alertmanagers. Each gets every alert."`
-	AlertingConfig string   `default:"" type:"path" placeholder:"FILE" help:"A Prometheus configuration, of which alerting, external_labels and evaluation_interval are used."`
+	AlertingConfig string   `default:"" type:"path" placeholder:"FILE" help:"A Prometheus configuration, of which alerting, external_labels, evaluation_interval and rule_query_offset are used."`
 	ExternalURL    string   `name:"external-url" placeholder:"URL" help:"Where people reach the console, for the links in alerts."`
 }
 
 // Settings are what all groups share.
 type Settings struct {
-	// Interval is that of a group which states none.
-	Interval       time.Duration
-	ExternalLabels labels.Labels
-	ExternalURL    url.URL
+	// Interval and QueryOffset are those of a group which states none.
+	Interval, QueryOffset time.Duration
+	ExternalLabels        labels.Labels
+	ExternalURL           url.URL
 }
 
 // Notifier is a *notifier.Manager.
@@ -69,7 +69,8 @@ func (c Config) load(log *slog.Logger) (*config.Config, Settings, error) {
 		target.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{{Targets: []model.LabelSet{{model.AddressLabel: model.LabelValue(parsed.Host)}}}}}
 		loaded.AlertingConfig.AlertmanagerConfigs = append(loaded.AlertingConfig.AlertmanagerConfigs, &target)
 	}
-	settings := Settings{Interval: time.Duration(loaded.GlobalConfig.EvaluationInterval), ExternalLabels: loaded.GlobalConfig.ExternalLabels}
+	global := loaded.GlobalConfig
+	settings := Settings{Interval: time.Duration(global.EvaluationInterval), QueryOffset: time.Duration(global.RuleQueryOffset), ExternalLabels: global.ExternalLabels}
 	if c.ExternalURL != "" {
 		settings.ExternalURL, err = parseURL("--external-url", c.ExternalURL)
 	}

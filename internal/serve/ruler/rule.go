@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,7 +33,7 @@ func (r *Ruler) newRules(d *definition) (all []*rule) {
 	seen := map[string]int{}
 	var outputs []string
 	for _, text := range d.Rules {
-		expr, _ := dialect.Parse(text.Expr) // define has checked it.
+		expr, _ := dialect.Parser().ParseExpr(text.Expr) // define has checked it.
 		name := fmt.Sprintf("%s %q %q %v", d.key, text.Record, text.Alert, d.labelsOf(text))
 		seen[name]++
 		made := &rule{id: fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(name, seen[name]))), chained: mayRead(expr, outputs), written: seriesSet{}}
@@ -50,8 +49,6 @@ func (r *Ruler) newRules(d *definition) (all []*rule) {
 	}
 	return all
 }
-
-func nameOf(text rulefmt.Rule) string { return cmp.Or(text.Alert, text.Record) }
 
 func (d *definition) labelsOf(text rulefmt.Rule) labels.Labels {
 	return rules.FromMaps(d.Labels, text.Labels)
@@ -72,7 +69,7 @@ func mayRead(expr parser.Expr, metrics []string) bool {
 
 // recordedNames returns the metrics with a colon that a valid expression names.
 func recordedNames(text string) (names []string) {
-	expr, _ := dialect.Parse(text)
+	expr, _ := dialect.Parser().ParseExpr(text)
 	for _, m := range slices.Concat(parser.ExtractSelectors(expr)...) {
 		if m.Name == model.MetricNameLabel && strings.Contains(m.Value, ":") {
 			names = append(names, m.Value)

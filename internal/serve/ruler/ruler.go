@@ -114,7 +114,7 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 
 // Install replaces an owner's groups.
 func (r *Ruler) Install(owner string, groups []plan.RuleGroup) {
-	defined, err := define(owner, groups, r.settings.Interval, r.env.SealDelay)
+	defined, err := define(owner, groups, r.settings, r.env.SealDelay)
 	if err != nil {
 		r.env.Log.Error("some rules cannot be read, and are not evaluated; install them again", "owner", owner, "err", err)
 	}
@@ -170,8 +170,8 @@ func (r *Ruler) wake(now time.Time) {
 
 func (r *Ruler) step(ctx context.Context, now time.Time, defined []*definition) {
 	v := r.survey(now)
-	shortfalls, current := r.env.Fleet.Shortfalls(ctx)
-	r.outages.update(now, v.storeDown, shortfalls, current)
+	shortfalls, age := r.env.Fleet.Shortfalls()
+	r.outages.update(now, v.storeDown, shortfalls, age)
 	removed := maps.Clone(r.running)
 	for _, d := range defined {
 		delete(removed, d.key)
