@@ -260,7 +260,11 @@ func TestAnOutageOfTheStoreGivesOnePage(t *testing.T) {
 		time.Sleep(8 * time.Minute)
 		s.requirePages(append(firing, "TerraceRawStoreDown")...)
 
+		// The senders are slower to return than the store.
+		s.severAll(true, s.all("raw")[0], s.all("agent")...)
 		s.pause(false, s.all("raw")...)
+		time.Sleep(time.Minute)
+		s.severAll(false, s.all("raw")[0], s.all("agent")...)
 		time.Sleep(6 * time.Minute)
 		s.requirePages(append(firing, "TerraceRawStoreDown resolved")...)
 		require.Equal(s.t, map[string]float64{"": 4 * hostsPerAgent}, s.stored("min_over_time(fleet:up[1h])"))

@@ -139,7 +139,7 @@ func callersOf(method string) []Role {
 	case "raw/describe", "raw/locate", "raw/confirm",
 		"raw/headers", "raw/sources", "raw/read": // The store shows an agent only the sources that it has written.
 		return []Role{Raw, Controller, Aggregator, Engine, Agent, Admin}
-	case "raw/head", "raw/writers", "raw/look-up", "raw/metadata", "raw/status":
+	case "raw/head", "raw/writers", "raw/look-up", "raw/metadata", "raw/status", "raw/teams", "raw/cardinality":
 		return []Role{Raw, Controller, Aggregator, Engine, Admin}
 	case "raw/append": // A raw node passes on an admin's direct write, and an engine writes what its rules record.
 		return []Role{Agent, Raw, Engine, Admin}
@@ -149,7 +149,7 @@ func callersOf(method string) []Role {
 		return []Role{Controller}
 	case "raw/weigh", "raw/share":
 		return []Role{Raw}
-	case "raw/clear-gap", "raw/retention", "raw/repair-block", "raw/import":
+	case "raw/clear-gap", "raw/retention", "raw/repair-block", "raw/import", "raw/limits":
 		return []Role{Admin}
 	}
 	switch server := serverOf(method); {

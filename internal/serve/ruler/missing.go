@@ -95,7 +95,7 @@ func (o *outages) update(now time.Time, storeDown bool, shortfalls []census.Shor
 	var fleet census.Shortfall
 	o.open = nil
 	for _, s := range shortfalls {
-		fleet.Behind += s.Behind
+		fleet.Behind += s.Missing()
 		fleet.Of += s.Of
 		if s.IsOutage() {
 			o.open = append(o.open, s)
