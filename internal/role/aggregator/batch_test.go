@@ -29,3 +29,16 @@ func TestEachBatchOfSourcesFitsInARead(t *testing.T) {
 		require.True(t, slices.Equal(all, joined))
 	}
 }
+
+func TestQuestionsWithLongNamesAreNotJoinedIntoOneLargeCall(t *testing.T) {
+	copies := slices.Repeat([]storeapi.Copy{{Source: plan.Source(strings.Repeat("x", plan.MaxSourceBytes))}}, 100)
+	h := &history{}
+	for range 80 {
+		h.waiting = append(h.waiting, &question{request: storeapi.ConfirmRequest{Copies: copies}})
+	}
+	for len(h.waiting) > 0 {
+		request, _, questions := h.nextCall()
+		require.NotEmpty(t, questions)
+		require.LessOrEqual(t, len(request.Copies)*plan.MaxSourceBytes, 2*batchNameBytes)
+	}
+}

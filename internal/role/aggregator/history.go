@@ -176,10 +176,11 @@ func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, question
 	request.Positions = append([]objectlog.Position{h.head.position}, h.unconfirmed[:min(len(h.unconfirmed), storeapi.MaxListed/2)]...)
 	own = len(request.Positions)
 	var later []*question
+	var names batchSize
 	for _, q := range h.waiting {
 		otherCut := len(request.Copies) > 0 && len(q.request.Copies) > 0 && q.request.Cut != request.Cut
 		listed := len(request.Copies) + len(q.request.Copies) + len(request.Positions) + len(q.request.Positions)
-		if otherCut || len(questions) > 0 && listed > storeapi.MaxListed {
+		if otherCut || len(questions) > 0 && (listed > storeapi.MaxListed || names.full()) {
 			later = append(later, q)
 			continue
 		}
@@ -188,6 +189,9 @@ func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, question
 		}
 		request.Positions = append(request.Positions, q.request.Positions...)
 		request.Copies = append(request.Copies, q.request.Copies...)
+		for _, c := range q.request.Copies {
+			names.add(c.Source)
+		}
 		questions = append(questions, q)
 	}
 	h.waiting, h.calling = later, len(questions) > 0
