@@ -26,6 +26,7 @@ type storeCommands struct {
 	ClearGap    storeClearGapCommand  `cmd:"" help:"Wait for the agents to mend a gap, list what has come back, and end its warnings."`
 	RepairBlock storeRepairCommand    `cmd:"" help:"Give up what cannot be read of a damaged block, and keep the rest."`
 	Retention   storeRetentionCommand `cmd:"" help:"Set how long the store keeps samples."`
+	Limits      storeLimitsCommand    `cmd:"" help:"Show or set the limits on series, and the quotas of teams."`
 }
 
 // storeFlags say how to reach a running store.

@@ -12,6 +12,7 @@ export const pages = [
   { id: "plan", name: "Plan" },
   { id: "rollout", name: "Rollout" },
   { id: "fleet", name: "Fleet" },
+  { id: "series", name: "Series" },
 ] as const;
 
 const Vitals = ({ status: s }: { status: Status }) => (

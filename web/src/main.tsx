@@ -8,9 +8,10 @@ import { PlanPage } from "./plan/page";
 import { QueryPage } from "./query/page";
 import { RolloutPage } from "./rollout/page";
 import { resume, useRoute } from "./route";
+import { SeriesPage } from "./series/page";
 import { Live } from "./ui/parts";
 
-/** 1 to 4 change the page, and / goes to its editor or its first filter. */
+/** 1 to 5 change the page, and / goes to its editor or its first filter. */
 function onKey(event: KeyboardEvent): void {
   const typing = event.target instanceof Element && event.target.closest("input, select, [contenteditable]");
   if (typing || event.ctrlKey || event.metaKey || event.altKey) return;
@@ -39,10 +40,11 @@ function App() {
         {page.id === "plan" && <PlanPage params={route.params} plans={plans} status={status} />}
         {page.id === "rollout" && <Live of={status}>{(s) => <RolloutPage status={s} plans={plans.data} />}</Live>}
         {page.id === "fleet" && <FleetPage params={route.params} status={status} />}
+        {page.id === "series" && <SeriesPage />}
       </main>
       <footer class="page">
         <span>
-          Times are UTC. <kbd>1</kbd>–<kbd>4</kbd> change the page, and <kbd>/</kbd> starts typing.
+          Times are UTC. <kbd>1</kbd>–<kbd>5</kbd> change the page, and <kbd>/</kbd> starts typing.
         </span>
         <a href="console/licenses.txt">Third-party licences</a>
       </footer>

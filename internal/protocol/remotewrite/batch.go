@@ -23,6 +23,8 @@ type batch struct {
 	// repeats counts the identical copies of samples that merging dropped.
 	repeats   map[place]int
 	exemplars int
+	// dropped counts the samples that relabelling has dropped.
+	dropped tally
 }
 
 type place struct {
@@ -206,10 +208,14 @@ func (b *batch) count(into *tally, i int, s series.Sample, sign int) {
 	if b.repeats != nil {
 		n *= 1 + b.repeats[place{b.origin[i], s.T}]
 	}
+	into.add(s, n)
+}
+
+func (t *tally) add(s series.Sample, n int) {
 	if s.H != nil {
-		into.histograms += n
+		t.histograms += n
 	} else {
-		into.floats += n
+		t.floats += n
 	}
 }
 

@@ -86,9 +86,10 @@ type decoder struct {
 	// fixed is the memory of the series and samples themselves.
 	fixed int
 	// hold asks for the request to take so much memory in all.
-	hold    func(bytes int) bool
-	pairs   []labels.Label
-	builder labels.ScratchBuilder
+	hold      func(bytes int) bool
+	pairs     []labels.Label
+	builder   labels.ScratchBuilder
+	relabeled *labels.Builder
 }
 
 func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool) (*batch, error) {
@@ -237,6 +238,12 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	}
 	if cause == "" {
 		s.Labels, cause = d.labels()
+	}
+	if cause == "" && len(d.limits.relabeling) > 0 {
+		cause = d.relabel(&s)
+		if cause == "" && s.Labels.IsEmpty() {
+			return nil
+		}
 	}
 	for _, p := range invalid {
 		p.series = describe(d.pairs)

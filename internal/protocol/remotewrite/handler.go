@@ -10,10 +10,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/relabel"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -41,11 +43,12 @@ func recycle(buf *bytes.Buffer) {
 
 // Receiver is the http.Handler of a Remote Write endpoint, and the prometheus.Collector of its metrics.
 type Receiver struct {
-	write    func(context.Context, []series.Series) ([]series.Refusal, error)
-	limits   Limits
-	inFlight *semaphore.Weighted
-	requests *prometheus.CounterVec
-	samples  *prometheus.CounterVec
+	write      func(context.Context, []series.Series) ([]series.Refusal, error)
+	limits     Limits
+	relabeling atomic.Pointer[[]*relabel.Config]
+	inFlight   *semaphore.Weighted
+	requests   *prometheus.CounterVec
+	samples    *prometheus.CounterVec
 }
 
 // Handler returns a receiver that hands each request's valid series to write, unless there are none.
@@ -63,9 +66,10 @@ func Handler(write func(context.Context, []series.Series) ([]series.Refusal, err
 			Name: "terrace_write_requests_total", Help: "Remote Write requests, by status code.",
 		}, []string{"code"}),
 		samples: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "terrace_write_samples_total", Help: "Samples written and refused, and exemplars dropped.",
+			Name: "terrace_write_samples_total", Help: "Samples written, refused and dropped by relabelling, and exemplars dropped.",
 		}, []string{"outcome"}),
 	}
+	r.relabeling.Store(new([]*relabel.Config))
 	// A counter that appears with its first event hides that event from rate.
 	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusServiceUnavailable} {
 		r.requests.WithLabelValues(strconv.Itoa(status))
@@ -119,6 +123,10 @@ func (r *Receiver) settle(b *batch, refusals []series.Refusal) tally {
 	r.samples.WithLabelValues("written").Add(float64(max(written.floats+written.histograms, 0)))
 	r.samples.WithLabelValues("refused").Add(float64(refused))
 	r.samples.WithLabelValues("exemplar_dropped").Add(float64(b.exemplars))
+	r.samples.WithLabelValues("dropped").Add(float64(b.dropped.floats + b.dropped.histograms))
+	// A sender of version 2.0 takes it for a failure if nothing is called written.
+	written.floats += b.dropped.floats
+	written.histograms += b.dropped.histograms
 	return written
 }
 
@@ -159,6 +167,8 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	}
 	room := &share{all: r.inFlight, most: r.limits.InFlightBytes, charged: memory.Share{Hold: memory.HoldOf(req.Context())}}
 	defer room.release()
+	limits := r.limits
+	limits.relabeling = *r.relabeling.Load()
 	var b *batch
 	// A request that outgrows the room that is free starts again, once it has waited its turn for more.
 	for need := size; b == nil; need = max(need, room.asked) * 4 {
@@ -166,7 +176,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 			return errBusy
 		}
 		if room.hold(size) {
-			b, err = r.limits.decodeBody(body.Bytes(), size, v, room.hold)
+			b, err = limits.decodeBody(body.Bytes(), size, v, room.hold)
 		}
 		switch {
 		case room.refusal != nil:

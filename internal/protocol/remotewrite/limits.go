@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/prometheus/model/relabel"
+
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
@@ -42,6 +44,8 @@ type Limits struct {
 	verbatim bool
 	// forwarded says that an agent has admitted them. What it sends again may have a store's padding.
 	forwarded bool
+	// relabeling is applied to each valid series.
+	relabeling []*relabel.Config
 }
 
 func (l Limits) withDefaults() Limits {

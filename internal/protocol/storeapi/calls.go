@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -235,6 +236,8 @@ type LogStatus struct {
 	MemoryBytes      int64 `json:"memory_bytes"`
 	Blocks           int64 `json:"blocks"`
 	BlockBytes       int64 `json:"block_bytes"`
+	// Offenders are those that a limit has refused in the last 5 minutes.
+	Offenders cardinality.Offenders `json:"offenders,omitempty"`
 }
 
 // Repair is the outcome of giving up what cannot be read of a block.

@@ -3,15 +3,10 @@ package agent
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"net/http"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -22,7 +17,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent/scraper"
 )
 
@@ -31,47 +25,21 @@ const (
 	defaultScrapeBuffer = 256 << 20
 )
 
-// startScraping adds the scraper to a group, if there is a configuration, and has SIGHUP and /-/reload read that again.
-func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *node.Node, cfg Config) error {
-	reload := func() error { return errors.New("this agent has no --scrape-config to reload") }
-	if cfg.ScrapeConfig != "" {
-		s, err := scraper.New(ctx, scraper.Options{
-			Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
-			Source: a.scrapedSource, Write: a.writeScraped, Newest: a.newestScraped,
-			Account: n.Memory, Log: n.Log, Metrics: n.Metrics,
-		})
-		if err != nil {
-			return fmt.Errorf("--scrape-config: %w", err)
-		}
-		reload = s.Reload
-		group.Go(func() error { return s.Run(ctx) })
+// startScraping adds the scraper to a group, if there is a configuration.
+func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *node.Node, cfg Config) (reloads, error) {
+	if cfg.ScrapeConfig == "" {
+		return nil, nil
 	}
-
-	hangUps := make(chan os.Signal, 1)
-	signal.Notify(hangUps, syscall.SIGHUP)
-	group.Go(func() error {
-		defer signal.Stop(hangUps)
-		for {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-hangUps:
-				_ = reload() // It logs its failure.
-			}
-		}
+	s, err := scraper.New(ctx, scraper.Options{
+		Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
+		Source: a.scrapedSource, Write: a.writeScraped, Newest: a.newestScraped,
+		Account: n.Memory, Log: n.Log, Metrics: n.Metrics,
 	})
-	serve := func(w http.ResponseWriter, r *http.Request) {
-		if err := reload(); err != nil {
-			// Whoever may write may reload, but the cause can quote the file.
-			if cfg.ScrapeConfig != "" && wire.Permit(r, wire.Admin) != nil {
-				err = errors.New("the agent's log says why")
-			}
-			http.Error(w, "failed to reload: "+err.Error(), http.StatusInternalServerError)
-		}
+	if err != nil {
+		return nil, fmt.Errorf("--scrape-config: %w", err)
 	}
-	n.Public.HandleFunc("POST /-/reload", serve)
-	n.Public.HandleFunc("PUT /-/reload", serve)
-	return nil
+	group.Go(func() error { return s.Run(ctx) })
+	return reloads{s.Reload}, nil
 }
 
 // scrapedSource is the label that names the agent in what it scrapes. An agent that has never reached its store

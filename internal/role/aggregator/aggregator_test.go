@@ -52,7 +52,7 @@ func TestTheStoreRefusesNewSourcesThatAnAggregatorHasNoRoomFor(t *testing.T) {
 		require.NotEmpty(w, appended.Refusals)
 		require.Contains(w, fmt.Sprint(appended.Refusals[0]), "memory ceiling of self")
 		w.round()
-		require.InDelta(w, ceiling/rosterShare, w.shards[0].rosterBytes(), 2048)
+		require.InDelta(w, 0.7*ceiling/rosterShare, w.shards[0].rosterBytes(), 2048, "the rest is kept for later hosts")
 		require.EqualValues(w, 3, w.sum())
 
 		w.memory = memory.New(4 * ceiling)

@@ -24,11 +24,11 @@ const readBacklog = 4096
 //   - Heads, headers and confirmations take no turn.
 //   - Writes may decode and judge on every core. They give up their place while they wait for the bucket.
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
-//   - Cuts and merges each have a quarter of the cores, and imports half.
+//   - Cuts and merges each have a quarter of the cores, and imports and reports of cardinality half.
 type admission struct {
-	writes, imports await.Gate
-	reads           *schedule.Queue
-	server          *remoteread.Server
+	writes, imports, surveys await.Gate
+	reads                    *schedule.Queue
+	server                   *remoteread.Server
 }
 
 func newAdmission(folder bool, logger *slog.Logger) *admission {
@@ -45,6 +45,7 @@ func newAdmission(folder bool, logger *slog.Logger) *admission {
 	return &admission{
 		writes:  await.NewGate(cores),
 		imports: await.NewGate(max(1, cores/2)),
+		surveys: await.NewGate(max(1, cores/2)),
 		reads:   reads,
 		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
 	}
@@ -57,7 +58,7 @@ func (a *admission) yieldWrite() (resume func()) {
 }
 
 // requestDecoder bounds lists, since one byte of CBOR can decode to an item of itemBytes. The options are valid.
-var requestDecoder, _ = cbor.DecOptions{MaxArrayElements: storeapi.MaxListed, MaxMapPairs: 64}.DecMode()
+var requestDecoder, _ = cbor.DecOptions{MaxArrayElements: storeapi.MaxListed, MaxMapPairs: storeapi.MaxListed}.DecMode()
 
 // itemBytes is the size of the largest item of a request's lists. No request has more than two lists, or one within another.
 const itemBytes = 192

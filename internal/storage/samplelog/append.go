@@ -201,9 +201,14 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 		return v, false, err
 	}
 	defer l.unlockJudge(j)
+	if j.hasOldTeams(v) && j.lastSeq > v.applied {
+		defer w.Yield()()
+		return v, false, l.drain(ctx)
+	}
 	j.catchUp(v, r)
 	e.begin(v)
-	e.teach(j)
+	e.teach(j, v)
+	j.flushChanges()
 
 	t := newTrial(j, v, r, e)
 	defer t.recycle()
@@ -235,7 +240,7 @@ func (p *Pending) queue(writer header.Writer, t *trial, keepsPast bool) (bool, e
 	rec := &record{writer: writer, updates: []update{t.update(keepsPast)}}
 	u := &rec.updates[0]
 	hasNewSeries := len(j.series) > len(t.knownBefore)
-	err := l.resources.admit(rec.bytes()+j.usage().all-t.bytesBefore, hasNewSeries)
+	err := l.resources.admit(rec.bytes()+j.usage().all-t.bytesBefore, t.fillPercent())
 	if err != nil && hasNewSeries {
 		t.needActive()
 	}
@@ -261,6 +266,9 @@ func (p *Pending) queue(writer header.Writer, t *trial, keepsPast bool) (bool, e
 
 func (p *Pending) count(t *trial) {
 	p.refusals = append(p.refusals, t.refusals...)
+	if len(t.offenders) > 0 {
+		p.log.offenders.add(t.offenders...)
+	}
 	p.log.appended.Add(int64(t.added))
 	p.log.repeated.Add(int64(t.repeats))
 	for _, refusal := range t.refusals {

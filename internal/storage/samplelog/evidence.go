@@ -28,7 +28,7 @@ type evidence struct {
 	blockChanges int
 	windows      map[metricWindow]*window
 	// active has the series that blocks show to be active, once hasActive.
-	active    []knownSeries
+	active    []labels.Labels
 	hasActive bool
 
 	wanted      map[metricWindow]map[seriesKey]bool
@@ -256,30 +256,31 @@ func (l *Log) readActive(ctx context.Context, v view, e *evidence, now int64) er
 	querier := l.blockStore().Querier(v.Blocks, hints.Start, hints.End)
 	defer querier.Close()
 	set := querier.Select(ctx, false, hints, sourceMatchers(l.sourceLabels, v.source.name)[0]...)
-	var keys keyer
 	for set.Next() {
-		err := e.share.Grow(knownSeriesBytes)
+		name := set.At().Labels()
+		err := e.share.Grow(knownSeriesBytes + int64(name.ByteSize()))
 		if err != nil {
 			return err
 		}
-		name := set.At().Labels()
-		e.active = append(e.active, newKnownSeries(keys.of(name), name, v.source.latestInBlocks))
+		e.active = append(e.active, name.Copy())
 	}
 	e.hasActive = true
 	return set.Err()
 }
 
 // teach gives a judge the active series, if they have been read.
-func (e *evidence) teach(j *judge) {
+func (e *evidence) teach(j *judge, v view) {
 	if !e.hasActive || j.knowsActive {
 		return
 	}
-	for _, s := range e.active {
-		at, found := j.find(s.key)
+	var keys keyer
+	for _, name := range e.active {
+		key := keys.of(name)
+		at, found := j.find(key)
 		if !found {
-			at = j.add(s)
+			at = j.add(newKnownSeries(key, name, v.source.latestInBlocks))
 		}
-		j.setActive(at, true)
+		j.activate(at, name)
 	}
 	j.knowsActive = true
 }

@@ -177,7 +177,7 @@ func (b *importBatch) check(one series.Series) error {
 	if err != nil {
 		return fmt.Errorf("%w: series %.1000s: %w", ErrInvalid, one.Labels, err)
 	}
-	accepted := pane.Span{From: storableTimes.From, To: b.log.limits.Load().around(time.Now()).To}
+	accepted := pane.Span{From: storableTimes.From, To: b.log.config.Limits.around(time.Now()).To}
 	for _, sample := range one.Samples {
 		if !accepted.Has(sample.T) {
 			return fmt.Errorf("%w: series %.1000s has a sample at %d, which is in the future or out of range", ErrInvalid, one.Labels, sample.T)

@@ -29,7 +29,8 @@ func (k *keyer) of(series labels.Labels) seriesKey {
 // judge is what the owner needs to decide on the writes of one source. It is ahead of the state by the records that
 // are queued. Without any of those it is only a cache, which is built when it is first needed.
 type judge struct {
-	name plan.Source
+	name  plan.Source
+	tally *tally
 	// users counts those who hold the gate or wait for it, and reported is what Resources was told. Log.mu guards both.
 	users    int
 	reported usage
@@ -52,6 +53,10 @@ type judge struct {
 	perMetric map[pane.Metric]int
 	// activeWeight is what they count towards the node's limit.
 	activeWeight int64
+	// teamLabel is the one by which they were given their teams, and changes is what the tally has not heard of them.
+	teamLabel string
+	changes   []tallyChange
+	backlog   backlog
 	// knowsActive is set once series has all those that blocks show to be active.
 	knowsActive bool
 	// sweptAt and sweptCut are the time and the state's Cut when inactive series were last dropped.
@@ -76,22 +81,29 @@ type knownSeries struct {
 	latest int64
 	// places has its reference plus one, or 0, in the judge's period and in the one before.
 	places [2]uint32
-	traits
+	metric pane.Metric
+	// team is set while it is active.
+	team teamID
 	// slot is where trial.kept has it, if that entry names it in turn.
 	slot uint32
 	// weight is what it counts towards the node's limit while it is active.
-	weight uint16
+	weight uint8
+	// These are its other traits. That struct would bring its padding along.
+	isCopy, isBeat bool
 	// active says that it may have a sample in the last activeFor.
 	active bool
 }
 
 func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries {
-	s := knownSeries{key: key, latest: latest, traits: traitsOf(name)}
+	t := traitsOf(name)
+	s := knownSeries{key: key, latest: latest, metric: t.metric, isCopy: t.isCopy, isBeat: t.isBeat}
 	if !s.isBeat {
-		s.weight = uint16(1 + name.ByteSize()/labelBytesPerWeight)
+		s.weight = uint8(min(1+name.ByteSize()/labelBytesPerWeight, math.MaxUint8))
 	}
 	return s
 }
+
+func (s *knownSeries) traits() traits { return traits{s.metric, s.isCopy, s.isBeat} }
 
 // refIn returns the reference that a series has in a period.
 func (j *judge) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
@@ -109,11 +121,16 @@ type queuedSegment struct {
 	segment *segment
 }
 
+// hasOldTeams reports whether the team label has changed. The judge must then be built again, once its records are applied.
+func (j *judge) hasOldTeams(v view) bool {
+	return j.built && j.teamLabel != v.Limits.WithDefaults().TeamLabel
+}
+
 // catchUp brings the judge up to a view.
 func (j *judge) catchUp(v view, r *rules) {
 	j.clockLead = r.clockLead
 	j.dropApplied(v)
-	if !j.built {
+	if !j.built || j.hasOldTeams(v) {
 		j.build(v, r.now)
 	}
 	j.advance(v.period)
@@ -145,8 +162,10 @@ func (j *judge) advance(period uint32) {
 
 // build learns the series of the tail. It decodes no samples: each series takes the latest time of its source.
 func (j *judge) build(v view, now int64) {
+	j.deactivateAll()
 	j.reset()
 	j.built = true
+	j.teamLabel = v.Limits.WithDefaults().TeamLabel
 	// Whatever becomes active from now on passes through this judge.
 	j.knowsActive = v.source.latestInBlocks < now-activeFor.Milliseconds()
 	j.othersLatest = v.source.latestInBlocks
@@ -170,7 +189,7 @@ func (j *judge) build(v view, now int64) {
 			}
 			j.series[at].places[0] = ref + 1
 			if hasRecent && recent.hasSample(ref) {
-				j.setActive(at, true)
+				j.activate(at, name)
 			}
 		}
 	}
@@ -208,15 +227,6 @@ func (j *judge) count(s *knownSeries, sign int) {
 	}
 }
 
-func (j *judge) setActive(at uint32, active bool) {
-	s := &j.series[at]
-	if s.active != active {
-		j.count(s, -1)
-		s.active = active
-		j.count(s, 1)
-	}
-}
-
 // truncate undoes the calls of add since the series were those before. It gives back any larger array that they took.
 func (j *judge) truncate(before []knownSeries) {
 	for _, s := range slices.Backward(j.series[len(before):]) {
@@ -228,11 +238,14 @@ func (j *judge) truncate(before []knownSeries) {
 
 // sweep finds the series that are no longer active, and drops those of them that are not in the tail.
 func (j *judge) sweep(v view, now int64) {
+	if distance(now, j.backlog.usedAt) > activeFor.Milliseconds() {
+		j.backlog = backlog{}
+	}
 	j.sweptAt = now
 	j.sweptCut = v.Cut
 	for at := range j.series {
 		if j.series[at].latest < now-activeFor.Milliseconds() {
-			j.setActive(uint32(at), false)
+			j.deactivate(&j.series[at])
 		}
 	}
 	needless := func(s knownSeries) bool {

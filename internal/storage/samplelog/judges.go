@@ -27,7 +27,7 @@ func (l *Log) lockJudge(ctx context.Context, name plan.Source, yield func() func
 	l.mu.Lock()
 	j := l.judges[name]
 	if j == nil {
-		j = &judge{name: name, gate: await.NewGate(1)}
+		j = &judge{name: name, tally: l.tally, gate: await.NewGate(1)}
 		l.judges[name] = j
 	}
 	j.users++
@@ -64,6 +64,7 @@ func (l *Log) viewOf(name plan.Source) view {
 }
 
 func (l *Log) unlockJudge(j *judge) {
+	j.flushChanges()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	j.users--
@@ -89,7 +90,7 @@ const (
 
 func (j *judge) usage() usage {
 	bytes := judgeBytes + knownSeriesBytes*cap(j.series) + j.byKey.bytes() + 24*len(j.perMetric)
-	return usage{all: int64(bytes), series: j.activeWeight}
+	return usage{all: int64(bytes) + j.backlog.bytes(), backlog: j.backlog.bytes(), series: j.activeWeight, active: int64(j.counted)}
 }
 
 // judgeIdleAfter is how long a source with no tail keeps its judge after its latest sample.
@@ -107,7 +108,11 @@ func (l *Log) tidyJudges() {
 		}
 		if j.built {
 			j.dropApplied(v)
-			j.sweep(v, time.Now().UnixMilli()-j.clockLead)
+			now := time.Now().UnixMilli() - j.clockLead
+			if j.hasOldTeams(v) && j.lastSeq <= v.applied {
+				j.build(v, now)
+			}
+			j.sweep(v, now)
 		}
 		l.unlockJudge(j)
 	}
@@ -121,8 +126,9 @@ func (l *Log) lockUnlessIdle(j *judge) (_ view, locked bool) {
 		return view{}, false
 	}
 	v := l.viewOf(j.name)
-	silent := len(v.source.parts) == 0 && v.source.latestInBlocks < time.Now().Add(-judgeIdleAfter).UnixMilli()
+	silent := len(v.source.parts) == 0 && max(v.source.latestInBlocks, j.backlog.usedAt) < time.Now().Add(-judgeIdleAfter).UnixMilli()
 	if silent && j.lastSeq <= v.applied {
+		j.deactivateAll()
 		l.resources.update(&j.reported, usage{})
 		delete(l.judges, j.name)
 		return view{}, false

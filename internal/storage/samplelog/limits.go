@@ -38,24 +38,18 @@ const (
 // storableTimes keeps sums and differences of times far from overflow.
 var storableTimes = pane.Span{From: -1 << 60, To: 1 << 60}
 
-// Limits bounds what a log takes from ordinary writes. A zero field means its default.
+// Limits bounds the times that a log takes from ordinary writes. A zero field means its default.
 type Limits struct {
-	// SeriesPerSource defaults to a million, and SeriesPerMetric, which is for one metric of one source, to half of that.
-	// A series counts while it has a sample in the last hour.
-	SeriesPerSource, SeriesPerMetric int
 	// Past and Future bound a sample's time against the clock: 106 hours and 10 minutes.
 	// Future can only be lowered, since a gap must cover every sample that a lost record may have had.
 	Past, Future time.Duration
 }
 
-// SetLimits takes effect with the next write.
-func (l *Log) SetLimits(limits Limits) {
-	l.limits.Store(&Limits{
-		SeriesPerSource: cmp.Or(limits.SeriesPerSource, 1_000_000),
-		SeriesPerMetric: cmp.Or(limits.SeriesPerMetric, 500_000),
-		Past:            cmp.Or(limits.Past, 106*time.Hour),
-		Future:          min(cmp.Or(limits.Future, objectlog.GapAfter), objectlog.GapAfter),
-	})
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Past:   cmp.Or(l.Past, 106*time.Hour),
+		Future: min(cmp.Or(l.Future, objectlog.GapAfter), objectlog.GapAfter),
+	}
 }
 
 // around returns the times that are accepted by a clock.

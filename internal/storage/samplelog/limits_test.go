@@ -18,7 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 // pods returns series of one metric and host, with the pods numbered from one number up to another.
@@ -31,7 +31,7 @@ func pods(metric string, from, to int, times ...int64) (all []series.Series) {
 
 func TestLimitsNameTheOffenderAndSpareTheRest(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
-		w.SetLimits(Limits{SeriesPerSource: 3, SeriesPerMetric: 2})
+		w.limit(cardinality.Limits{SeriesPerSource: 3, SeriesPerMetric: 2})
 		at := now()
 		sent := append(pods("flood", 0, 3, at), floats(`cpu{host="h"}`, 1, at), floats(`disk{host="h"}`, 1, at), floats(`flood{host="other"}`, 1, at))
 		refusals := w.write(sent...)
@@ -49,9 +49,8 @@ func TestLimitsNameTheOffenderAndSpareTheRest(t *testing.T) {
 }
 
 func TestAFloodAfterACutAndATakeoverDisplacesNoActiveSeries(t *testing.T) {
-	config := manual
-	config.Limits.SeriesPerSource = 10
-	inWorld(t, config, func(w *world) {
+	inWorld(t, manual, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerSource: 10})
 		first := pods("cpu", 0, 10, now())
 		w.put("a", first...)
 		w.must(w.Cut)
@@ -147,7 +146,6 @@ func TestAFloodNeverStopsAKnownHost(t *testing.T) {
 }
 
 func TestANewHostIsTakenOnceAFloodOfSourcesHasEnded(t *testing.T) {
-	xfail.Always(t, "sources count towards the node's limit until retention removes them")
 	inWorld(t, manual, func(w *world) {
 		w.withMemory(128 << 10)
 		pass := func(length time.Duration) {
@@ -192,14 +190,14 @@ func TestTheNodesLimitCountsOnlySeriesOfTheLastHour(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		w.withMemory(4000 * bytesPerSeries)
 		send := func(metric string, at int64) (refused int) {
-			for some := range slices.Chunk(pods(metric, 0, 4000, at), 500) {
+			for some := range slices.Chunk(pods(metric, 0, 3200, at), 500) {
 				refused += len(w.write(some...))
 				time.Sleep(2 * time.Second)
 			}
 			return refused
 		}
 		require.Zero(w.t, send("cpu", now()))
-		require.Equal(w.t, 4000, send("disk", now()))
+		require.InDelta(w.t, 6400-4000*sourceShare/(sourceShare+1), send("disk", now()), 10)
 		for day := range int64(4) {
 			require.Zero(w.t, send(fmt.Sprint("history", day), now()-24*hour*(1+day)))
 		}
@@ -207,7 +205,7 @@ func TestTheNodesLimitCountsOnlySeriesOfTheLastHour(t *testing.T) {
 		w.must(w.Cut)
 		w.restart()
 		w.put("a", floats(`up{host="other"}`, 1, now()))
-		require.Positive(w.t, send("flood", now()))
+		require.Positive(w.t, send("flood", now())+send("more", now()))
 		require.Zero(w.t, send("cpu", now()), "only blocks know that these are active")
 
 		time.Sleep(62 * time.Minute)
@@ -217,7 +215,8 @@ func TestTheNodesLimitCountsOnlySeriesOfTheLastHour(t *testing.T) {
 }
 
 func TestAnOwnersClockThatIsAheadEndsNoSeries(t *testing.T) {
-	inWorld(t, Config{Limits: Limits{SeriesPerSource: 10}}, func(w *world) {
+	inWorld(t, Config{}, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerSource: 10})
 		send := func(metric string, count int) []series.Refusal {
 			clock := time.Now().Add(-3 * time.Hour)
 			return w.send(Write{Series: pods(metric, 0, count, clock.UnixMilli()), Clock: clock}).Refusals

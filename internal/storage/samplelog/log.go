@@ -34,6 +34,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -58,6 +59,7 @@ func (c Config) withDefaults() Config {
 	if c.MinShards == nil {
 		c.MinShards = func(string) int { return 0 }
 	}
+	c.Limits = c.Limits.withDefaults()
 	c.RollUpEvery = cmp.Or(c.RollUpEvery, time.Minute)
 	c.CutEvery = cmp.Or(c.CutEvery, 30*time.Minute)
 	c.CutBytes = cmp.Or(c.CutBytes, 1<<30)
@@ -73,7 +75,9 @@ type Log struct {
 	number, logs int
 	sourceLabels plan.SourceLabels
 	objects      *objectlog.Log
-	limits       atomic.Pointer[Limits]
+	tally        *tally
+	offenders    offenders
+	surveys      cardinality.History
 	// id tells this Log's entries in a shared cache from others'.
 	id uint64
 
@@ -123,6 +127,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l := &Log{
 		config:       config,
 		resources:    config.Resources,
+		tally:        newTally(config.Resources),
 		number:       claim.Log,
 		logs:         settings.Logs,
 		sourceLabels: settings.SourceLabels,
@@ -135,8 +140,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 		untidy:       map[plan.Source]bool{},
 	}
 	l.config.Logger = config.Logger.With("log", claim.Log)
-	l.SetLimits(config.Limits)
-	l.resources.logs.Add(1)
+	l.resources.addLog(l.tally)
 
 	m := &machine{log: l}
 	objects, err := store.Take(ctx, claim, m, config.Options)
@@ -153,6 +157,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.rollUpLoop(background) })
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
+	l.workers.Go(func() { l.surveyLoop(background) })
 	l.workers.Go(func() {
 		<-objects.Done()
 		stop()
@@ -195,7 +200,8 @@ func (l *Log) release() {
 		return
 	}
 	l.closed = true
-	l.resources.logs.Add(-1)
+	l.resources.removeLog(l.tally)
+	l.tally.close()
 	l.report()
 	for _, j := range l.judges {
 		l.resources.update(&j.reported, usage{})

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
@@ -167,8 +168,8 @@ func TestABackupHasEveryFormAndMendingFillsItsGap(t *testing.T) {
 
 		time.Sleep(200 * time.Hour)
 		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true}))
-		w.config.Limits.SeriesPerSource = 1
 		w.takeOver()
+		w.limit(cardinality.Limits{SeriesPerSource: 1})
 		w.requireStored(floats(`cpu{host="h"}`, 1, at, at+1, at+2))
 		require.Equal(w.t, 1, w.warnings(at, at))
 		_, err := w.SnapshotAt(w.ctx, lost.Position)

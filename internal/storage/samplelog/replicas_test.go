@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 var pairScheme = replica.Scheme{Replica: []string{"replica"}, Source: plan.DefaultSourceLabels()}
@@ -64,9 +65,8 @@ func TestALateBatchOfOneMetricCanChangeTheLeaderOfAnother(t *testing.T) {
 }
 
 func TestOnlySamplesThatAreKeptGetBeatsAndNoLimitCountsThem(t *testing.T) {
-	config := manual
-	config.Limits.SeriesPerSource = 2
-	inWorld(t, config, func(w *world) {
+	inWorld(t, manual, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerSource: 2})
 		at := now()
 		first, second := copyOf(`up{host="h",job="1",replica="a"}`, 1, at), copyOf(`up{host="h",job="2",replica="a"}`, 1, at)
 		w.put("a", first)
@@ -107,9 +107,8 @@ func TestAReplicaWhoseBeatsWouldHaveAnotherSourceIsRefused(t *testing.T) {
 }
 
 func TestNoLimitRefusesTheReplicasOfASeriesThatWasImportedWithoutThem(t *testing.T) {
-	config := manual
-	config.Limits.SeriesPerSource = 1
-	inWorld(t, config, func(w *world) {
+	inWorld(t, manual, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerSource: 1})
 		must(w.Import(w.ctx, stream(floats(`x{host="h"}`, 1, now()-10*minute))))
 		w.put("a", copyOf(`x{host="h",replica="a"}`, 1, now()), copyOf(`x{host="h",replica="b"}`, 1, now()))
 		require.Equal(w.t, []series.RefusalKind{series.KindLimit}, kinds(w.write(copyOf(`y{host="h",replica="a"}`, 1, now()))))

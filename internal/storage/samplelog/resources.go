@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -30,8 +33,10 @@ type ResourceConfig struct {
 type Resources struct {
 	config ResourceConfig
 	// These are the sums of each usage.
-	used, tails, tables, series atomic.Int64
-	logs                        atomic.Int64
+	used, tails, tables, backlogs, series atomic.Int64
+	// tallies has one for each open log. The slice is never changed in place, and mu guards its replacement.
+	mu      sync.Mutex
+	tallies []*tally
 	// refused says that a write has found no room since the last cut.
 	refused atomic.Bool
 	// A cut frees memory, so it never waits for a merge.
@@ -53,9 +58,12 @@ const (
 	liveSourceBytes = 12 << 10
 	coarsePercent   = 35
 	metadataPercent = 5
+	backlogPercent  = 5
 
-	// At cutPercent the logs cut early. At newSeriesPercent new series wait for that, and at 100% all writes do.
+	// At cutPercent the logs cut early. At historyPercent writes of old samples wait for that, at newSeriesPercent new
+	// series do, and at 100% all writes.
 	cutPercent       = 70
+	historyPercent   = 75
 	newSeriesPercent = 85
 	// A log that is being loaded may pass 100% by so much, since it is not laid out just as its last owner had it.
 	loadingSlackPercent = 15
@@ -92,10 +100,38 @@ func (r *Resources) Series() int64 { return r.series.Load() }
 // MaxSeries is the limit on Series.
 func (r *Resources) MaxSeries() int64 { return r.config.Bytes / bytesPerSeries }
 
-// hasRoomForSeries does not count the writes that are being judged, so those together may pass the limit.
-func (r *Resources) hasRoomForSeries(more int64) bool { return r.Series()+more <= r.MaxSeries() }
+func (r *Resources) addLog(t *tally) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tallies = append(slices.Clip(r.tallies), t)
+}
 
-func (r *Resources) hasRoomForSource() bool { return r.tables.Load() < r.percent(tablePercent) }
+func (r *Resources) removeLog(t *tally) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tallies = slices.DeleteFunc(slices.Clone(r.tallies), func(other *tally) bool { return other == t })
+}
+
+func (r *Resources) logs() []*tally {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tallies
+}
+
+// weightOf returns a metric's part of Series.
+func (r *Resources) weightOf(metric pane.Metric) (weight int64) {
+	for _, t := range r.logs() {
+		weight += t.weightOf(metric)
+	}
+	return weight
+}
+
+// tablesFilled returns the fraction of the room for sources that is taken.
+func (r *Resources) tablesFilled() float64 {
+	return float64(r.tables.Load()) / float64(r.percent(tablePercent))
+}
+
+func (r *Resources) hasRoomForBacklog() bool { return r.backlogs.Load() < r.percent(backlogPercent) }
 
 // maxHeaderBytes bounds the headers of one source, once the tables have outgrown what was reserved for them.
 func (r *Resources) maxHeaderBytes() int {
@@ -107,7 +143,7 @@ func (r *Resources) maxHeaderBytes() int {
 
 // maxMetadataBytes is the share of one log.
 func (r *Resources) maxMetadataBytes() int {
-	return int(min(r.percent(metadataPercent)/max(r.logs.Load(), 1), maxMetadataBytes))
+	return int(min(r.percent(metadataPercent)/int64(max(len(r.logs()), 1)), maxMetadataBytes))
 }
 
 func (r *Resources) isFilling() bool { return r.used.Load() > r.percent(cutPercent) }
@@ -124,20 +160,16 @@ func (r *Resources) admitLoading() error {
 // wantsCut reports whether memory is filling, and a log with so large a tail should be among those that free some.
 func (r *Resources) wantsCut(tailBytes int64) bool {
 	tails := r.tails.Load()
-	worthIt := tails > r.percent(5) && tailBytes*r.logs.Load() >= tails
+	worthIt := tails > r.percent(5) && tailBytes*int64(len(r.logs())) >= tails
 	return worthIt && (r.refused.Load() || r.isFilling())
 }
 
-// admit refuses a record if there is no room for it until a cut.
-func (r *Resources) admit(recordBytes int64, hasNewSeries bool) error {
-	level := r.config.Bytes
-	if hasNewSeries {
-		level = r.percent(newSeriesPercent)
-	}
+// admit refuses a record that would take the memory past a percentage, until a cut.
+func (r *Resources) admit(recordBytes, percent int64) error {
 	switch {
 	case recordBytes > r.percent(50):
 		return fmt.Errorf("%w: %w: send smaller batches, or raise --max-memory", memory.ErrShort, memory.ErrTooLarge)
-	case r.used.Load()+recordBytes > level:
+	case r.used.Load()+recordBytes > r.percent(percent):
 		r.refused.Store(true)
 		return fmt.Errorf("%w: it must move samples to blocks first; retry", memory.ErrShort)
 	}
@@ -150,8 +182,10 @@ func (r *Resources) percent(percent int64) int64 { return r.config.Bytes / 100 *
 type usage struct {
 	// all is its bytes. Of those, tail is what a cut frees, and table is what its sources count towards their limit.
 	all, tail, table int64
-	// series is the weight of its active series.
-	series int64
+	// backlog is the part of all that counts old series.
+	backlog int64
+	// series is the weight of its active series, and active their number.
+	series, active int64
 }
 
 // update replaces a usage that was reported before.
@@ -159,6 +193,7 @@ func (r *Resources) update(reported *usage, now usage) {
 	r.used.Add(now.all - reported.all)
 	r.tails.Add(now.tail - reported.tail)
 	r.tables.Add(now.table - reported.table)
+	r.backlogs.Add(now.backlog - reported.backlog)
 	r.series.Add(now.series - reported.series)
 	*reported = now
 }

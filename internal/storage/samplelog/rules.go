@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // rules is what a write is held to.
@@ -19,8 +17,8 @@ type rules struct {
 	resources    *Resources
 	sourceLabels plan.SourceLabels
 	mending      bool
-	// lackOfRoom says why the writer's shard cannot take a new source, or returns "".
-	lackOfRoom func(plan.Source) string
+	// lackOfRoom returns why the writer may not add a source, or nil.
+	lackOfRoom func(plan.Source) *breach
 	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
 	// clockLead is how far the owner's is ahead of that.
 	now, clockLead int64
@@ -29,10 +27,10 @@ type rules struct {
 }
 
 func (l *Log) rulesFor(w Write) *rules {
-	limits := l.limits.Load()
+	limits := &l.config.Limits
 	now := time.Now()
 	r := &rules{Limits: limits, resources: l.resources, sourceLabels: l.sourceLabels, mending: w.Mending, now: now.UnixMilli(), byOwner: limits.around(now), byWriter: pane.Span{To: -1}}
-	r.lackOfRoom = func(name plan.Source) string { return l.lackOfRoom(w.Writer, name) }
+	r.lackOfRoom = func(name plan.Source) *breach { return l.lackOfRoom(w.Writer, name) }
 	if !w.Clock.IsZero() {
 		r.byWriter = limits.around(w.Clock)
 		r.clockLead = min(max(now.Sub(w.Clock), 0), limits.Past).Milliseconds()
@@ -66,44 +64,34 @@ func (t *trial) refuseForAge(index int, at int64) error {
 	return nil
 }
 
-// limitOn returns the limit that a series would pass by its source being new or by becoming active, or "".
-func (t *trial) limitOn(s *knownSeries, name labels.Labels, activates bool) (cause string) {
+// admit counts a series towards the limits, given its newest sample, unless it would pass one.
+func (t *trial) admit(s *knownSeries, name labels.Labels, newest int64, isNew bool) *breach {
 	j, r := t.judge, t.rules
+	if r.mending || s.isBeat {
+		return nil
+	}
+	if j.home == nil && !t.askedForRoom {
+		t.askedForRoom = true
+		t.lackOfRoom = r.lackOfRoom(j.name)
+	}
 	switch {
-	case r.mending || s.isBeat:
-		return ""
-	case j.home == nil && !r.resources.hasRoomForSource():
-		return fmt.Sprintf("the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", j.name)
-	case j.home == nil && r.lackOfRoom(j.name) != "":
-		return r.lackOfRoom(j.name)
-	case activates && j.counted+t.activatedSeries >= r.SeriesPerSource:
-		cause = fmt.Sprintf("the source %.200q is at its series limit of %d; send fewer series, or raise the limit", j.name, r.SeriesPerSource)
-	case activates && j.perMetric[s.metric]+t.activatedOf[s.metric] >= r.SeriesPerMetric:
-		cause = fmt.Sprintf("the metric %.200q of the source %.200q is at its series limit of %d; send fewer series, or raise the limit",
-			name.Get(model.MetricNameLabel), j.name, r.SeriesPerMetric)
-	case activates && !r.resources.hasRoomForSeries(t.activated+int64(s.weight)):
-		cause = fmt.Sprintf("the raw node is at its series limit of %d; send fewer series, or raise its --max-memory", r.resources.MaxSeries())
-	default:
-		return ""
+	case t.lackOfRoom != nil:
+		return t.lackOfRoom
+	case r.isRecent(newest):
+		return t.admitActive(s, name)
+	case isNew:
+		return t.admitOld(s, name, newest)
 	}
-	if s.isCopy && t.isActiveWithoutReplica(name) {
-		return ""
-	}
-	t.atLimit = true
-	t.needActive()
-	return cause
+	return nil
 }
 
-// isActiveWithoutReplica reports whether a replica's series is active as earlier releases and other stores kept it.
-func (t *trial) isActiveWithoutReplica(name labels.Labels) bool {
-	at, found := t.judge.find(t.keys.of(labels.NewBuilder(name).Del(replica.Label).Labels()))
-	return found && t.judge.series[at].active
-}
-
-// needActive asks for the series that blocks show to be active, unless the judge knows them all.
-// After a takeover, those that only blocks have look new.
-func (t *trial) needActive() {
-	if !t.judge.knowsActive && t.rules.isRecent(t.view.source.latestInBlocks) {
-		t.evidence.wantsActive = true
+// fillPercent returns how much of the node's memory may be taken once the trial's record is added.
+func (t *trial) fillPercent() int64 {
+	switch {
+	case 2*t.old > len(t.kept) && !t.rules.mending && t.rules.resources.isFilling():
+		return historyPercent
+	case len(t.judge.series) > len(t.knownBefore):
+		return newSeriesPercent
 	}
+	return 100
 }

@@ -1,8 +1,6 @@
 package samplelog
 
 import (
-	"fmt"
-
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -23,6 +21,10 @@ type placement struct {
 	writers map[string]map[int]int
 	// bytes has the sum of header.SourceBytes for each shard.
 	bytes map[int]int64
+	// founded counts the sources that each writer was the first to write.
+	founded map[founder]int
+	// crowdedSince has when the sources of a shard, or of wholeNode, passed openShare of their room, once that is needed.
+	crowdedSince map[int]int64
 	// next is the id of the next new shard.
 	next int
 	// removals is that of the state that it was derived from.
@@ -32,7 +34,10 @@ type placement struct {
 type founder struct{ id, region string }
 
 func newPlacement(next, logs int, s *state) *placement {
-	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, bytes: map[int]int64{}, next: next, removals: s.removals}
+	p := &placement{
+		logs: logs, next: next, removals: s.removals,
+		homes: map[founder]int{}, writers: map[string]map[int]int{}, bytes: map[int]int64{}, founded: map[founder]int{}, crowdedSince: map[int]int64{},
+	}
 	for _, shard := range s.shards {
 		p.addWriters(shard.region, shard.id, 0)
 	}
@@ -72,6 +77,7 @@ func (p *placement) choose(w header.Writer, minShards int) home {
 // note takes in a new source.
 func (p *placement) note(name plan.Source, h home) {
 	p.bytes[h.shard] += header.SourceBytes(name)
+	p.founded[founder{h.founder, h.region}]++
 	writers := 0
 	if _, known := p.homes[founder{h.founder, h.region}]; !known {
 		p.homes[founder{h.founder, h.region}] = h.shard
@@ -86,29 +92,6 @@ func (p *placement) addWriters(region string, shard, count int) {
 	}
 	p.writers[region][shard] += count
 	p.next = max(p.next, shard+p.logs)
-}
-
-// SetRoom limits the sources of one of the log's shards.
-func (l *Log) SetRoom(room header.Room) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.placement.bytes[room.Shard] > 0 {
-		l.rooms[room.Shard] = room
-	}
-}
-
-// lackOfRoom says why a writer's shard cannot take a new source, or returns "".
-func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) string {
-	minShards := l.minShards(writer.Region)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	shard := l.placement.choose(writer, minShards).shard
-	room, limited := l.rooms[shard]
-	if !limited || l.placement.bytes[shard]+header.SourceBytes(name) <= room.Bytes {
-		return ""
-	}
-	return fmt.Sprintf("the source %.200q is new, and the sources of shard %d have their share of the memory ceiling of %.200s; send fewer, or raise its --max-memory",
-		name, shard, room.Aggregator)
 }
 
 func (l *Log) minShards(region string) int { return max(l.config.MinShards(region), defaultMinShards) }

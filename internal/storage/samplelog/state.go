@@ -7,6 +7,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 // state is what a log's durable records add up to. A clone is cheap, and later changes never show in it.
@@ -36,6 +37,8 @@ type archive struct {
 	// Retention is in milliseconds, or 0 to keep everything. It has deleted the samples before Forgotten.
 	Retention int64 `cbor:"retention"`
 	Forgotten int64 `cbor:"forgotten"`
+	// Limits are as an admin set them, without defaults.
+	Limits cardinality.Limits `cbor:"limits,omitzero"`
 }
 
 type shard struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 // trial is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
@@ -24,10 +25,14 @@ type trial struct {
 	// knownBefore is the judge's series at the start, and bytesBefore its size.
 	knownBefore []knownSeries
 	bytesBefore int64
-	// These are the weight, the number and the metrics of the series that the trial makes active.
-	activated       int64
-	activatedSeries int
-	activatedOf     map[pane.Metric]int
+	limits      cardinality.Limits
+	// growth and backlog are what the trial adds to the counts of active series and of old ones.
+	growth  growth
+	backlog backlog
+	// lackOfRoom is why the source cannot be added, once askedForRoom.
+	lackOfRoom   *breach
+	askedForRoom bool
+	offenders    []cardinality.Offender
 
 	kept     []keptSeries
 	refusals []series.Refusal
@@ -35,6 +40,8 @@ type trial struct {
 	withBeats []series.Series
 	// added and repeats count samples other than beats.
 	added, repeats int
+	// old counts the kept series that have no recent sample.
+	old int
 	// hasCopy says that a series of an HA replica was kept, and atLimit that a limit refused a series.
 	hasCopy, atLimit bool
 
@@ -60,6 +67,7 @@ var trials = sync.Pool{New: func() any { return &trial{} }}
 func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
 	t := trials.Get().(*trial)
 	t.judge, t.view, t.rules, t.evidence = j, v, r, e
+	t.limits = v.Limits.WithDefaults()
 	t.knownBefore = j.series
 	t.bytesBefore = j.usage().all
 	return t
@@ -134,29 +142,32 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 
 	samples := s.Samples
 	earlier := found && int(known.slot) < len(t.kept) && t.kept[known.slot].at == at
+	var before []series.Sample
+	if earlier {
+		before = t.kept[known.slot].samples
+	}
 	if earlier || !t.plainlyNew(samples, known.latest) {
-		var before []series.Sample
-		if earlier {
-			before = t.kept[known.slot].samples
-		}
 		var err error
 		samples, err = t.sift(index, s, known, before)
 		if err != nil || len(samples) == 0 {
 			return err
 		}
 	}
+	newest := samples[len(samples)-1].T
+	counts := known.active || earlier && t.rules.isRecent(before[len(before)-1].T)
+	if !counts {
+		passed := t.admit(known, s.Labels, newest, !found)
+		if passed != nil {
+			t.refuseForLimit(index, s.Labels, samples, passed)
+			return nil
+		}
+	}
 	if earlier {
-		t.kept[known.slot].samples = samples
+		t.kept[known.slot].samples = t.join(known, before, samples)
 		return nil
 	}
-	activates := !known.active && t.rules.isRecent(samples[len(samples)-1].T)
-	cause := t.limitOn(known, s.Labels, activates)
-	if cause != "" {
-		t.refuse(index, series.KindLimit, cause, series.Times(samples)...)
-		return nil
-	}
-	if activates && !known.isBeat {
-		t.activate(known)
+	if !t.rules.isRecent(newest) {
+		t.old++
 	}
 	if !found {
 		at = j.add(*known)
@@ -165,15 +176,6 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 	j.series[at].slot = uint32(len(t.kept))
 	t.kept = append(t.kept, keptSeries{at: at, labels: s.Labels, samples: samples})
 	return nil
-}
-
-func (t *trial) activate(s *knownSeries) {
-	if t.activatedOf == nil {
-		t.activatedOf = map[pane.Metric]int{}
-	}
-	t.activated += int64(s.weight)
-	t.activatedSeries++
-	t.activatedOf[s.metric]++
 }
 
 // plainlyNew reports whether samples are floats that rise from after latest, within the times that are accepted.
@@ -190,7 +192,7 @@ func (t *trial) plainlyNew(samples []series.Sample, latest int64) bool {
 	return latest <= t.rules.byOwner.To
 }
 
-// sift returns the samples of s that are new, together with those that the write had of that series before.
+// sift returns the samples of s that are new, given those that the write had of that series before.
 func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []series.Sample) ([]series.Sample, error) {
 	samples := slices.Clone(s.Samples)
 	slices.SortStableFunc(samples, byTime)
@@ -234,10 +236,7 @@ func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []s
 			}
 		}
 	}
-	if len(before) == 0 {
-		return kept, nil
-	}
-	return t.join(known, before, kept), nil
+	return kept, nil
 }
 
 // join returns two lists of samples as one. It appends in place if it can, or a series that a write has many times
@@ -336,7 +335,7 @@ func (t *trial) update(keepsPast bool) update {
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
-	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return j.series[t.kept[index].at].traits })
+	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return j.series[t.kept[index].at].traits() })
 	return u
 }
 
@@ -365,8 +364,11 @@ func (t *trial) commit(u *update, seq uint64) {
 		latest := k.samples[len(k.samples)-1].T
 		s.latest = max(s.latest, latest)
 		s.places[0] = k.ref + 1
-		j.setActive(k.at, s.active || t.rules.isRecent(latest))
+		if !s.active && t.rules.isRecent(latest) {
+			j.activate(k.at, k.labels)
+		}
 	}
+	t.commitBacklog()
 	j.defined += u.addition.defined.count
 	j.queued = append(j.queued, queuedSegment{seq: seq, period: j.period, segment: u.addition.segment})
 }

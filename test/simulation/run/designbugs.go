@@ -68,8 +68,7 @@ var designBugs = []bug{
 		case false:
 `)},
 	// A source is held until its record is durable.
-	{"TestManyWritersOfOneSourceShareObjects", inSamples("append.go", "	defer l.unlockJudge(j)\n	j.catchUp(v, r)\n", `	defer l.unlockJudge(j)
-	defer func() {
+	{"TestManyWritersOfOneSourceShareObjects", inSamples("append.go", "	j.catchUp(v, r)\n", `	defer func() {
 		for _, queued := range p.records {
 			_, _ = queued.pending.Wait(ctx)
 		}

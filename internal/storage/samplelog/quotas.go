@@ -1,0 +1,199 @@
+package samplelog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+)
+
+// This file has the limits on active series.
+
+// SetSeriesLimits stores limits in the log. They take effect with the next write, and end no active series.
+func (l *Log) SetSeriesLimits(ctx context.Context, limits cardinality.Limits) error {
+	err := limits.Validate()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return l.changeArchive(ctx, func(a *archive) { a.Limits = limits })
+}
+
+// SeriesLimits returns those in force.
+func (l *Log) SeriesLimits() cardinality.Limits {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state.Limits.WithDefaults()
+}
+
+// Teams counts the active series of this log by team. It leaves out the smallest of very many.
+func (l *Log) Teams() map[string]int64 {
+	l.tally.mu.Lock()
+	counts := l.tally.teams.byName()
+	l.tally.mu.Unlock()
+	return cardinality.Largest(counts)
+}
+
+// SetTeamsElsewhere tells the log the sum of all other logs' Teams. It keeps the map.
+func (l *Log) SetTeamsElsewhere(series map[string]int64) {
+	l.tally.mu.Lock()
+	defer l.tally.mu.Unlock()
+	l.tally.elsewhere = series
+}
+
+// A metric may have metricShare times the series that its node still has room for, and a source sourceShare times.
+// So each flood stops by itself and leaves some room, however full the node was. A metric stops before its source does.
+// Neither is held to that while it has under 1/smallShare of the node. journal/no-team-hurts-another.md has the reasons.
+const metricShare, sourceShare, smallShare = 4, 8, 16
+
+// growth is the series that a trial makes active.
+type growth struct {
+	series, weight int64
+	metrics        map[pane.Metric]*metricGrowth
+	// teams has the series of each in the whole store, with those of the trial.
+	teams map[string]int64
+}
+
+// metricGrowth includes the series that were active before the trial.
+type metricGrowth struct{ seriesOfSource, weightOnNode int64 }
+
+func (t *trial) growthOf(metric pane.Metric) *metricGrowth {
+	if t.growth.metrics == nil {
+		t.growth.metrics = map[pane.Metric]*metricGrowth{}
+		t.growth.teams = map[string]int64{}
+	}
+	g := t.growth.metrics[metric]
+	if g == nil {
+		g = &metricGrowth{seriesOfSource: int64(t.judge.perMetric[metric]), weightOnNode: t.rules.resources.weightOf(metric)}
+		t.growth.metrics[metric] = g
+	}
+	return g
+}
+
+// breach is a limit that a series would pass.
+type breach struct {
+	kind        cardinality.Kind
+	name, cause string
+}
+
+func breachOf(kind cardinality.Kind, name, format string, args ...any) *breach {
+	return &breach{kind, name, fmt.Sprintf(format, args...)}
+}
+
+const (
+	raiseLimit  = "send fewer series, or raise it with terrace store limits"
+	raiseMemory = "send fewer series, or raise its --max-memory"
+)
+
+// admitActive counts a series that is to become active, unless that passes a limit.
+func (t *trial) admitActive(s *knownSeries, name labels.Labels) *breach {
+	ofMetric := t.growthOf(s.metric)
+	team := name.Get(t.limits.TeamLabel)
+	_, counted := t.growth.teams[team]
+	if !counted {
+		t.growth.teams[team] = t.judge.tally.seriesInStore(team)
+	}
+	passed := t.firstBreach(s, name.Get(model.MetricNameLabel), team, ofMetric)
+	if passed != nil && !t.isActiveWithoutReplica(s, name) {
+		t.atLimit = true
+		t.needActive()
+		return passed
+	}
+	t.growth.series++
+	t.growth.weight += int64(s.weight)
+	t.growth.teams[team]++
+	ofMetric.seriesOfSource++
+	ofMetric.weightOnNode += int64(s.weight)
+	return nil
+}
+
+func (t *trial) firstBreach(s *knownSeries, metric, team string, ofMetric *metricGrowth) *breach {
+	j, source := t.judge, string(t.judge.name)
+	most := t.rules.resources.MaxSeries()
+	// The writes that are being judged beside this one are not counted, so together they may pass a limit.
+	room := most - t.rules.resources.Series() - t.growth.weight - int64(s.weight)
+	crowdsOut := func(weight, share int64) bool { return weight > most/smallShare && weight/share > room }
+	quota, hasQuota := t.limits.Quota(team)
+	switch {
+	case hasQuota && t.growth.teams[team] >= quota:
+		return breachOf(cardinality.Team, team, "the team %.200q is at its quota of %d series; %s", team, quota, raiseLimit)
+	case int64(j.counted)+t.growth.series >= t.limits.SeriesPerSource:
+		return breachOf(cardinality.Source, source, "the source %.200q is at its series limit of %d; %s", source, t.limits.SeriesPerSource, raiseLimit)
+	case ofMetric.seriesOfSource >= t.limits.SeriesPerMetric:
+		return breachOf(cardinality.Metric, metric, "the metric %.200q of the source %.200q is at its series limit of %d; %s", metric, source, t.limits.SeriesPerMetric, raiseLimit)
+	case room < 0:
+		return breachOf(cardinality.Node, "", "the raw node is at its series limit of %d; %s", most, raiseMemory)
+	case crowdsOut(ofMetric.weightOnNode, metricShare):
+		return breachOf(cardinality.Metric, metric, "the raw node is at its series limit for the metric %.200q, and keeps the rest for others; %s", metric, raiseMemory)
+	case crowdsOut(j.activeWeight+t.growth.weight, sourceShare):
+		return breachOf(cardinality.Source, source, "the raw node is at its series limit for the source %.200q, and keeps the rest for others; %s", source, raiseMemory)
+	}
+	return nil
+}
+
+// isActiveWithoutReplica reports whether a replica's series is active as earlier releases and other stores kept it.
+func (t *trial) isActiveWithoutReplica(s *knownSeries, name labels.Labels) bool {
+	if !s.isCopy {
+		return false
+	}
+	at, found := t.judge.find(t.keys.of(labels.NewBuilder(name).Del(replica.Label).Labels()))
+	return found && t.judge.series[at].active
+}
+
+// needActive asks for the series that blocks show to be active, unless the judge knows them all.
+// After a takeover, those that only blocks have look new.
+func (t *trial) needActive() {
+	if !t.judge.knowsActive && t.rules.isRecent(t.view.source.latestInBlocks) {
+		t.evidence.wantsActive = true
+	}
+}
+
+const (
+	// A log names an offender for offenderLasts after its last refusal. It names at most maxOffenders.
+	offenderLasts = 5 * time.Minute
+	maxOffenders  = 16
+)
+
+func (t *trial) refuseForLimit(index int, name labels.Labels, samples []series.Sample, passed *breach) {
+	t.refuse(index, series.KindLimit, passed.cause, series.Times(samples)...)
+	offender := cardinality.Shorten(passed.name)
+	at := slices.IndexFunc(t.offenders, func(o cardinality.Offender) bool { return o.Kind == passed.kind && o.Name == offender })
+	switch {
+	case at >= 0:
+		t.offenders[at].Refusals++
+	case len(t.offenders) < maxOffenders:
+		t.offenders = append(t.offenders, cardinality.Offender{
+			Kind: passed.kind, Name: strings.Clone(offender), Cause: passed.cause,
+			Example: cardinality.Shorten(name.String()), Refusals: 1, Last: time.Now().UnixMilli(),
+		})
+	}
+}
+
+// offenders is those that a log's limits have lately refused. Its zero value is empty.
+type offenders struct {
+	mu  sync.Mutex
+	all cardinality.Offenders
+}
+
+// add returns all that there are now.
+func (o *offenders) add(more ...cardinality.Offender) cardinality.Offenders {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	since := time.Now().Add(-offenderLasts).UnixMilli()
+	o.all = slices.DeleteFunc(o.all, func(old cardinality.Offender) bool { return old.Last < since })
+	o.all = o.all.Add(more...)
+	o.all = o.all[:min(len(o.all), maxOffenders)]
+	return slices.Clone(o.all)
+}
+
+// Offenders returns what limits have refused in the last 5 minutes.
+func (l *Log) Offenders() cardinality.Offenders { return l.offenders.add() }

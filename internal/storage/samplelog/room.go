@@ -1,0 +1,84 @@
+package samplelog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// A source takes memory on its raw node and on its shard's aggregator until retention has deleted its samples. So a flood
+// must never be given all of either room. Any writer may fill openShare at once. From then on slowShare more is let out
+// over the time of the retention, most of it early. The rest is only for writers of few sources, such as a host's own agent.
+const (
+	openShare, slowShare = 0.7, 0.15
+	fewFounded           = 100
+)
+
+// SetRoom limits the sources of one of the log's shards.
+func (l *Log) SetRoom(room header.Room) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.placement.bytes[room.Shard] > 0 {
+		l.rooms[room.Shard] = room
+	}
+}
+
+// wholeNode stands for a shard in the raw node's own room.
+const wholeNode = -1
+
+// lackOfRoom returns why a writer may not add a source, or nil.
+func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) *breach {
+	minShards := l.minShards(writer.Region)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.mayFill(writer, wholeNode, l.resources.tablesFilled()) {
+		return breachOf(cardinality.Writer, writer.ID, "the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", name)
+	}
+	shard := l.placement.choose(writer, minShards).shard
+	room, limited := l.rooms[shard]
+	if !limited || l.mayFill(writer, shard, float64(l.placement.bytes[shard]+header.SourceBytes(name))/float64(room.Bytes)) {
+		return nil
+	}
+	return breachOf(cardinality.Writer, writer.ID,
+		"the source %.200q is new, and the sources of shard %d have their share of the memory ceiling of %.200s; send fewer, or raise its --max-memory",
+		name, shard, room.Aggregator)
+}
+
+// mayFill reports whether a writer may take a room to some fraction of its size. It must be called with l.mu held.
+func (l *Log) mayFill(writer header.Writer, shard int, filled float64) bool {
+	p := l.placement
+	if filled <= openShare {
+		delete(p.crowdedSince, shard)
+		return true
+	}
+	now := time.Now().UnixMilli()
+	if p.crowdedSince[shard] == 0 {
+		p.crowdedSince[shard] = cmp.Or(l.state.arrivalOf(shard, openShare/filled), now)
+	}
+	elapsed := float64(now-p.crowdedSince[shard]) / float64(cmp.Or(l.state.Retention, plan.DefaultRetention))
+	allowed := openShare + slowShare*math.Sqrt(min(max(elapsed, 0), 1))
+	if p.founded[founder{writer.ID, writer.Region}] < fewFounded {
+		allowed += 1 - openShare - slowShare
+	}
+	return filled <= allowed
+}
+
+// arrivalOf returns the time by which some fraction of a shard's sources had come, or 0 if it has none.
+func (s *state) arrivalOf(shard int, fraction float64) int64 {
+	var times []int64
+	for _, src := range s.sources.all() {
+		if shard == wholeNode || src.home.shard == shard {
+			times = append(times, src.first.Time)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[min(int(fraction*float64(len(times))), len(times)-1)]
+}

@@ -1,0 +1,105 @@
+package samplelog
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+)
+
+// Cardinality reports where the log's series are, with enough for the first few of each list. It reads no series: it adds up
+// the counts that the judges and the dictionaries keep.
+func (l *Log) Cardinality(ctx context.Context, limit int) (cardinality.Report, error) {
+	s, err := l.survey(ctx)
+	if err != nil {
+		return cardinality.Report{}, err
+	}
+	return l.surveys.Report(s, limit), nil
+}
+
+// surveyLoop first waits for the log's writers to find its new owner.
+func (l *Log) surveyLoop(ctx context.Context) {
+	for pause := time.Minute; await.Sleep(ctx, pause); pause = cardinality.RememberEvery {
+		surveying, _, end := l.upkeep(ctx)
+		s, err := l.survey(surveying)
+		if err == nil {
+			l.surveys.Remember(s)
+		}
+		end()
+	}
+}
+
+// surveyRowBytes is about what a metric, a team or a source takes while a report is made.
+const surveyRowBytes = 96
+
+func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
+	state := l.current()
+	l.tally.mu.Lock()
+	rows := len(l.tally.metrics) + len(l.tally.teams) + state.sources.count
+	l.tally.mu.Unlock()
+	err := memory.HoldOf(ctx).Add(min(cardinality.SurveyBytes, 2*state.tailBytes) + surveyRowBytes*int64(rows))
+	if err != nil {
+		return nil, err
+	}
+
+	s := &cardinality.Survey{At: time.Now().UnixMilli(), Sources: l.activeBySource()}
+	l.tally.mu.Lock()
+	s.Metrics, s.Teams = l.tally.metrics.byName(), l.tally.teams.byName()
+	l.tally.mu.Unlock()
+	var chains []chain
+	for _, src := range state.sources.all() {
+		d := src.fullestDictionary()
+		chains = d.appendChains(chains[:0])
+		for id, c := range chains {
+			pair := d.label(pairID(id))
+			if !isHidden(pair) {
+				s.AddPair(pair, int64(c.count))
+			}
+		}
+	}
+	return s, nil
+}
+
+func isHidden(l labels.Label) bool {
+	return strings.HasPrefix(l.Name, series.ReservedPrefix) || l == labels.Label{Name: model.MetricNameLabel, Value: replica.BeatName}
+}
+
+func (l *Log) activeBySource() map[string]int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	counts := make(map[string]int64, len(l.judges))
+	for name, j := range l.judges {
+		if j.reported.active > 0 {
+			counts[string(name)] = j.reported.active
+		}
+	}
+	return counts
+}
+
+// fullestDictionary chooses between the two that a source has during a cut, which mostly have the same series.
+func (s *source) fullestDictionary() (fullest dictionary) {
+	for i := range s.parts {
+		if s.parts[i].dictionary.len() > fullest.len() {
+			fullest = s.parts[i].dictionary
+		}
+	}
+	return fullest
+}
+
+// appendChains appends that of each pair.
+func (d *dictionary) appendChains(out []chain) []chain {
+	if d.index == nil {
+		return out
+	}
+	d.index.mu.Lock()
+	defer d.index.mu.Unlock()
+	return append(out, d.index.chains[:len(d.pairs)]...)
+}
