@@ -2,23 +2,38 @@ package pull
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // Measurement merges the replies to one request for sizes. It is safe for concurrent use.
 type Measurement struct {
-	mu      sync.Mutex
-	sizes   []summary.SizeMerger
-	budget  int64
-	leftOut int
-	why     string
+	mu    sync.Mutex
+	sizes []summary.SizeMerger
+	// profiles are by their metrics.
+	profiles map[string]plan.Profile
+	budget   int64
+	leftOut  int
+	why      string
 }
 
 // NewMeasurement returns an empty measurement of so many summaries.
 func NewMeasurement(summaries int) *Measurement {
-	return &Measurement{sizes: make([]summary.SizeMerger, summaries)}
+	return &Measurement{sizes: make([]summary.SizeMerger, summaries), profiles: map[string]plan.Profile{}}
+}
+
+// AddSome takes in the sizes of the summaries with some numbers.
+func (m *Measurement) AddSome(numbers []int, sizes []summary.Size) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, size := range sizes {
+		m.sizes[numbers[i]].Add(size)
+	}
 }
 
 // Add takes in a reply, which has a size for each summary or none at all.
@@ -27,6 +42,11 @@ func (m *Measurement) Add(reply MeasureReply) {
 	defer m.mu.Unlock()
 	for i, size := range reply.Sizes {
 		m.sizes[i].Add(size)
+	}
+	for _, profile := range reply.Profiles {
+		key := fmt.Sprint(profile.Metrics)
+		profile.Agents = append(m.profiles[key].Agents, profile.Agents...)
+		m.profiles[key] = profile
 	}
 	m.budget = LeastBudget(m.budget, reply.AgentBudget)
 	m.leftOut, m.why = m.leftOut+reply.LeftOut, min(cmp.Or(m.why, reply.Why), cmp.Or(reply.Why, m.why))
@@ -42,6 +62,11 @@ func (m *Measurement) Reply() MeasureReply {
 	reply := MeasureReply{Sizes: make([]summary.Size, len(m.sizes)), AgentBudget: m.budget, LeftOut: m.leftOut, Why: m.why}
 	for i := range m.sizes {
 		reply.Sizes[i] = m.sizes[i].Size()
+	}
+	for _, key := range slices.Sorted(maps.Keys(m.profiles)) {
+		profile := m.profiles[key]
+		profile.Agents = slices.Sorted(slices.Values(profile.Agents))
+		reply.Profiles = append(reply.Profiles, profile)
 	}
 	return reply
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -31,7 +34,7 @@ func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error
 	for _, c := range s.roster.contributors {
 		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
 		if len(recent) > 0 {
-			shares = append(shares, share{agent: c.agent, cut: c.cut, sources: neededOf(recent)})
+			shares = append(shares, share{agent: c.agent, cut: c.cut, sources: neededOf(recent), metrics: c.metrics})
 		}
 	}
 	return s, shares, nil
@@ -40,22 +43,46 @@ func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error
 // prepare lets each agent that answers veto a plan. One that does not is asked when it returns,
 // and stood in for if it has no room.
 func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareRequest) (wire.Empty, error) {
-	return wire.Empty{}, each(ctx, len(request.Shards), func(ctx context.Context, i int) error {
-		_, shares, err := a.shares(ctx, request.Shards[i])
-		if err != nil {
-			return err
-		}
-		shares = slices.CompactFunc(shares, func(a, b share) bool { return a.agent == b.agent })
-		ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
-		defer cancel()
-		return each(ctx, len(shares), func(ctx context.Context, i int) error { return a.veto(ctx, shares[i].agent, request.PrepareRequest) })
+	if request.Plan == nil {
+		return wire.Empty{}, wire.Errorf(wire.Invalid, "the request has no plan")
+	}
+	ofShards := make([][]share, len(request.Shards))
+	err := each(ctx, len(request.Shards), func(ctx context.Context, i int) (err error) {
+		_, ofShards[i], err = a.shares(ctx, request.Shards[i])
+		return err
+	})
+	if err != nil {
+		return wire.Empty{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
+	defer cancel()
+	shares, index := byAgent(slices.Concat(ofShards...)), plan.NewIndex(request.Plan.Summaries)
+	return wire.Empty{}, each(ctx, len(shares), func(ctx context.Context, i int) error {
+		own := request.PrepareRequest
+		own.Plan = own.Plan.Excerpt(index.Select(shares[i].metrics))
+		return a.veto(ctx, shares[i].agent, own)
 	})
 }
 
-func (a *Aggregator) veto(ctx context.Context, asked *agent, request pull.PrepareRequest) error {
-	if asked == nil {
-		return nil
+// byAgent returns one share for each agent, with the metrics of all its shares.
+func byAgent(shares []share) (joined []share) {
+	places := map[address]int{}
+	for _, sh := range shares {
+		if sh.agent == nil {
+			continue
+		}
+		place, known := places[sh.agent.address]
+		if known {
+			joined[place].metrics = unionOf(joined[place].metrics, sh.metrics)
+		} else {
+			places[sh.agent.address] = len(joined)
+			joined = append(joined, sh)
+		}
 	}
+	return joined
+}
+
+func (a *Aggregator) veto(ctx context.Context, asked *agent, request pull.PrepareRequest) error {
 	_, err := pull.AgentPrepare.Call(ctx, a.agents, asked.peer(), request)
 	if wire.Is(err, wire.OverBudget) {
 		return wire.Errorf(wire.OverBudget, "agent %s: %v", asked.id, err)
@@ -68,9 +95,9 @@ func (a *Aggregator) veto(ctx context.Context, asked *agent, request pull.Prepar
 func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, request.Time())
 	defer cancel()
-	total := pull.NewMeasurement(len(request.Summaries))
+	total, index := pull.NewMeasurement(len(request.Summaries)), plan.NewIndex(request.Summaries)
 	err := each(ctx, len(request.Shards), func(ctx context.Context, i int) error {
-		reply, err := a.measureShard(ctx, request.Shards[i], request.Summaries)
+		reply, err := a.measureShard(ctx, request.Shards[i], request.Summaries, index)
 		for j, size := range reply.Sizes {
 			reply.Sizes[j] = size.AsShard()
 		}
@@ -80,25 +107,41 @@ func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureReque
 	return total.Reply(), err
 }
 
-func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary) (pull.MeasureReply, error) {
+func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary, index *plan.Index) (pull.MeasureReply, error) {
 	s, shares, err := a.shares(ctx, shard)
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
 	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measurePatience}
 	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
-		reply, err := s.measureOne(ctx, shares[i], agents, summaries)
-		if err == nil && len(reply.Sizes) != len(summaries) {
-			err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(summaries))
+		total.Add(pull.MeasureReply{Profiles: shares[i].profile(index)})
+		numbers := slices.Collect(index.Select(shares[i].metrics).All())
+		reply, err := s.measureOne(ctx, shares[i], agents, pull.Pick(summaries, numbers))
+		if err == nil && len(reply.Sizes) != len(numbers) {
+			err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(numbers))
 		}
 		if err != nil {
 			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", shares[i].sources[0].Source, err)})
 		} else {
-			total.Add(pull.MeasureReply{Sizes: reply.Sizes, AgentBudget: reply.AgentBudget})
+			total.AddSome(numbers, reply.Sizes)
+			total.Add(pull.MeasureReply{AgentBudget: reply.AgentBudget})
 		}
 		return nil
 	})
 	return total.Reply(), err
+}
+
+// profile returns a share's, or none if the index names none of its metrics. A share with no agent counts as one, since it may get one.
+func (sh share) profile(index *plan.Index) []plan.Profile {
+	named := slices.DeleteFunc(slices.Clone(sh.metrics), func(metric pane.Metric) bool { return !index.Names(metric) })
+	if len(named) == 0 && len(sh.metrics) > 0 {
+		return nil
+	}
+	id := string(sh.sources[0].Source)
+	if sh.agent != nil {
+		id = sh.agent.id
+	}
+	return []plan.Profile{{Metrics: named, Agents: []uint64{xxhash.Sum64String(id)}}}
 }
 
 const vetoTimeout = 4 * time.Second

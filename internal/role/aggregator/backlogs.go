@@ -137,7 +137,9 @@ func (s *shard) takeSuspects(fresh map[*source]*pane.Progress, vouched map[*sour
 			suspects = append(suspects, next)
 		}
 	}
-	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Or(cmp.Compare(a.searched, b.searched), cmp.Compare(a.name, b.name)) })
+	slices.SortFunc(suspects, func(a, b suspect) int {
+		return cmp.Or(cmp.Compare(a.searched, b.searched), cmp.Compare(a.name, b.name))
+	})
 	return suspects
 }
 

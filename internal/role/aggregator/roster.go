@@ -23,6 +23,8 @@ type roster struct {
 	byName       map[plan.Source]*source
 	agents       map[address]*agent
 	contributors []*contributor
+	// selections follow from the contributors and their metrics.
+	selections map[planName]*selections
 	// forgottenBefore is the time before which the log has deleted its samples.
 	forgottenBefore int64
 	// bytes is the sum of header.SourceBytes.
@@ -97,7 +99,7 @@ type contributor struct {
 }
 
 func newRoster(cut objectlog.Position, rows []header.Source, pool *pull.Pool) *roster {
-	r := &roster{cut: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, pool: pool}
+	r := &roster{cut: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, selections: map[planName]*selections{}, pool: pool}
 	for _, row := range rows {
 		if len(row.Spans) == 0 {
 			continue
@@ -137,9 +139,7 @@ func (r *roster) apply(head confirmed, headers []header.Header) {
 		src := r.note(h)
 		if src != nil && src.contributor != nil {
 			changes[src.contributor] = append(changes[src.contributor], h.Changes()...)
-			for _, change := range h.Written {
-				src.contributor.add(change.Spans.Hull(), change.Metrics)
-			}
+			r.extend(src.contributor, h.Written)
 		}
 	}
 	for c, changed := range changes {
@@ -153,6 +153,17 @@ func (r *roster) apply(head confirmed, headers []header.Header) {
 	shrunk := r.forget(head.forgottenBefore)
 	if grown || shrunk {
 		r.regroup()
+	}
+}
+
+// extend adds some samples to a contributor's extent.
+func (r *roster) extend(c *contributor, written pane.Changes) {
+	before := len(c.metrics)
+	for _, change := range written {
+		c.add(change.Spans.Hull(), change.Metrics)
+	}
+	if len(c.metrics) != before {
+		clear(r.selections)
 	}
 }
 
@@ -216,6 +227,7 @@ func (r *roster) regroup() {
 		groups[src.asked] = append(groups[src.asked], src)
 	}
 	r.contributors = nil
+	clear(r.selections)
 	for _, a := range agents {
 		for sources := range batches(groups[a], func(src *source) plan.Source { return src.name }) {
 			c := sources[0].contributor

@@ -22,6 +22,10 @@ type share struct {
 	// sources are those with samples that the wants may depend on, and wants the indexes of the bundles that may.
 	sources []pull.Needed
 	wants   []int
+	// selected are the summaries that the agent is handed if it lacks one. A query has none.
+	selected plan.Selection
+	// metrics are the contributor's. Only an install sets them.
+	metrics pane.Metrics
 }
 
 // shareOf returns a contributor's share of wants, over the sources in only, or over all if that is empty.
@@ -63,14 +67,10 @@ func (sh share) isEmpty() bool { return len(sh.sources) == 0 || len(sh.wants) ==
 
 // fetch gets the share's wants, and answers all others with blank panes.
 func (sh share) fetch(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
-	results := pull.Blank(wants)
 	if sh.isEmpty() {
-		return results
+		return pull.Blank(wants)
 	}
-	for i, result := range fetch(ctx, p, pull.Pick(wants, sh.wants)) {
-		results[sh.wants[i]] = result
-	}
-	return results
+	return pull.Only(sh.wants, fetch)(ctx, p, wants)
 }
 
 func (sh share) request(p *plan.Plan, wants []pull.Want) pull.PanesRequest {

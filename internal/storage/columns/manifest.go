@@ -74,7 +74,7 @@ func (r record) append(b []byte) []byte {
 	if len(unsaved) > 0 {
 		held = held.Subtract(panesAt(r.shelf.summary.Grid, unsaved))
 	}
-	for _, spans := range append([]pane.Spans{held, s.undecided.Intersect(held)}, s.rolled[:]...) {
+	for _, spans := range append([]pane.Spans{held, s.undecided.Intersect(held), s.blank.Intersect(held)}, s.rolled[:]...) {
 		b = appendSpans(b, spans)
 	}
 	b = s.holes.without(s.held.Subtract(held)).append(b)
@@ -193,7 +193,8 @@ func readManifest(fs *files, size int64) (map[pane.Key]record, int64, error) {
 }
 
 func (r *manifestReader) snapshot() *snapshot {
-	s := &snapshot{version: ids.Add(1), held: r.spans(), undecided: r.spans()}
+	s := &snapshot{version: ids.Add(1), held: r.spans(), undecided: r.spans(), blank: r.spans()}
+	s.emptied = s.version
 	for level := range s.rolled {
 		s.rolled[level] = r.spans()
 	}

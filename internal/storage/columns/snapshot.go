@@ -32,6 +32,11 @@ type snapshot struct {
 	held, undecided pane.Spans
 	// lost were held until their file proved to be damaged.
 	lost pane.Spans
+	// blank are snapped spans of empty panes, which are not in hot, and count before any in a tile.
+	// Where they are not held, that goes only for their coarse steps.
+	blank pane.Spans
+	// emptied is the version of the last put that made a pane blank which had been something else.
+	emptied uint64
 	// holes are those of the held panes. Segments do not have them.
 	holes holeList
 	// rolled has, for each level, the widths whose roll-ups are made of the panes that count now.
@@ -71,9 +76,12 @@ func (s *snapshot) hotAfter() int64 {
 	return s.held.Hull().To - hotFor
 }
 
-// revision rises whenever a pane in span is put. Puts take their versions in the order that they are published.
+// revision rises whenever a pane in span is replaced. Puts take their versions in the order that they are published.
 // It may also rise when segments are merged.
 func (s *snapshot) revision(span pane.Span) (revision uint64) {
+	if overlaps(s.blank, span) {
+		revision = s.emptied
+	}
 	for _, e := range s.hot.within(span) {
 		revision = max(revision, e.version)
 	}
@@ -184,6 +192,7 @@ func (s *snapshot) lose(of *plan.Summary, damaged func(*segment) bool) {
 func (s *snapshot) trim(of *plan.Summary, before int64) {
 	kept := pane.Spans{{From: of.Grid.Floor(before-1) + 1, To: always.To}}
 	s.held, s.undecided, s.lost = s.held.Intersect(kept), s.undecided.Intersect(kept), s.lost.Intersect(kept)
+	s.blank = s.blank.Intersect(kept)
 	first, _ := s.holes.search(before)
 	s.holes = s.holes[first:]
 	for level := range s.rolled {

@@ -34,9 +34,11 @@ type twin struct {
 	st  *Store
 	// histograms makes every third group one of native histograms.
 	histograms bool
-	groups     int
-	now        int64
-	panes      map[int64]naivePane
+	// blanks has half of all puts be blank.
+	blanks bool
+	groups int
+	now    int64
+	panes  map[int64]naivePane
 	// since has, for each time, the pane that the last flush vouched for and all put later.
 	since map[int64][]naivePane
 	// vouched are the panes that must survive a crash, unless they were put again or the disk was damaged.
@@ -45,13 +47,13 @@ type twin struct {
 }
 
 func TestStoreAgreesWithItsTwin(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 27))
 			w := &twin{
 				t: t, rng: rng, s: newSummary(pick(rng, plan.Sum, plan.Sum, plan.Pooled), by("g", "service")), dir: memdir.New(),
-				groups: pick(rng, 3, 40, 40, 700), now: epoch + 2*hour,
+				groups: pick(rng, 3, 40, 40, 700), now: epoch + 2*hour, blanks: seed >= 60,
 				panes: map[int64]naivePane{}, since: map[int64][]naivePane{},
 			}
 			w.s.Grid, w.s.SplitBy = pick(rng, pane.Grid{minute}, pane.Grid{minute}, pane.DefaultGrid(), pane.Grid{7 * minute}), pick(rng, "", "service")
@@ -89,7 +91,23 @@ func (w *twin) putOld() {
 	w.put(ending(to, pick[int64](w.rng, minute, 7*minute, hour, hour)))
 }
 
+func (w *twin) putBlank(span pane.Span) {
+	before := w.st.Pin(w.s.Key).snapshot()
+	w.st.PutBlank(w.s, w.s.Grid.Snap(span))
+	for _, t := range w.s.Grid.Times(span) {
+		if len(w.panes[t]) > 0 {
+			require.Greater(w.t, w.st.Revision(w.s.Key, ending(t, 1)), before.revision(ending(t, 1)))
+		}
+		w.panes[t], w.since[t] = naivePane{}, append(w.since[t], naivePane{})
+		delete(w.vouched, t)
+	}
+}
+
 func (w *twin) put(span pane.Span) {
+	if w.blanks && w.rng.IntN(2) == 0 {
+		w.putBlank(span)
+		return
+	}
 	times := w.s.Grid.Times(span)
 	if len(times) > 100 && w.groups > 100 {
 		times = times[:100]
