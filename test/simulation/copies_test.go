@@ -210,7 +210,7 @@ func TestARepairOvertakesACopy(t *testing.T) {
 		var onItsWay atomic.Bool
 		held := make(chan struct{})
 		s.meddle(func(m message) fate {
-			var request struct{ Wants []pull.Want }
+			var request struct{ Wants pull.Wants }
 			hasBurst := func(w pull.Want) bool { return w.Span.Has(s.bursts[0] - 60_000) }
 			if !m.is(exportMethod) || wire.Decoder.Unmarshal(m.body, &request) != nil || !slices.ContainsFunc(request.Wants, hasBurst) {
 				return fate{}

@@ -19,7 +19,7 @@ func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		var repairs atomic.Int64
 		s.meddle(func(m message) fate {
-			var request struct{ Wants []pull.Want }
+			var request struct{ Wants pull.Wants }
 			if (m.method == pull.AgentPanes.Name || m.method == pull.ShardPanes.Name) && wire.Decoder.Unmarshal(m.body, &request) == nil {
 				for _, want := range request.Wants {
 					if want.Span.To < time.Now().Add(-time.Minute).UnixMilli() {
