@@ -111,7 +111,7 @@ remote_write:
 	}
 }
 
-// vmagent starts with a zstd protocol of its own, and falls back to Remote Write when that is refused.
+// vmagent compresses Remote Write with zstd.
 func TestVMAgent(t *testing.T) {
 	long(t)
 	binary, address := peer(t, peers.VMAgent), freeAddress(t)
@@ -126,9 +126,9 @@ scrape_configs:
 	await(t, "a staleness marker", func() bool { return !present(t, c.Query[0], "retiring") })
 	requireServed(t, c, jobRate, settledPane(t, c, jobRate))
 
-	require.Contains(t, logged(), "Downgrading protocol")
+	require.NotContains(t, logged(), "Downgrading protocol")
 	for i, point := range c.Stored("jobs_total")[0].Values {
-		require.InDelta(t, 3*(i+1), point.V, 0, "every scrape is stored, also the one first sent with zstd")
+		require.InDelta(t, 3*(i+1), point.V, 0, "every scrape is stored")
 	}
 	requireZero(t, address, `vmagent_remotewrite_packets_dropped_total`)
 }

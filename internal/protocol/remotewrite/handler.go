@@ -6,14 +6,12 @@ import (
 	"errors"
 	"mime"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/relabel"
 	"golang.org/x/sync/semaphore"
@@ -26,8 +24,6 @@ import (
 const (
 	// maxWait is how long a request waits for room before it gets a 503.
 	maxWait = 10 * time.Second
-	// maxExpansion is above what Snappy can achieve: 64 bytes from 3.
-	maxExpansion = 24
 	// maxPooled keeps one large request from pinning its buffer.
 	maxPooled = 4 << 20
 )
@@ -155,13 +151,19 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 		w.Header().Set("Allow", http.MethodPost)
 		return failf(http.StatusMethodNotAllowed, "Remote Write uses POST")
 	}
-	v, err := negotiate(req.Header)
+	v, compression, err := negotiate(req.Header)
 	if err != nil {
+		w.Header().Set("Accept", protobufType+";proto="+v2.name+", "+protobufType+";proto="+v1.name)
+		w.Header().Set("Accept-Encoding", "snappy, zstd, gzip")
 		return err
 	}
 	// The node charges the body as it arrives, so its buffer must grow no sooner. One from the pool would be large already.
 	body := new(bytes.Buffer)
-	size, err := r.readBody(w, req, body)
+	err = r.readBody(w, req, body)
+	if err != nil {
+		return err
+	}
+	size, err := r.limits.decodedSize(body.Bytes(), compression, memory.HoldOf(req.Context()))
 	if err != nil {
 		return err
 	}
@@ -176,7 +178,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 			return errBusy
 		}
 		if room.hold(size) {
-			b, err = limits.decodeBody(body.Bytes(), size, v, room.hold)
+			b, err = limits.decodeBody(body.Bytes(), compression, size, v, room.hold)
 		}
 		switch {
 		case room.refusal != nil:
@@ -191,10 +193,9 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	return use(b)
 }
 
-// readBody returns the size that the body decompresses to.
-func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer) (int, error) {
+func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer) error {
 	if req.ContentLength > int64(r.limits.BodyBytes) {
-		return 0, tooLarge("bytes", r.limits.BodyBytes)
+		return tooLarge("bytes", r.limits.BodyBytes)
 	}
 	body.Grow(int(min(req.ContentLength, firstBytes)) + bytes.MinRead)
 	most := req.ContentLength
@@ -203,46 +204,49 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 	}
 	if err := readAll(body, http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes)), most, memory.HoldOf(req.Context())); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
-			return 0, tooLarge("bytes", r.limits.BodyBytes)
+			return tooLarge("bytes", r.limits.BodyBytes)
 		}
 		if errors.Is(err, memory.ErrShort) {
-			return 0, noRoom(err)
+			return noRoom(err)
 		}
-		return 0, failf(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
+		return failf(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
 	}
-	return r.limits.decodedSize(body.Bytes())
+	return nil
 }
 
-var errNotSnappy = failf(http.StatusBadRequest, "the body is not compressed in Snappy's block format")
-
-func (l Limits) decodeBody(body []byte, size int, v *version, hold func(int) bool) (*batch, error) {
+func (l Limits) decodeBody(body []byte, compression *encoding, size int, v *version, hold func(int) bool) (*batch, error) {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer recycle(buf)
 	buf.Grow(size)
-	message, err := snappy.Decode(buf.AvailableBuffer()[:size], body)
+	message, err := compression.expand(buf.AvailableBuffer()[:size], body)
 	if err != nil {
-		return nil, errNotSnappy
+		return nil, compression.malformed()
 	}
 	return decode(message, v, l, hold)
 }
 
+const protobufType = "application/x-protobuf"
+
 // negotiate takes missing headers to mean version 1.0, as Prometheus does.
-func negotiate(header http.Header) (*version, error) {
-	if encoding := header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
-		return nil, failf(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not supported: use snappy", encoding)
+func negotiate(header http.Header) (*version, *encoding, error) {
+	name := header.Get("Content-Encoding")
+	compression := encodings[strings.ToLower(name)]
+	if compression == nil {
+		return nil, nil, failf(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not supported: use snappy, zstd or gzip", name)
 	}
 	contentType := header.Get("Content-Type")
-	if contentType == "" || contentType == "application/x-protobuf" {
-		return v1, nil
+	if contentType == "" || contentType == protobufType {
+		return v1, compression, nil
 	}
 	media, parameters, err := mime.ParseMediaType(contentType)
-	if err == nil && media == "application/x-protobuf" {
-		if slices.Contains([]string{"", v1.name}, parameters["proto"]) {
-			return v1, nil
-		}
-		if parameters["proto"] == v2.name {
-			return v2, nil
-		}
+	v := versions[parameters["proto"]]
+	delete(parameters, "proto")
+	delete(parameters, "charset") // Some HTTP libraries add it to every type.
+	// Senders of version 1.0 have always been allowed other parameters.
+	if err != nil || media != protobufType || v == nil || v == v2 && len(parameters) > 0 {
+		return nil, nil, failf(http.StatusUnsupportedMediaType, "Content-Type %.200q is not supported: use %s with proto=%s or proto=%s", contentType, protobufType, v1.name, v2.name)
 	}
-	return nil, failf(http.StatusUnsupportedMediaType, "Content-Type %.200q is not supported: use application/x-protobuf with proto=%s or proto=%s", contentType, v1.name, v2.name)
+	return v, compression, nil
 }
+
+var versions = map[string]*version{"": v1, v1.name: v1, v2.name: v2}

@@ -232,7 +232,7 @@ func TestWholeRequestsRefused(t *testing.T) {
 	}{
 		"JSON":                 {contentType: "application/json", body: one, status: 415},
 		"unknown message":      {contentType: typeV1 + ";proto=v3", body: one, status: 415},
-		"gzip":                 {contentType: typeV1, body: one, headers: []string{"Content-Encoding", "gzip"}, status: 415},
+		"brotli":               {contentType: typeV1, body: one, headers: []string{"Content-Encoding", "br"}, status: 415},
 		"2.0 labelled 1.0":     {contentType: typeV1, body: other, status: 400},
 		"1.0 labelled 2.0":     {contentType: typeV2, body: one, status: 400},
 		"not compressed":       {contentType: typeV1, body: []byte("plain text"), status: 400},

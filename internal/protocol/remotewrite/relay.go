@@ -4,8 +4,6 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/klauspost/compress/snappy"
-
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -18,7 +16,7 @@ type Relayed struct{ batch *batch }
 // allocates. It fails with memory.ErrShort, wire.TooLarge or wire.Invalid.
 func DecodeRelayed(body []byte, charged *memory.Share) (Relayed, error) {
 	limits := Limits{}.withDefaults().widened()
-	size, err := limits.decodedSize(body)
+	size, err := limits.decodedSize(body, snappyBlocks, nil)
 	if err != nil {
 		return Relayed{}, asCallError(err)
 	}
@@ -26,7 +24,7 @@ func DecodeRelayed(body []byte, charged *memory.Share) (Relayed, error) {
 		return Relayed{}, err
 	}
 	var short error
-	b, err := limits.decodeBody(body, size, v1, func(bytes int) bool {
+	b, err := limits.decodeBody(body, snappyBlocks, size, v1, func(bytes int) bool {
 		const step = 64 << 10 // The account has one lock, which must not be taken for each series.
 		short = charged.Cover(int64(size + bytes + step - bytes%step))
 		return short == nil
@@ -91,13 +89,15 @@ func (l Limits) widened() Limits {
 }
 
 // decodedSize returns the size that a body decompresses to.
-func (l Limits) decodedSize(body []byte) (int, error) {
-	size, err := snappy.DecodedLen(body)
+func (l Limits) decodedSize(body []byte, compression *encoding, hold *memory.Hold) (int, error) {
+	size, err := compression.measure(body, l.DecodedBytes, hold)
 	switch {
-	case err == nil && size > l.DecodedBytes:
+	case errors.Is(err, memory.ErrShort):
+		return 0, noRoom(err)
+	case err != nil:
+		return 0, compression.malformed()
+	case size > l.DecodedBytes:
 		return 0, tooLarge("bytes once decompressed", l.DecodedBytes)
-	case err != nil || size > maxExpansion*len(body):
-		return 0, errNotSnappy
 	}
 	return size, nil
 }
