@@ -104,11 +104,13 @@ func (e *Answerer) Fallbacks() []Fallback {
 
 // plannedSince reports whether a newer plan than the one that f met would have served it.
 func (e *Answerer) plannedSince(f Fallback) bool {
-	if numberOf(e.serving()[0]) == f.generation {
-		return false
-	}
-	b, err := e.generationOf(e.summaries.Active()).bind(f.Query, f.asked, f.Last.UnixMilli())
-	return err == nil && !b.Raw
+	return slices.ContainsFunc(e.rollouts().active(), func(p *plan.Plan) bool {
+		if p.Generation == f.generation {
+			return false
+		}
+		b, err := e.generationOf(p).bind(f.Query, f.asked, f.Last.UnixMilli())
+		return err == nil && !b.Raw
+	})
 }
 
 // numberOf returns the generation of a plan, or 0 for none.

@@ -19,7 +19,7 @@ type Handover interface {
 // recentlyWhole is how far back even such a generation has every pane, in milliseconds.
 const recentlyWhole = 2 * 60_000
 
-// serving returns the active generation and the outgoing one. Either may be nil.
+// serving returns the large plan's active generation and its outgoing one. Either may be nil.
 func (e *Answerer) serving() (plans [2]*plan.Plan) {
 	if e.summaries == nil {
 		return plans
@@ -31,11 +31,10 @@ func (e *Answerer) serving() (plans [2]*plan.Plan) {
 	return plans
 }
 
-// tryGenerations fills in the answer from one generation. During a handover, what needs more than the coarse steps
+// tryGenerations fills in the answer from one generation of a track. During a handover, what needs more than the coarse steps
 // goes to the outgoing one first. The choice depends on the request alone, so a holder that it is forwarded to makes the same.
-func (r *request) tryGenerations(ctx context.Context) error {
-	r.tried = r.serving()
-	first, second := r.tried[0], r.tried[1]
+func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error {
+	first, second := plans[0], plans[1]
 	if second == nil {
 		return r.tryGeneration(ctx, first)
 	}

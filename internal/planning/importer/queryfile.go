@@ -18,7 +18,7 @@ var (
 	fileKeys  = []string{"queries", "variables", "version"}
 	queryKeys = []string{
 		"name", "expr", "steps", "error", "history", "filters", "groups", "groups_per_agent",
-		"windows", "any_window", "scrape_interval", "variables",
+		"windows", "any_window", "scrape_interval", "variables", expandedKey,
 	}
 )
 
@@ -78,6 +78,9 @@ func (r *reader) readQuery(item value, shared variables) (plan.Query, error) {
 		return q, item.get("expr").errorf(`put quotes around an expr that starts with "{"`)
 	case q.Name == "" || q.Expr == "":
 		return q, item.errorf(`a query needs a "name" and an "expr"`)
+	}
+	if !item.get(expandedKey).isNull() {
+		return readExpanded(q, item, len(r.Queries))
 	}
 	t := timing{scrape: r.options.ScrapeInterval.Milliseconds()}
 	for _, e := range item.entries() {

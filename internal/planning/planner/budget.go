@@ -127,8 +127,9 @@ func roomOf(t *Topology, running *plan.Plan) room {
 	}
 	r := room{of: [len(tiers)]usage{free(agents, t.Agents), free(aggregators, t.Aggregators)}}
 	r.of[agents][cores] = max(r.of[agents][cores], t.AgentCores)
+	r.of[agents], r.of[aggregators] = t.Taken.leftOf(agents, r.of[agents]), t.Taken.leftOf(aggregators, r.of[aggregators])
 	for _, e := range t.Engines {
-		u := EngineBeside(e, running).Room
+		u := t.Taken.leftOf(engines, EngineBeside(e, running).Room)
 		r.engines = append(r.engines, u)
 		r.of[engines].Add(u, 1)
 	}

@@ -134,11 +134,17 @@ func readBy(demands []*demand) (read []*candidate) {
 	return read
 }
 
-// shares returns the largest part that c takes of any budget, and the sum of its parts of those that are short.
-func (s *search) shares(c *candidate) (most, ofShort float64) {
+// takes returns what c takes of each tier, with all its copies.
+func (s *search) takes(c *candidate) [len(tiers)]usage {
 	takes := c.load.of
 	takes[agents][disk] = keptAlone(c)
 	takes[engines].Add(c.load.of[engines], s.model.copies-1)
+	return takes
+}
+
+// shares returns the largest part that c takes of any budget, and the sum of its parts of those that are short.
+func (s *search) shares(c *candidate) (most, ofShort float64) {
+	takes := s.takes(c)
 	for tier := range tiers {
 		for r := range resources {
 			share := takes[tier][r] / max(s.room.of[tier][r], epsilon)

@@ -34,8 +34,7 @@ func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport,
 		}
 		saved = err == nil
 		pause := pollEvery
-		c := f.Catalog()
-		if c.Generation(plan.Staged) != 0 || c.Partial() != 0 || f.Ready() != nil {
+		if f.Catalog().Building() || f.Ready() != nil {
 			pause = rolloutPollEvery
 		}
 		if !await.SleepUnless(ctx, pause, f.nudge) {

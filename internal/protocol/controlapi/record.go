@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
@@ -21,19 +24,22 @@ const headerBytes = 1 + 8
 // ErrDamaged means that a record is not one that a controller wrote.
 var ErrDamaged = errors.New("the record is damaged")
 
-// Rollout is a digest of the generations in use. Each record states the one that it leads to, so a node that reaches
+// Rollout is a digest of the installs and the generations in use. Each record states the one that it leads to, so a node that reaches
 // no controller can tell from the last record whether it has missed an install.
 type Rollout uint64
 
 // RolloutOf returns the rollout of a catalog.
 func RolloutOf(c *plan.Catalog) Rollout {
-	active, _ := c.Numbered(c.Generation(plan.Active))
-	staged, _ := c.Numbered(c.Generation(plan.Staged))
-	var fields []byte
-	for _, field := range [...]uint64{active.ID, staged.ID, c.Partial(), c.Restage} {
-		fields = binary.BigEndian.AppendUint64(fields, field)
+	digest := xxhash.New()
+	write := func(fields ...uint64) { _ = binary.Write(digest, binary.BigEndian, fields) } // A digest never fails.
+	write(c.Restage, c.Installs, c.Unserved)
+	for _, track := range plan.Tracks {
+		r := c.Rollout(track)
+		active, _ := c.Numbered(r.Active)
+		staged, _ := c.Numbered(r.Staged)
+		write(active.ID, staged.ID, r.Partial)
 	}
-	return Rollout(xxhash.Sum64(fields))
+	return Rollout(digest.Sum64())
 }
 
 // SealRecord returns a record or a snapshot as the log stores it.
@@ -53,4 +59,36 @@ func OpenRecord(record []byte) (rollout Rollout, body []byte, _ error) {
 		return 0, nil, fmt.Errorf("the record has format %d, and this release reads format %d; upgrade this node", record[0], Format)
 	}
 	return Rollout(binary.BigEndian.Uint64(record[1:])), record[headerBytes:end], nil
+}
+
+var (
+	// Sorted maps make equal values encode equally. The options are valid.
+	encoder, _ = cbor.CoreDetEncOptions().EncMode()
+	// A committed record that cannot be read would stop every controller at each start, so decoder takes all that encoder writes.
+	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Encode returns a value as the catalog's log stores it. Equal values give equal bytes.
+func Encode(value any) ([]byte, error) {
+	body, err := encoder.Marshal(value)
+	return snappy.Encode(nil, body), err
+}
+
+// Decode returns what Encode was given.
+func Decode[T any](data []byte) (*T, error) {
+	const mostExpansion = 32 // Snappy cannot reach it.
+	size, err := snappy.DecodedLen(data)
+	if err != nil || size > mostExpansion*len(data) {
+		return nil, ErrDamaged
+	}
+	body, err := snappy.Decode(nil, data)
+	if err != nil {
+		return nil, ErrDamaged
+	}
+	value := new(T)
+	err = decoder.Unmarshal(body, value)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return value, nil
 }

@@ -87,8 +87,10 @@ func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request pull
 // prepare is the first phase of an install. It returns a node's veto, or else a note on those that were not heard.
 func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *plan.Plan) (veto string, notes []string) {
 	request := pull.PrepareRequest{Plan: p, DryRun: true}
-	if active := catalog.Generation(plan.Active); active != 0 {
-		request.Keep = []uint64{active}
+	for _, g := range catalog.Generations {
+		if g.State == plan.Active {
+			request.Keep = append(request.Keep, g.Number)
+		}
 	}
 	shardsOf := byAggregator(catalog.Shards, 0)
 	for _, n := range catalog.Nodes {

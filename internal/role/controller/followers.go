@@ -101,14 +101,14 @@ func (c *controller) plan(ctx context.Context, r controlapi.PlanRequest) (*plan.
 	return state.Installed(r.Generation).Plan, nil
 }
 
-func (c *controller) queries(ctx context.Context, r controlapi.PlanRequest) (controlapi.Kept, error) {
-	state, err := c.stateWith(ctx, r)
+func (c *controller) queries(ctx context.Context, ids []uint64) ([]controlapi.Kept, error) {
+	state, err := c.replica.read(ctx)
 	if err != nil {
-		return controlapi.Kept{}, err
+		return nil, err
 	}
-	return state.Kept(r.Generation)
+	return state.Kept(ids)
 }
 
-func (c *controller) takeBack(ctx context.Context, kept controlapi.Kept) (wire.Empty, error) {
+func (c *controller) takeBack(ctx context.Context, kept []controlapi.Kept) (wire.Empty, error) {
 	return wire.Empty{}, c.change(ctx, func(ch *rules.Change) error { return ch.TakeBack(kept) })
 }

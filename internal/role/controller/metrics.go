@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 )
 
@@ -33,8 +34,8 @@ func (c *controller) registerMetrics() {
 	}
 	gauge("leader", "Whether this controller leads.", func(s *rules.State) float64 { return count(s.Leader() == c.self && c.replica.trouble() == nil) })
 	gauge("serving", "Whether this controller has the catalog, and reaches its log.", func(*rules.State) float64 { return count(c.ready() == nil) })
-	gauge("active_generation", "The active generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis().Active) })
-	gauge("staged_generation", "The staged generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis().Staged) })
+	gauge("active_generation", "The large plan's active generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis(plan.Large).Active) })
+	gauge("staged_generation", "The large plan's staged generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis(plan.Large).Staged) })
 	gauge("nodes_down", "Aggregators and engines that are not heard from.", func(s *rules.State) (down float64) {
 		for _, n := range s.Catalog().Nodes {
 			down += count(n.Down)

@@ -36,7 +36,9 @@ func (c *controller) watchNodes(ctx context.Context) {
 			silent = silentNodes(state.Catalog(), c.reports.within(rules.DownAfter))
 		}
 		c.warn(ctx, "Cannot record which nodes are up", c.recordNodes(ctx, back.admit(state, c.reports.within(recent)), silent))
-		c.warn(ctx, "Cannot advance the rollout", c.advanceRollout(ctx))
+		for _, track := range plan.Tracks {
+			c.warn(ctx, "Cannot advance the rollout", c.advanceRollout(ctx, track))
+		}
 	}
 }
 
@@ -66,9 +68,9 @@ func (c *controller) recordNodes(ctx context.Context, heard []plan.Node, silent 
 	})
 }
 
-func (c *controller) advanceRollout(ctx context.Context) error {
+func (c *controller) advanceRollout(ctx context.Context, track plan.Track) error {
 	stepOf := func(s *rules.State) func(*rules.Change) {
-		return rules.Step(s.Catalog(), func(number uint64) rules.Assessment {
+		return rules.Step(s.Catalog().Rollout(track), func(number uint64) rules.Assessment {
 			return rules.Assess(s.Installed(number).Plan, s.Catalog(), c.reports.within(recent))
 		})
 	}
@@ -76,7 +78,8 @@ func (c *controller) advanceRollout(ctx context.Context) error {
 	if stepOf(state) == nil {
 		return nil
 	}
-	c.log.Info("Advancing the rollout", "staged", state.Basis().Staged, "partial", state.Catalog().Partial())
+	rollout := state.Catalog().Rollout(track)
+	c.log.Info("Advancing the rollout", "staged", rollout.Staged, "partial", rollout.Partial)
 	return c.changeAsLeader(ctx, func(ch *rules.Change) {
 		step := stepOf(ch.State) // A number may stand for another plan by now.
 		if step != nil {

@@ -81,7 +81,7 @@ func (c *controller) report(_ context.Context, r controlapi.NodeReport) (control
 		return controlapi.ReportReply{}, err
 	}
 	c.reports.add(&r)
-	rollingOut := state.Basis().Staged != 0 || state.Catalog().Partial() != 0
+	rollingOut := state.Catalog().Building()
 	if !state.Knows(r.Node) || rollingOut && r.Node.Tier == plan.Engine {
 		c.reported.Send()
 	}

@@ -15,7 +15,7 @@ import (
 // in the catalog have, or after longestRollCall.
 const rollCall, longestRollCall = 3 * time.Second, rules.DownAfter + 5*time.Second
 
-// restageWhenNeeded is the duty that gives the queries of a void generation a new one, after a gap or an upgrade.
+// restageWhenNeeded is the duty that gives the installed queries a new generation, after a gap or an upgrade.
 func (c *controller) restageWhenNeeded(ctx context.Context) {
 	var (
 		gap     string
@@ -25,6 +25,7 @@ func (c *controller) restageWhenNeeded(ctx context.Context) {
 		state, leads := c.leading()
 		catalog := state.Catalog()
 		if !leads || catalog.Restage == 0 || catalog.Gap != gap || !canServe(catalog) {
+			c.planFailures.clear("restage")
 			gap, waiting = catalog.Gap, vigil{}
 			continue
 		}
@@ -33,10 +34,10 @@ func (c *controller) restageWhenNeeded(ctx context.Context) {
 			continue
 		}
 		reason := fmt.Sprintf("generation %d is void", catalog.Restage)
-		err := guard.Run(func() error { return c.replan(ctx, state.Installed(catalog.Restage), reason, nil, nil) })
+		err := guard.Run(func() error { return c.fold(ctx, state, reason) })
 		if err != nil && !errors.Is(err, rules.ErrOvertaken) {
 			c.warn(ctx, "Cannot stage the queries again", err)
-			c.replanFailure.Store(new(fmt.Sprintf("%s, and no new plan could be staged: %v", reason, err)))
+			c.planFailures.note("restage", reason, err)
 		}
 		waiting = vigil{}
 	}

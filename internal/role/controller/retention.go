@@ -28,7 +28,7 @@ func beyondRetention(p *plan.Plan, retention int64) string {
 
 // describeForgotten adds to a status why the active plan serves less than its history. Engines count what is left as whole.
 func describeForgotten(status *admin.Status, s *rules.State, forgottenBefore int64) {
-	active, catalog := s.Installed(s.Basis().Active), s.Catalog()
+	active, catalog := s.Installed(s.Basis(plan.Large).Active), s.Catalog()
 	if active == nil {
 		return
 	}

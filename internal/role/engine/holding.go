@@ -120,7 +120,7 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 		missing -= lacking.Intersect(l.coarse).Length() / 6
 		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), func(s pane.Span) bool { return pane.Grid{pane.CoarseStep}.Floor(s.To) >= s.From })
 	}
-	h.Ready = h.whole || h.coarse && c.follower.Catalog().Partial() == l.summary.Key.Generation
+	h.Ready = h.whole || h.coarse && c.listed(l.summary.Key.Generation).Partial
 	if c.completed > 0 {
 		progress = 1 - float64(missing)/float64(max(1, needed.To-needed.From+1))
 	}

@@ -31,18 +31,23 @@ func (c Client) Check(ctx context.Context, r PlanRequest) (Planned, error) {
 	return send[Planned](ctx, c, "plan/check", r)
 }
 
-// Install stages a new generation if the plan fits.
+// Install replaces an owner's queries, if they fit.
 func (c Client) Install(ctx context.Context, r PlanRequest) (Planned, error) {
 	r.Queries = append([]plan.Query{}, r.Queries...)
 	return send[Planned](ctx, c, "plan/install", r)
 }
 
-// Rollback stages a new generation with an earlier one's queries.
+// Rollback installs an owner's earlier queries again.
 func (c Client) Rollback(ctx context.Context, r RollbackRequest) (Planned, error) {
 	return send[Planned](ctx, c, "plan/rollback", r)
 }
 
-// Abort gives up the staged generation.
+// Export returns what an owner has installed, or all owners if the name is empty.
+func (c Client) Export(ctx context.Context, owner string) (Exported, error) {
+	return call[Exported](ctx, c, http.MethodGet, "plan/export?"+url.Values{"owner": {owner}}.Encode(), nil)
+}
+
+// Abort takes back an owner's installs that are not active yet.
 func (c Client) Abort(ctx context.Context, r AbortRequest) (Aborted, error) {
 	return send[Aborted](ctx, c, "plan/abort", r)
 }

@@ -65,6 +65,9 @@ func Register(mux *http.ServeMux, c *controlapi.Client) {
 	mux.HandleFunc("GET "+Prefix+"plan", func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, c, PlansMethod, wire.Empty{})
 	})
+	mux.HandleFunc("GET "+Prefix+"plan/export", func(w http.ResponseWriter, r *http.Request) {
+		forward(w, r, c, ExportMethod, r.URL.Query().Get("owner"))
+	})
 	mux.HandleFunc("GET "+Prefix+"fleet", func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
 		offset, err1 := strconv.Atoi(cmp.Or(query.Get("offset"), "0"))

@@ -2,6 +2,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,16 +17,12 @@ import (
 type State struct {
 	head head
 	// generations has a record for each generation of the catalog.
-	generations map[uint64]stored
+	generations records[Installed]
+	// installs has a record for each install that an owner or a generation names, by its ID.
+	installs records[Wanted]
 	// position is that of the last record, published that of the last to change the catalog, and beat that of the leader's last.
 	position, published, beat objectlog.Position
 	applied                   Tail
-}
-
-// stored is a generation's record, beside its bytes in the log.
-type stored struct {
-	*Installed
-	encoded []byte
 }
 
 // Tail measures some records.
@@ -59,12 +56,12 @@ func (s *State) draft() *Change {
 	copied := *s
 	catalog := &copied.head.Catalog
 	catalog.Generations = slices.Clone(catalog.Generations)
+	catalog.Owners = slices.Clone(catalog.Owners)
 	catalog.Placements = slices.Clone(catalog.Placements)
 	catalog.Shards = slices.Clone(catalog.Shards)
 	catalog.Nodes = slices.Clone(catalog.Nodes)
 	catalog.Removed = maps.Clone(catalog.Removed)
-	copied.generations = map[uint64]stored{}
-	maps.Copy(copied.generations, s.generations)
+	copied.generations, copied.installs = s.generations.clone(), s.installs.clone()
 	return &Change{State: &copied}
 }
 
@@ -95,37 +92,35 @@ func (c *Change) apply(entry storeapi.CatalogRecord) error {
 	if r.Head != nil {
 		c.head = *r.Head
 	}
-	for number, encoded := range r.Installed {
-		g, err := decode[Installed](encoded)
-		if err != nil {
-			return err
-		}
-		c.generations[number] = stored{g, encoded}
+	err = cmp.Or(c.generations.load(r.Installed), c.installs.load(r.Wanted))
+	if err != nil {
+		return err
 	}
-	return c.matchGenerations()
+	return c.matchRecords()
 }
 
-// matchGenerations drops the records of generations that have left the catalog, and checks that the others have one.
-func (c *Change) matchGenerations() error {
-	maps.DeleteFunc(c.generations, func(number uint64, _ stored) bool {
-		_, listed := c.Catalog().Numbered(number)
-		return !listed
-	})
+// matchRecords checks that each generation and owner of the catalog has its record, and drops those that nothing names.
+func (c *Change) matchRecords() error {
+	for _, o := range c.Catalog().Owners {
+		for _, id := range []uint64{o.Install.ID, o.Lost.ID} {
+			if id != 0 && c.installs[id].value == nil {
+				return fmt.Errorf("%w: an install of %q has no record", controlapi.ErrDamaged, o.Name)
+			}
+		}
+	}
 	for _, g := range c.Catalog().Generations {
 		installed := c.Installed(g.Number)
 		if installed == nil || installed.Plan == nil {
 			return fmt.Errorf("%w: generation %d has no plan", controlapi.ErrDamaged, g.Number)
 		}
 	}
+	c.dropUnnamed()
 	return nil
 }
 
 // Snapshot returns what can stand for all records up to s.Position.
 func (s *State) Snapshot() ([]byte, error) {
-	r := &record{ByLeader: true, Head: &s.head, PublishedAt: &s.published, Installed: map[uint64][]byte{}}
-	for number, g := range s.generations {
-		r.Installed[number] = g.encoded
-	}
+	r := &record{ByLeader: true, Head: &s.head, PublishedAt: &s.published, Installed: s.generations.changedSince(nil), Wanted: s.installs.changedSince(nil)}
 	return seal(controlapi.RolloutOf(s.Catalog()), r)
 }
 
@@ -151,4 +146,4 @@ func (s *State) Store() objectlog.StoreID { return s.head.Store }
 func (s *State) Leader() Leader { return s.head.Leader }
 
 // Installed returns the record of a generation in the catalog, or nil.
-func (s *State) Installed(generation uint64) *Installed { return s.generations[generation].Installed }
+func (s *State) Installed(generation uint64) *Installed { return s.generations[generation].value }

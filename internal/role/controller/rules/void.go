@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -16,32 +18,50 @@ const maxGeneration = 1 << 48
 // void applies a gap. The lost records may have retired or moved any generation, and nodes have then dropped its panes.
 func (c *Change) void(gap objectlog.Gap) {
 	catalog := &c.head.Catalog
-	basis := c.Basis()
-	catalog.Gap, catalog.Restage, catalog.Placements = gap.ID, basis.Wanted(), nil
-	c.setState(basis.Active, plan.Void)
-	c.setState(basis.Staged, plan.Void)
-	c.markPartial(0, 0)
+	catalog.Gap, catalog.Restage, catalog.Placements = gap.ID, c.Basis(plan.Large).Newest(), nil
+	for _, track := range plan.Tracks {
+		basis := c.Basis(track)
+		c.setState(basis.Active, plan.Void)
+		c.setState(basis.Staged, plan.Void)
+		c.markPartial(track, 0, 0)
+	}
+	c.review()
 	c.Resign()
 }
+
+// history changes whenever the catalog may have lost an install.
+func (s *State) history() string { return string(s.Position().Store) + "/" + s.Catalog().Gap }
 
 // carry applies an upgrade's record.
 func (c *Change) carry(old carried) error {
 	if len(c.Catalog().Generations) > 0 {
 		return nil
 	}
-	number := max(1, min(old.LastGeneration, maxGeneration))
-	err := c.addVoid(plan.Generation{Number: number, Reason: "installed before the upgrade", Installed: c.now}, old.Queries)
-	c.head.Catalog.Restage, c.published = number, c.position
-	return err
-}
-
-// addVoid lists a generation of which only the queries are known.
-func (c *Change) addVoid(g plan.Generation, queries []plan.Query) error {
-	err := c.put(&Installed{Plan: &plan.Plan{Generation: g.Number, ID: g.ID}, Intent: Intent{Queries: queries}})
+	position, err := controlapi.Encode(c.position)
 	if err != nil {
 		return err
 	}
-	g.State, g.Digest = plan.Void, digestOf(queries)
+	id := xxhash.Sum64(position) | 1 // All controllers must come to the same.
+	err = c.record(plan.DefaultOwner, id, NewWanted(controlapi.Owned{Queries: old.Queries}))
+	if err != nil {
+		return err
+	}
+	owner := c.Catalog().Owner(plan.DefaultOwner)
+	owner.Active = true
+	g := plan.Generation{Number: max(1, min(old.LastGeneration, maxGeneration)), Reason: "installed before the upgrade", Installed: c.now}
+	err = cmp.Or(c.setOwner(owner), c.addVoid(g, map[string]uint64{owner.Name: id}))
+	c.head.Catalog.Restage, c.published = g.Number, c.position
+	c.review()
+	return err
+}
+
+// addVoid lists a generation of which only some installs are known.
+func (c *Change) addVoid(g plan.Generation, installs map[string]uint64) error {
+	err := c.put(&Installed{Plan: &plan.Plan{Generation: g.Number, ID: g.ID}, Intent: Intent{Scope: Scope{Installs: installs}}})
+	if err != nil {
+		return err
+	}
+	g.State = plan.Void
 	catalog := &c.head.Catalog
 	catalog.Generations = append(catalog.Generations, g)
 	slices.SortFunc(catalog.Generations, func(a, b plan.Generation) int { return cmp.Compare(a.Number, b.Number) })
@@ -54,37 +74,65 @@ func (c *Change) NumberPast(number uint64) {
 	c.head.LastGeneration = max(c.head.LastGeneration, number)
 }
 
-// Kept returns the queries of a generation in the catalog, for an engine to keep.
-func (s *State) Kept(number uint64) (controlapi.Kept, error) {
-	g, _ := s.Catalog().Numbered(number)
-	queries, err := encode(s.Installed(number).Queries)
-	return controlapi.Kept{Generation: g, Queries: queries}, err
+// Kept returns those of some installs that are an owner's last or lost one, for an engine to keep.
+func (s *State) Kept(ids []uint64) (all []controlapi.Kept, _ error) {
+	newest, _ := s.Catalog().Numbered(s.head.LastGeneration)
+	for _, o := range s.Catalog().Owners {
+		for _, install := range []plan.Install{o.Install, o.Lost} {
+			if install.ID == 0 || !slices.Contains(ids, install.ID) {
+				continue
+			}
+			owned, err := controlapi.Encode(s.Wanted(install.ID).Owned)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, controlapi.Kept{Owner: o.Name, Install: install, Generation: cmp.Or(s.generationWith(o.Name, install.ID), newest), Owned: owned})
+		}
+	}
+	return all, nil
 }
 
-// TakeBack lists a generation that the log has lost, so that a rollback can return to it.
-// It does nothing if the catalog has it, has dropped it for its age, or wants the same summaries anyway.
-func (c *Change) TakeBack(kept controlapi.Kept) error {
-	queries, err := decode[[]plan.Query](kept.Queries)
-	if err != nil || kept.Generation.Number > maxGeneration {
-		return wire.Errorf(wire.Invalid, "the queries of generation %d cannot be read", kept.Generation.Number)
+// TakeBack lists the installs that the log has lost as a void generation, so that a rollback can return to them.
+func (c *Change) TakeBack(offered []controlapi.Kept) error {
+	var newest plan.Generation
+	installs := map[string]uint64{}
+	for _, kept := range offered {
+		owned, err := controlapi.Decode[controlapi.Owned](kept.Owned)
+		if err != nil || kept.Generation.Number > maxGeneration || kept.Install.ID == 0 || plan.CheckOwner(kept.Owner) != nil {
+			return wire.Errorf(wire.Invalid, "the queries of generation %d cannot be read", kept.Generation.Number)
+		}
+		owner, w := c.Catalog().Owner(kept.Owner), NewWanted(*owned)
+		if !c.misses(owner, kept.Install, &w) {
+			continue
+		}
+		owner.Lost, installs[owner.Name] = kept.Install, kept.Install.ID
+		_, err = c.installs.put(kept.Install.ID, &w)
+		err = cmp.Or(err, c.setOwner(owner))
+		if err != nil {
+			return err
+		}
+		if kept.Generation.Number >= newest.Number {
+			newest = kept.Generation
+		}
 	}
-	g := plan.Generation{Number: kept.Generation.Number, ID: kept.Generation.ID, Installed: kept.Generation.Installed}
-	listed := slices.ContainsFunc(c.Catalog().Generations, func(other plan.Generation) bool { return other.ID == g.ID })
-	if listed || g.Number <= c.head.Pruned || c.Installed(c.Basis().Wanted()).Serves(*queries) {
+	if len(installs) == 0 {
 		return nil
 	}
-	g.Reason = "lost by the raw store, and kept by an engine"
-	if c.Installed(g.Number) != nil { // The number has been used again.
-		g.Number = c.head.LastGeneration + 1
-	}
-	err = c.addVoid(g, *queries)
-	if err != nil {
-		return err
+	g := plan.Generation{Number: newest.Number, ID: newest.ID, Installed: newest.Installed, Reason: "lost by the raw store, and kept by an engine"}
+	if g.Number == 0 || c.Installed(g.Number) != nil { // The install had built nothing, or the number has been used again.
+		g.Number, g.ID = c.Next(), 0
 	}
 	c.head.Catalog.Lost = max(c.head.Catalog.Lost, g.Number)
-	c.prune()
-	return nil
+	return c.addVoid(g, installs)
 }
 
-// Lost returns a generation that the log had lost and an engine has handed back, or 0 if a user has installed any since.
+// misses reports whether an install came after all that the catalog has of its owner, and makes a difference.
+// One that the owner has made since the loss is later than any that was lost, whatever the clocks say.
+func (s *State) misses(owner plan.Owner, install plan.Install, w *Wanted) bool {
+	last := s.Wanted(owner.Install.ID)
+	later := last.History != s.history() && install.Time > max(owner.Install.Time, owner.Lost.Time)
+	return later && s.installs[install.ID].value == nil && !last.sameEffect(w)
+}
+
+// Lost returns a generation that the log had lost and an engine has handed back, or 0 if its owners have all installed since.
 func (s *State) Lost() uint64 { return s.head.Catalog.Lost }

@@ -1,0 +1,57 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const (
+	// drawnFor is how long a request stays in the list, in milliseconds. Several reports to the controller fall in that time.
+	drawnFor = 5000
+	// The list has up to mostDrawn unplanned queries, each of up to longestDrawn bytes.
+	mostDrawn, longestDrawn = 64, 2 << 10
+)
+
+// drawn has the last request of each query that was lately drawn, and that no installed plan has summaries for.
+type drawn struct {
+	mu      sync.Mutex
+	byQuery map[string]plan.Drawn
+}
+
+func (r *request) noteDrawn(took time.Duration) {
+	if !r.Draw || r.prepared == nil || len(r.Request.Query) > longestDrawn {
+		return
+	}
+	automatic := r.tried[0] != nil && r.tried == r.seen.auto && !r.prepared.Raw
+	if !automatic && (!r.prepared.Raw || r.prepared.Agents) {
+		return
+	}
+	needs := NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start)
+	r.drawn.mu.Lock()
+	defer r.drawn.mu.Unlock()
+	most := mostDrawn
+	if automatic { // A flood of others must not make it look unused.
+		most *= 2
+	}
+	if !needs.Servable || len(r.drawn.byQuery) >= most {
+		return
+	}
+	if r.drawn.byQuery == nil {
+		r.drawn.byQuery = map[string]plan.Drawn{}
+	}
+	r.drawn.byQuery[r.Request.Query] = plan.Drawn{Expr: r.Request.Query, Time: r.arrival, Seconds: took.Seconds(), Steps: needs.Steps, History: needs.History}
+}
+
+// Drawn returns the queries of the last seconds that were for drawing, and that no installed plan has summaries for.
+func (e *Answerer) Drawn() []plan.Drawn {
+	now := e.summaries.Now().UnixMilli()
+	e.drawn.mu.Lock()
+	defer e.drawn.mu.Unlock()
+	maps.DeleteFunc(e.drawn.byQuery, func(_ string, d plan.Drawn) bool { return max(now-d.Time, d.Time-now) > drawnFor })
+	return slices.SortedFunc(maps.Values(e.drawn.byQuery), func(a, b plan.Drawn) int { return cmp.Compare(a.Expr, b.Expr) })
+}

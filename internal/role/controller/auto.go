@@ -1,0 +1,175 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+const (
+	// A query is planned once it has been drawn in leastDraws different spans of drawSpan milliseconds, with no pause of over forgetAfter.
+	leastDraws, drawSpan, forgetAfter = 3, 10_000, 10 * time.Minute
+	// It leaves when it has not been drawn for unusedAfter. One that has no exact summary in the spare room is tried again after that too.
+	unusedAfter = time.Hour
+	// Each change builds all automatic queries again, so there are at most mostAuto, and changes are autoGap apart.
+	mostAuto, autoGap = 32, 20 * time.Second
+	// mostWatched bounds the queries whose draws are counted.
+	mostWatched = 4096
+)
+
+// habit is how one query has been drawn.
+type habit struct {
+	// Drawn has the last time, the longest history, the last step that was off the grid, and the sum of the seconds.
+	plan.Drawn
+	draws int
+	// seen is when it was last reported, and refused when it last found no place, by the leader's clock.
+	seen, refused time.Time
+}
+
+// habits are by expression.
+type habits map[string]*habit
+
+func (all habits) note(reports rules.Reports) {
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		for _, d := range reports[id].Drawn {
+			if all[d.Expr] == nil && len(all) < mostWatched {
+				all[d.Expr] = &habit{Drawn: plan.Drawn{Expr: d.Expr}}
+			}
+			h := all[d.Expr]
+			if h == nil || d.Time/drawSpan <= h.Time/drawSpan {
+				continue
+			}
+			h.draws, h.seen = h.draws+1, time.Now()
+			h.Time, h.Seconds, h.History = d.Time, h.Seconds+d.Seconds, max(h.History, d.History)
+			if len(d.Steps) > 0 {
+				h.Steps = d.Steps
+			}
+		}
+	}
+}
+
+// inUse returns those of the planned queries that are still drawn, and forgets the others that are not.
+func (all habits) inUse(planned []plan.Query) (used []plan.Query) {
+	isPlanned := map[string]bool{}
+	for _, q := range planned {
+		isPlanned[q.Expr] = true
+		if all[q.Expr] == nil { // This leader has only now begun to watch.
+			all[q.Expr] = &habit{Drawn: plan.Drawn{Expr: q.Expr}, seen: time.Now()}
+		}
+		if time.Since(all[q.Expr].seen) < unusedAfter {
+			used = append(used, q)
+		}
+	}
+	maps.DeleteFunc(all, func(expr string, h *habit) bool { return !isPlanned[expr] && time.Since(h.seen) > forgetAfter })
+	return used
+}
+
+// candidates returns the habits that should be tried beside some queries, the most time-consuming first.
+func (all habits) candidates(beside []plan.Query) (due []*habit) {
+	for expr, h := range all {
+		planned := slices.ContainsFunc(beside, func(q plan.Query) bool { return q.Expr == expr })
+		if !planned && h.draws >= leastDraws && time.Since(h.refused) > unusedAfter {
+			due = append(due, h)
+		}
+	}
+	slices.SortFunc(due, func(a, b *habit) int { return cmp.Or(cmp.Compare(b.Seconds, a.Seconds), cmp.Compare(a.Expr, b.Expr)) })
+	return due[:min(len(due), max(0, mostAuto-len(beside)))]
+}
+
+// query asks for exact answers, since nobody has agreed to others.
+func (h *habit) query() plan.Query {
+	const day, slack = 24 * time.Hour, time.Minute
+	q := plan.Query{Name: h.Expr, Expr: h.Expr, Error: new(0.0), GraphOnly: true}
+	if len(h.Steps) > 0 {
+		q.Forms = []plan.Form{{Expr: h.Expr, Steps: append(pane.DefaultGrid(), h.Steps...)}}
+	}
+	if history := time.Duration(h.History)*time.Millisecond - slack; history > day {
+		q.History = (history.Truncate(time.Hour) + time.Hour).Milliseconds()
+	}
+	return q
+}
+
+// planWhatIsDrawn is the duty that keeps the queries of the owner auto.
+func (c *controller) planWhatIsDrawn(ctx context.Context) {
+	all, changed := habits{}, time.Time{}
+	for await.Sleep(ctx, time.Second) {
+		state, leads := c.leading()
+		if !leads {
+			clear(all)
+			continue
+		}
+		all.note(c.reports.within(recent))
+		planned := autoQueries(state)
+		used := all.inUse(planned)
+		candidates := all.candidates(used)
+		var err error
+		switch {
+		case len(planned) > 0 && (len(used) == 0 || !state.Taken(plan.Auto, 0).Plus(state.Newest(plan.Auto).Use.All).Fit()):
+			err = c.changeAsLeader(ctx, func(ch *rules.Change) { ch.Vacate(plan.Auto) })
+		case len(candidates) == 0 && len(used) == len(planned):
+		case time.Since(changed) < autoGap, state.Catalog().Rollout(plan.Auto).Building(), state.Catalog().Restage != 0, !canServe(state.Catalog()):
+		default:
+			err = guard.Run(func() error { return c.stageAuto(ctx, used, candidates) })
+			changed = time.Now()
+		}
+		if !errors.Is(err, rules.ErrOvertaken) {
+			c.warn(ctx, "Cannot plan the queries that are drawn", err)
+		}
+	}
+}
+
+// stageAuto stages some queries with each candidate that leaves them all served from summaries.
+func (c *controller) stageAuto(ctx context.Context, queries []plan.Query, candidates []*habit) error {
+	err := c.planning[plan.Auto].Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.planning[plan.Auto].Leave()
+	// Each is measured and planned by itself: folded into one, copies would serve values that nobody draws.
+	measured := slices.Clone(queries)
+	for _, h := range candidates {
+		measured = append(measured, planner.Apart(h.query()))
+	}
+	g, err := c.groundwork(ctx, plan.Auto, measured)
+	if err != nil || len(g.notes) > 0 { // Room that only seems spare must not be taken.
+		return err
+	}
+	g.retention = cmp.Or(g.catalog.Retention, plan.DefaultRetention)
+	for _, h := range candidates {
+		more := append(slices.Clip(queries), planner.Apart(h.query()))
+		if g.servesAll(more) {
+			queries = more
+		} else {
+			h.refused = time.Now()
+		}
+	}
+	if len(queries) == 0 || g.newest.Serves(queries) {
+		return nil
+	}
+	d, err := c.draft(ctx, g, rules.Intent{Queries: queries})
+	if err != nil {
+		return err
+	}
+	if !d.Fits {
+		for _, h := range candidates {
+			h.refused = time.Now()
+		}
+	}
+	return c.stage(ctx, g, &d, rules.Cause{Reason: "drawn again and again", Owner: plan.AutoOwner})
+}
+
+func (g *groundwork) servesAll(queries []plan.Query) bool {
+	report, _ := g.plan(queries)
+	unserved := func(q planner.QueryReport) bool { return q.Served != planner.FromSummary }
+	return report.Fits && !slices.ContainsFunc(report.Queries, unserved) && beyondRetention(report.Plan, g.retention) == ""
+}

@@ -1,0 +1,101 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+)
+
+// export goes by the copy as it is while the store is down. It has the owner auto only if that is named.
+func (c *controller) export(ctx context.Context, name string) (admin.Exported, error) {
+	err := c.replica.fetch(ctx, 0, lookTimeout)
+	state := c.replica.current()
+	if err != nil && !isOwn(state) {
+		return nil, storeError(err)
+	}
+	if name == plan.AutoOwner {
+		return admin.Exported{{Owner: name, Owned: controlapi.Owned{Queries: autoQueries(state)}}}, nil
+	}
+	exported := admin.Exported{}
+	for _, o := range state.Catalog().Owners {
+		if name == "" || name == o.Name {
+			exported = append(exported, admin.ExportedOwner{Owner: o.Name, Owned: state.WantedBy(o.Name).Owned})
+		}
+	}
+	if name != "" && len(exported) == 0 {
+		return nil, wire.Errorf(wire.Invalid, "the owner %.150q has installed nothing; terrace status --json lists the owners", name)
+	}
+	return exported, nil
+}
+
+func autoQueries(state *rules.State) []plan.Query {
+	g := state.Newest(plan.Auto)
+	if g == nil {
+		return nil
+	}
+	return g.Queries
+}
+
+// changes says what an install has done, given a state that has it.
+func (a *attempt) changes(outcome admin.Planned, state *rules.State) *admin.Changes {
+	changes := &admin.Changes{Builds: outcome.Generation >= a.before.Next()}
+	staged, _ := state.Catalog().Numbered(a.before.Basis(plan.Large).Staged)
+	if staged.State == plan.Aborted {
+		changes.GivenUp = staged.Number
+	}
+	exprs := map[string]string{}
+	for _, q := range a.before.WantedBy(a.Owner).Queries {
+		exprs[q.Name] = q.Expr
+	}
+	for _, q := range a.Queries {
+		expr, had := exprs[q.Name]
+		if !had {
+			changes.Added = append(changes.Added, q.Name)
+		} else if expr != q.Expr {
+			changes.Rewritten = append(changes.Rewritten, q.Name)
+		}
+		delete(exprs, q.Name)
+	}
+	changes.Removed = slices.Sorted(maps.Keys(exprs))
+	return changes
+}
+
+// queriesOf counts those of a generation, which may have only its installs.
+func queriesOf(state *rules.State, g *rules.Installed) (count int) {
+	if len(g.Queries) > 0 {
+		return len(g.Queries)
+	}
+	for _, id := range g.Installs {
+		count += len(state.Wanted(id).Queries)
+	}
+	return count
+}
+
+// describeOwners adds the owners to a status, and the installs that were lost.
+func describeOwners(status *admin.Status, state *rules.State) {
+	var losers []string
+	lost := 0
+	for _, o := range state.Catalog().Owners {
+		status.Owners = append(status.Owners, admin.Owner{Owner: o, Queries: len(state.Wanted(o.Install.ID).Queries)})
+		if o.Lost.ID != 0 {
+			losers, lost = append(losers, o.Name), lost+len(state.Wanted(o.Lost.ID).Queries)
+		}
+	}
+	if auto := autoQueries(state); len(auto) > 0 {
+		status.Owners = append(status.Owners, admin.Owner{Owner: plan.Owner{Name: plan.AutoOwner, Active: state.Basis(plan.Auto).Staged == 0}, Queries: len(auto)})
+	}
+	status.LostGeneration = state.Lost()
+	if state.Lost() != 0 {
+		problem(status, "plan_lost", "To serve them again, run terrace plan rollback, with --owner for each. An owner's next install ends its part of this notice too.",
+			"the raw store has lost the install of generation %d, and an engine has kept its %s, of %s: %q",
+			state.Lost(), english.Plural(lost, "query", "queries"), english.Plural(len(losers), "owner", ""), losers[:min(len(losers), examples)])
+	}
+}

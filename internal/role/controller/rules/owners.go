@@ -1,0 +1,236 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	maxOwners = 2000
+	// maxWantedBytes bounds the installs that owners have, or can return to.
+	maxWantedBytes = keptBytes / 2
+)
+
+// NewWanted returns the record for an install of some queries.
+func NewWanted(owned controlapi.Owned) Wanted {
+	w := Wanted{Owned: owned}
+	for _, need := range planner.Needs(owned.Queries) {
+		w.Needs = append(w.Needs, Need{Digest: need})
+	}
+	return w
+}
+
+// SameNeeds reports whether two installs differ at most in the names and the order of their queries.
+func (w *Wanted) SameNeeds(o *Wanted) bool { return slices.Equal(w.digests(), o.digests()) }
+
+// sameEffect is SameNeeds for all that they hold.
+func (w *Wanted) sameEffect(o *Wanted) bool {
+	rest, others := w.Owned, o.Owned
+	rest.Queries, others.Queries = nil, nil
+	return w.SameNeeds(o) && encodeAlike(rest, others)
+}
+
+func (w *Wanted) digests() []planner.Need {
+	digests := make([]planner.Need, len(w.Needs))
+	for i, need := range w.Needs {
+		digests[i] = need.Digest
+	}
+	return sortedSet(digests)
+}
+
+func sortedSet(needs []planner.Need) []planner.Need {
+	slices.Sort(needs)
+	return slices.Compact(needs)
+}
+
+// Wanted returns the record of the install with an ID. It is empty if there is none.
+func (s *State) Wanted(id uint64) *Wanted { return cmp.Or(s.installs[id].value, &Wanted{}) }
+
+// WantedBy returns the record of an owner's last install.
+func (s *State) WantedBy(owner string) *Wanted { return s.Wanted(s.Catalog().Owner(owner).Install.ID) }
+
+// IsAlone reports whether no other owner has a query.
+func (s *State) IsAlone(owner string) bool {
+	return !slices.ContainsFunc(s.Catalog().Owners, func(o plan.Owner) bool { return o.Name != owner && len(s.Wanted(o.Install.ID).Queries) > 0 })
+}
+
+// Edit is an install that is about to be recorded.
+type Edit struct {
+	Owner string
+	// ID is random.
+	ID uint64
+	// Wanted is from NewWanted, with its Use and the Within of its needs.
+	Wanted
+	// Folds asks for a new generation of the large plan.
+	Folds bool
+}
+
+// Install replaces an owner's queries. One that changes nothing only ends the notice of a lost install.
+func (c *Change) Install(e Edit) error {
+	owner := c.Catalog().Owner(e.Owner)
+	last, w := c.Wanted(owner.Install.ID), e.Wanted
+	if !e.Folds && owner.Install.ID != 0 && encodeAlike(last.Owned, w.Owned) {
+		owner.Lost = plan.Install{}
+		return c.setOwner(owner)
+	}
+	w.Fold, w.Before = last.Fold, last.Before
+	if e.Folds {
+		w.Fold = c.Catalog().Installs + 1
+	}
+	if owner.Active {
+		w.Before = owner.Install.ID
+	}
+	w.Previous = w.Before
+	if c.Wanted(w.Before).sameEffect(&w) {
+		w.Previous = c.Wanted(w.Before).Previous
+	}
+	return c.record(e.Owner, e.ID, w)
+}
+
+// record makes w an owner's last install.
+func (c *Change) record(name string, id uint64, w Wanted) error {
+	last := c.Catalog().Owner(name).Install
+	c.head.Catalog.Installs++
+	install := plan.Install{Number: c.Catalog().Installs, ID: id, Time: max(c.now, last.Time+1)}
+	since := map[planner.Need]uint64{}
+	for _, need := range c.Wanted(last.ID).Needs {
+		since[need.Digest] = need.Since
+	}
+	w.Needs, w.History = slices.Clone(w.Needs), c.history()
+	for i := range w.Needs {
+		w.Needs[i].Since = cmp.Or(since[w.Needs[i].Digest], install.Number)
+	}
+	_, err := c.installs.put(id, &w)
+	if err != nil {
+		return err
+	}
+	err = c.setOwner(plan.Owner{Name: name, Install: install})
+	if err != nil {
+		return err
+	}
+	return c.checkTotals(c.Wanted(last.ID), &w)
+}
+
+// checkTotals lets an owner shrink whatever the others have.
+func (c *Change) checkTotals(last, w *Wanted) error {
+	var queries, bytes int
+	for _, o := range c.Catalog().Owners {
+		queries += len(c.Wanted(o.Install.ID).Queries)
+	}
+	for id := range c.ownersInstalls() {
+		bytes += len(c.installs[id].encoded)
+	}
+	switch {
+	case len(w.Queries) < len(last.Queries) && bytes <= maxWantedBytes+maxInstalledBytes:
+	case queries > planner.MaxQueries:
+		return wire.Errorf(wire.TooLarge, "all owners together would have %d queries; the limit, with all copies, is %d", queries, planner.MaxQueries)
+	case bytes > maxWantedBytes:
+		return wire.Errorf(wire.TooLarge, "all owners' queries, with those for a rollback, would take over %d MiB when compressed; install fewer", maxWantedBytes>>20)
+	}
+	return nil
+}
+
+// ownersInstalls returns the IDs of the installs that owners have, or can return to without naming a generation.
+func (s *State) ownersInstalls() map[uint64]bool {
+	ids := map[uint64]bool{}
+	for _, o := range s.Catalog().Owners {
+		w := s.Wanted(o.Install.ID)
+		for _, id := range [...]uint64{o.Install.ID, o.Lost.ID, w.Before, w.Previous, s.Wanted(w.Before).Previous} {
+			ids[id] = true
+		}
+	}
+	return ids
+}
+
+// setOwner makes room for a new owner, if it must, by forgetting one that has no queries.
+func (c *Change) setOwner(owner plan.Owner) error {
+	owners := slices.DeleteFunc(c.head.Catalog.Owners, func(o plan.Owner) bool { return o.Name == owner.Name })
+	if len(owners) >= maxOwners {
+		i := slices.IndexFunc(owners, func(o plan.Owner) bool { return o.Lost.ID == 0 && c.Wanted(o.Install.ID).sameEffect(&Wanted{}) })
+		if i < 0 {
+			return wire.Errorf(wire.TooLarge, "%d owners have queries, which is the limit; install an empty file for one that is no longer needed", maxOwners)
+		}
+		owners = slices.Delete(owners, i, i+1)
+	}
+	i, _ := slices.BinarySearchFunc(owners, owner, func(a, b plan.Owner) int { return cmp.Compare(a.Name, b.Name) })
+	c.head.Catalog.Owners = slices.Insert(owners, i, owner)
+	return nil
+}
+
+// RollbackTo returns what an owner had when a generation was planned. For generation 0, it returns the owner's lost install,
+// or else the last with other queries that became active.
+func (s *State) RollbackTo(name string, generation uint64) (_ *Wanted, reason string, _ error) {
+	owner := s.Catalog().Owner(name)
+	id := cmp.Or(owner.Lost.ID, s.Wanted(owner.Install.ID).Previous)
+	g := s.Installed(generation)
+	switch {
+	case generation == 0 && id == 0:
+		return nil, "", wire.Errorf(wire.Invalid, "the owner %q has had no other queries in an active generation; name a generation, or install", name)
+	case generation == 0:
+		generation = s.generationWith(name, id).Number
+	case g == nil:
+		return nil, "", wire.Errorf(wire.Invalid, "generation %d is not in the catalog; terrace status lists those that are", generation)
+	case g.Installs[name] == 0:
+		return nil, "", wire.Errorf(wire.Invalid, "generation %d has no install of the owner %q", generation, name)
+	default:
+		id = g.Installs[name]
+	}
+	if generation == 0 {
+		return s.Wanted(id), "rollback", nil
+	}
+	return s.Wanted(id), fmt.Sprintf("rollback to %d", generation), nil
+}
+
+// generationWith returns the newest that was planned while an install was its owner's last. It is zero if the catalog has none.
+func (s *State) generationWith(owner string, id uint64) plan.Generation {
+	for _, g := range slices.Backward(s.Catalog().Generations) {
+		if s.Installed(g.Number).Installs[owner] == id {
+			return g
+		}
+	}
+	return plan.Generation{}
+}
+
+// Abort takes back an owner's installs that are not active yet, by an install with the given ID. It returns the generation that
+// it gave up with them, or 0. An owner who is alone can also give up a generation that the controller has staged.
+func (c *Change) Abort(name string, id uint64) (aborted uint64, _ error) {
+	owner := c.Catalog().Owner(name)
+	staged, _ := c.Catalog().Numbered(c.Basis(plan.Large).Staged)
+	if owner.Active || owner.Install.ID == 0 {
+		if staged.Number == 0 || !c.IsAlone(name) {
+			return 0, wire.Errorf(wire.Invalid, "no generation is staged for the owner %q; to leave its active queries, roll back", name)
+		}
+		c.setState(staged.Number, plan.Aborted)
+		return staged.Number, nil
+	}
+	given := c.Wanted(owner.Install.ID)
+	back := *c.Wanted(given.Before)
+	back.Before = given.Before
+	err := c.record(name, id, back)
+	if err != nil {
+		return 0, err
+	}
+	if c.buildsInVain(plan.Small, given) {
+		aborted = c.Basis(plan.Small).Staged
+		c.setState(aborted, plan.Aborted)
+	}
+	// A fold that others wait for goes on, unless the install makes it much dearer.
+	dear := given.Use.Large != planner.Shares{} && c.buildsInVain(plan.Large, given)
+	if staged.Number != 0 && (staged.Owner == name || dear || c.IsAlone(name) && given.Fold > back.Fold) {
+		aborted = staged.Number
+		c.setState(aborted, plan.Aborted)
+	}
+	return aborted, nil
+}
+
+// buildsInVain reports whether a track's staged generation has a query of an install that no owner wants any more.
+func (s *State) buildsInVain(track plan.Track, given *Wanted) bool {
+	staged, wanted := s.Installed(s.Basis(track).Staged), s.wantedNeeds()
+	return staged != nil && slices.ContainsFunc(given.Needs, func(n Need) bool { return contains(staged.Needs, n.Digest) && !contains(wanted, n.Digest) })
+}

@@ -1,0 +1,56 @@
+package engine
+
+import (
+	"iter"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// Rollout implements query.Tracked.
+func (e *Engine) Rollout(track plan.Track) [2]*plan.Plan {
+	state := e.follower.State()
+	rollout := state.Catalog.Rollout(track)
+	return [...]*plan.Plan{state.Plans[rollout.Active], state.Plans[rollout.Outgoing]}
+}
+
+// installedTracks are those with the queries that users have installed.
+var installedTracks = [...]plan.Track{plan.Large, plan.Small}
+
+// installed returns the active generations of those tracks.
+func (e *Engine) installed() (plans []*plan.Plan) {
+	for _, track := range installedTracks {
+		if active := e.Rollout(track)[0]; active != nil {
+			plans = append(plans, active)
+		}
+	}
+	return plans
+}
+
+// installedUnits yields what engines hold of those generations.
+func (e *Engine) installedUnits() iter.Seq[*plan.Summary] {
+	return func(yield func(*plan.Summary) bool) {
+		for _, p := range e.installed() {
+			for s := range p.Held() {
+				if !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// serving returns the plan of a generation that is active or outgoing, or nil.
+func (e *Engine) serving(generation uint64) *plan.Plan {
+	state := e.follower.State()
+	g, _ := state.Catalog.Numbered(generation)
+	if g.State == plan.Staged {
+		return nil
+	}
+	return state.Plans[generation]
+}
+
+// listed returns the catalog's record of a generation, which is zero if it has none.
+func (c *collector) listed(generation uint64) plan.Generation {
+	g, _ := c.follower.Catalog().Numbered(generation)
+	return g
+}
