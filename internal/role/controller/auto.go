@@ -78,7 +78,7 @@ func (all habits) inUse(planned []plan.Query) (used []plan.Query) {
 func (all habits) candidates(beside []plan.Query) (due []*habit) {
 	for expr, h := range all {
 		planned := slices.ContainsFunc(beside, func(q plan.Query) bool { return q.Expr == expr })
-		if !planned && h.draws >= leastDraws && time.Since(h.refused) > unusedAfter {
+		if !planned && h.draws >= leastDraws && time.Since(h.seen) < forgetAfter && time.Since(h.refused) > unusedAfter {
 			due = append(due, h)
 		}
 	}

@@ -141,7 +141,7 @@ func TestAPlanOfAnEarlierReleaseIsMadeAgainOnceTheClusterIsUp(t *testing.T) {
 		earlier := *c.state().Installed(1)
 		earlier.Plan = new(*earlier.Plan)
 		earlier.Plan.Version--
-		c.appendRecord(c.state().Propose(0, 0, func(ch *rules.Change) error { return ch.Keep(ch.Basis(), &earlier) }))
+		c.appendRecord(c.state().Propose(0, 0, func(ch *rules.Change) error { return ch.Keep(ch.Basis(plan.Large), &earlier) }))
 
 		c.start(replicas...)
 		time.Sleep(time.Minute)

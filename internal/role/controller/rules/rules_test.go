@@ -51,18 +51,38 @@ func (w *world) gap() {
 }
 
 func (w *world) next(metric string) *Installed {
-	p := &plan.Plan{Generation: w.Basis().Last + 1, ID: uint64(len(w.records) + 1000)}
-	return &Installed{Plan: p, Intent: Intent{Queries: []plan.Query{{Name: metric, Expr: "sum(" + metric + ")"}}}}
+	p := &plan.Plan{Generation: w.Next(), ID: uint64(len(w.records) + 1000)}
+	return &Installed{Plan: p, Intent: Intent{Queries: summing(metric).Queries}}
+}
+
+func summing(metrics ...string) (owned controlapi.Owned) {
+	for _, metric := range metrics {
+		owned.Queries = append(owned.Queries, plan.Query{Name: metric, Expr: "sum(" + metric + ")"})
+	}
+	return owned
+}
+
+func (w *world) install(owner string, metrics ...string) {
+	w.do(func(c *Change) {
+		require.NoError(w.t, c.Install(Edit{Owner: owner, ID: uint64(len(w.records) + 1), Wanted: NewWanted(summing(metrics...))}))
+	})
+}
+
+func (w *world) stageIntent(track plan.Track, intent Intent) {
+	g := w.next("")
+	g.Intent = intent
+	w.do(func(c *Change) { require.NoError(w.t, c.Stage(c.Basis(track), g, Cause{})) })
 }
 
 func (w *world) stage(metric string) {
-	w.do(func(c *Change) { require.NoError(w.t, c.Stage(c.Basis(), w.next(metric), "")) })
+	w.install(plan.DefaultOwner, metric)
+	w.stageIntent(plan.Large, w.Intent())
 }
 
-func (w *world) activate() { w.do(func(c *Change) { c.Activate(c.Basis().Staged) }) }
+func (w *world) activate() { w.do(func(c *Change) { c.Activate(c.Basis(plan.Large).Staged) }) }
 
-func (w *world) kept() controlapi.Kept {
-	kept, err := w.Kept(w.Basis().Wanted())
+func (w *world) kept() []controlapi.Kept {
+	kept, err := w.Kept([]uint64{w.Catalog().Owner(plan.DefaultOwner).Install.ID})
 	require.NoError(w.t, err)
 	return kept
 }
@@ -74,16 +94,20 @@ func TestAGapVoidsEveryGenerationInUseAndKeepsTheNewestQueries(t *testing.T) {
 	w.stage("b")
 	w.activate()
 	w.stage("c")
-	admitted := w.Basis()
+	w.stageIntent(plan.Small, w.Intent())
+	admitted := w.Basis(plan.Large)
 	for range 2 {
 		w.gap()
-		require.Equal(t, Basis{Last: 3, Restage: 3}, w.Basis())
-		require.Zero(t, w.Catalog().InUse())
-		require.Zero(t, w.Catalog().Partial())
+		require.Equal(t, Basis{Restage: 3, Gap: w.Catalog().Gap}, w.Basis(plan.Large))
+		require.Empty(t, w.Catalog().InUse())
+		require.False(t, w.Catalog().Building())
 		require.Equal(t, w.Position(), w.Published())
 	}
-	require.EqualValues(t, 2, w.Previous())
-	w.do(func(c *Change) { require.ErrorIs(t, c.Stage(admitted, w.next("d"), ""), ErrOvertaken) })
+	require.Equal(t, summing("c").Queries, w.Intent().Queries)
+	_, reason, err := w.RollbackTo(plan.DefaultOwner, 0)
+	require.NoError(t, err)
+	require.Equal(t, "rollback to 2", reason)
+	w.do(func(c *Change) { require.ErrorIs(t, c.Stage(admitted, w.next("d"), Cause{}), ErrOvertaken) })
 }
 
 func TestAGenerationThatHasAgedOutIsNotTakenForLost(t *testing.T) {
@@ -118,27 +142,15 @@ func TestLargePlansLeaveASnapshotThatFitsInACall(t *testing.T) {
 		return g
 	}
 	for range 8 {
-		w.do(func(c *Change) { require.NoError(t, c.Stage(c.Basis(), large(maxInstalledBytes-1<<16), "")) })
+		w.do(func(c *Change) {
+			require.NoError(t, c.Stage(c.Basis(plan.Large), large(maxInstalledBytes-1<<16), Cause{}))
+		})
 	}
 	snapshot, err := w.Snapshot()
 	require.NoError(t, err)
 	require.Less(t, len(snapshot), keptBytes+1<<20)
-	w.do(func(c *Change) {
-		require.True(t, wire.Is(c.Stage(c.Basis(), large(maxInstalledBytes), ""), wire.TooLarge))
-	})
-}
-
-func TestARepeatedAbortDoesNothing(t *testing.T) {
-	w := newWorld(t)
-	for _, metric := range []string{"a", "b"} {
-		w.stage(metric)
-		w.do(func(c *Change) {
-			aborted, err := c.Abort(0, "token")
-			require.NoError(t, err)
-			require.EqualValues(t, 1, aborted)
-		})
-	}
-	require.EqualValues(t, 2, w.Basis().Staged)
+	_, err = w.After(func(c *Change) error { return c.Stage(c.Basis(plan.Large), large(maxInstalledBytes), Cause{}) })
+	require.True(t, wire.Is(err, wire.TooLarge))
 }
 
 // Controllers that load the log at different times must agree, and no proposal may touch the state that it is made from.
@@ -158,9 +170,9 @@ func TestASnapshotAndItsRecordsBuildTheSameState(t *testing.T) {
 				other := newWorld(t)
 				other.do(func(c *Change) { c.NumberPast(random.Uint64N(30)) })
 				other.stage("lost")
-				offered = append(offered, other.kept())
-				offered[len(offered)-1].Generation.ID = random.Uint64()
-				w.do(func(c *Change) { require.NoError(t, c.TakeBack(offered[random.IntN(len(offered))])) })
+				offered = append(offered, other.kept()...)
+				offered[len(offered)-1].Install = plan.Install{ID: random.Uint64(), Time: random.Int64N(2000)}
+				w.do(func(c *Change) { require.NoError(t, c.TakeBack(offered[random.IntN(len(offered)):][:1])) })
 			},
 		}
 		w.stage("first")
@@ -181,7 +193,7 @@ func TestASnapshotAndItsRecordsBuildTheSameState(t *testing.T) {
 			got, _ := loaded.Snapshot()
 			require.Equal(t, want, got, "seed %d", seed)
 			require.LessOrEqual(t, len(w.Catalog().Generations), keptGenerations)
-			require.NotNil(t, w.Installed(w.Basis().Wanted()))
+			require.NotNil(t, w.Installed(w.Basis(plan.Large).Newest()))
 		}
 	}
 }
@@ -212,7 +224,8 @@ func FuzzApply(f *testing.F) {
 		if err != nil {
 			return
 		}
-		state.Previous()
+		state.FoldDue(0)
+		state.Intent()
 		_, err = state.Snapshot()
 		require.NoError(t, err)
 		damaged := slices.Clone(record)
@@ -224,9 +237,9 @@ func FuzzApply(f *testing.F) {
 
 func TestEveryRecordThatIsWrittenCanBeRead(t *testing.T) {
 	for _, written := range []*Installed{{Text: "a label value of \xff"}, {Readers: make([][]int, 200_000)}, {Report: make([]byte, 1<<20)}} {
-		value, err := encode(written)
+		value, err := controlapi.Encode(written)
 		require.NoError(t, err)
-		read, err := decode[Installed](value)
+		read, err := controlapi.Decode[Installed](value)
 		require.NoError(t, err)
 		require.Equal(t, written, read)
 	}

@@ -103,7 +103,8 @@ func (c *Change) apply(entry storeapi.CatalogRecord) error {
 func (c *Change) matchRecords() error {
 	for _, o := range c.Catalog().Owners {
 		for _, id := range []uint64{o.Install.ID, o.Lost.ID} {
-			if id != 0 && c.installs[id].value == nil {
+			w := c.installs[id].value
+			if id != 0 && w == nil || w != nil && len(w.Needs) != len(w.Queries) {
 				return fmt.Errorf("%w: an install of %q has no record", controlapi.ErrDamaged, o.Name)
 			}
 		}
