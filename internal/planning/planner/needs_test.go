@@ -22,7 +22,7 @@ func TestCopiesStayWithTheirFirstWhenListsAreJoinedAndCut(t *testing.T) {
 }
 
 func TestAPlanKeepsOutOfTheRoomThatIsTaken(t *testing.T) {
-	queries, topology := []plan.Query{{Expr: "sum by (k) (a)", Groups: 50_000}}, DefaultTopology()
+	queries, topology := []plan.Query{{Expr: "sum by (k) (a)", Groups: 200_000, GroupsPerAgent: 2000}}, DefaultTopology()
 	alone := Plan(queries, topology, Measured{}, nil)
 	require.True(t, alone.Use.Admissible())
 	require.NotZero(t, alone.Use.Large)

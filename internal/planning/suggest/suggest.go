@@ -56,7 +56,7 @@ func Write(w io.Writer, fallbacks []query.Fallback, check Check) error {
 		}
 		list.Content = append(list.Content, &node)
 	}
-	comments := append([]string{"An install replaces the whole plan, so install this together with the files now in use."}, leftOut...)
+	comments := append([]string{"An install replaces all that its owner has, so install this together with the files now in use, or with an --owner of its own."}, leftOut...)
 	out := yaml.NewEncoder(w)
 	out.SetIndent(2)
 	return out.Encode(&yaml.Node{
