@@ -33,8 +33,6 @@ var (
 	runFor    = flag.Duration("for", 17*time.Minute, "how long to run them")
 )
 
-func TestMain(m *testing.M) { cluster.Main(m) }
-
 func TestRulesBesidePrometheus(t *testing.T) {
 	if *ruleFiles == "" {
 		t.Skip("give -rules to compare some rule files")
