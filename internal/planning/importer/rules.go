@@ -65,11 +65,21 @@ func (r *reader) keepGroups(groups []value) error {
 		if err != nil {
 			return group.errorf("group %q: %v", name, err)
 		}
-		_, errs := rulefmt.Parse(text, false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
-		if len(errs) > 0 {
-			return group.errorf("group %q cannot be evaluated: %s", name, withoutPlaces(errs[0]))
+		kept := plan.RuleGroup{File: r.file, Text: string(text)}
+		err = CheckGroup(kept)
+		if err != nil {
+			return group.errorf("group %q cannot be evaluated: %s", name, withoutPlaces(err))
 		}
-		r.Groups = append(r.Groups, plan.RuleGroup{File: r.file, Text: string(text)})
+		r.Groups = append(r.Groups, kept)
+	}
+	return nil
+}
+
+// CheckGroup returns the first reason for which Prometheus would refuse a group.
+func CheckGroup(group plan.RuleGroup) error {
+	_, errs := rulefmt.Parse([]byte(group.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
+	if len(errs) > 0 {
+		return errs[0]
 	}
 	return nil
 }

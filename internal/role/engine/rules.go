@@ -15,7 +15,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/ruler"
@@ -27,6 +29,8 @@ const (
 	overdueGrace = 10 * time.Second
 	// quietFor is a little less than the time for which a census names a missing host.
 	quietFor = 4 * time.Minute
+	// An engine that has heard from no controller for staleRulesAfter may lack new rules, so it leaves the groups to any that has.
+	staleRulesAfter = 20 * time.Second
 )
 
 var upSeries = pane.Selector{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")}
@@ -41,13 +45,39 @@ func (e *Engine) NewRuler(n *node.Node, settings ruler.Settings, notifier ruler.
 		Peers:     e.peerEngines,
 		Transport: e.unwatched,
 		Server:    n.Peers,
-		Ready:     func() bool { return e.Started() == nil },
+		Ready:     func() bool { return e.Started() == nil && e.follower.HeardWithin(staleRulesAfter) },
 		Now:       e.Now,
 		SealDelay: sealDelay,
 		Memory:    n.Memory,
 		Metrics:   n.Metrics,
 		Log:       n.Log,
 	}, settings, notifier)
+}
+
+// followRules gives a ruler each owner's groups as they change, until ctx ends.
+func (e *Engine) followRules(ctx context.Context, rules *ruler.Ruler) {
+	var given map[string]controlapi.Kept
+	for ctx.Err() == nil {
+		installs := e.follower.State().NewestInstalls()
+		for owner, kept := range installs {
+			if kept.Install == given[owner].Install {
+				continue
+			}
+			owned, err := controlapi.Decode[controlapi.Owned](kept.Owned)
+			if err != nil {
+				e.log.Error("an install cannot be read, so its owner's rules stay as they were", "owner", owner, "err", err)
+				continue
+			}
+			rules.Install(owner, owned.Groups)
+		}
+		for owner := range given {
+			if _, listed := installs[owner]; !listed {
+				rules.Install(owner, nil)
+			}
+		}
+		given = installs
+		await.Sleep(ctx, time.Second)
+	}
 }
 
 func (e *Engine) peerEngines() (peers []wire.Peer) {

@@ -35,6 +35,17 @@ type health struct {
 	Failure string
 }
 
+// rank is higher for an engine that is better placed to run groups.
+func (h health) rank() int {
+	switch {
+	case h.Willing:
+		return 2
+	case h.ReachesStore:
+		return 1
+	}
+	return 0
+}
+
 // heard is an engine's last reply.
 type heard struct {
 	health
@@ -88,9 +99,9 @@ func (r *Ruler) tellHealth(context.Context, wire.Empty) (health, error) {
 
 // view is what an engine knows of the cluster at one tick.
 type view struct {
-	// willing and live are ids of engines, which may include this one.
-	willing, live []string
-	storeDown     bool
+	// candidates are the ids of the engines that share the groups.
+	candidates []string
+	storeDown  bool
 	// storeErr is set if the store is down for every engine.
 	storeErr error
 	// failing and failure are those of all engines.
@@ -124,10 +135,13 @@ func (r *Ruler) survey(now time.Time) view {
 	if v.storeDown && !reached {
 		v.storeErr = r.storeErr
 	}
+	best := 0
+	for _, h := range engines {
+		best = max(best, h.rank())
+	}
 	for id, h := range engines {
-		v.live = append(v.live, id)
-		if h.Willing {
-			v.willing = append(v.willing, id)
+		if h.rank() == best {
+			v.candidates = append(v.candidates, id)
 		}
 		v.failing += h.Failing
 		v.failure = max(v.failure, h.Failure)
@@ -137,10 +151,6 @@ func (r *Ruler) survey(now time.Time) view {
 
 // engineOf returns the engine that is to run a group. Losing an engine moves only its own groups.
 func (v view) engineOf(key string) string {
-	candidates := v.willing
-	if len(candidates) == 0 {
-		candidates = v.live
-	}
 	weight := func(id string) uint64 { return xxhash.Sum64String(id + key) }
-	return slices.MaxFunc(candidates, func(a, b string) int { return cmp.Compare(weight(a), weight(b)) })
+	return slices.MaxFunc(v.candidates, func(a, b string) int { return cmp.Compare(weight(a), weight(b)) })
 }

@@ -1,0 +1,26 @@
+package controller
+
+import (
+	"cmp"
+
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+)
+
+// checkGroups refuses groups that engines could not evaluate, and an install that would end an owner's alerts by omission.
+func checkGroups(s *rules.State, name string, r admin.PlanRequest) error {
+	owner := s.Catalog().Owner(name)
+	running := s.Wanted(cmp.Or(owner.Lost.ID, owner.Install.ID)).Groups
+	if len(running) > 0 && len(r.Groups) == 0 && !r.StopRules {
+		return wire.Errorf(wire.Invalid, "the engines evaluate rules of the owner %q, and this install would end them; give --evaluate with its rule files, or --no-evaluate", name)
+	}
+	for _, group := range r.Groups {
+		err := importer.CheckGroup(group)
+		if err != nil {
+			return wire.Errorf(wire.Invalid, "a group of %.200q cannot be evaluated: %.1000v", group.File, err)
+		}
+	}
+	return nil
+}
