@@ -80,3 +80,5 @@ Engines route a new shard by rendezvous hashing, and placing starts from that li
 - A new log's first read waited a second for a record, during which the controller called the store silent and refused an install. A controller that is not yet fresh now reads without waiting.
 - A backup has the addresses of the leader and of every node, so a drill would have called them. A gap ends the leader's term, and a catalog in a store with another id forgets its nodes.
 - The old controller also told an emptied store that it was emptied. Without that, its query API answered 200 with nothing. An empty store now refuses users while another store's nodes call it.
+- A leader that could call out but not be called kept its place for ever, since its heartbeats reached the store. etcd's elections had hidden that. The history checker found it: an install hung for 3 minutes.
+  A controller that nobody has called for 10 s now neither beats nor takes over. Letting a follower depose a leader that it cannot reach would make two that are cut off from each other take turns.

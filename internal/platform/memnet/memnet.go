@@ -69,6 +69,13 @@ func (n *Network) SetCut(a, b string, cut bool) {
 	n.cut[[2]string{a, b}], n.cut[[2]string{b, a}] = cut, cut
 }
 
+// Deafen stops all calls to a host, and leaves its own.
+func (n *Network) Deafen(host string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut[[2]string{"", host}] = true
+}
+
 // Count returns how many calls of a method have been made.
 func (n *Network) Count(method string) int {
 	n.mu.Lock()

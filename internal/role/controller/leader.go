@@ -43,11 +43,14 @@ func (v *vigil) look() time.Duration {
 }
 
 // keepLeader is the duty that writes the leader's heartbeats, or takes its place.
+// A controller that no node reaches does neither, so one that they do reach will lead.
 func (c *controller) keepLeader(ctx context.Context) {
 	var (
-		beat    objectlog.Position
-		beatAt  time.Time
-		silence vigil
+		beat     objectlog.Position
+		beatAt   time.Time
+		silence  vigil
+		calls    uint64
+		uncalled vigil
 		// A controller that starts may succeed an earlier process with its id at once. It does so only once, in case that is a clone.
 		starting = true
 	)
@@ -62,8 +65,13 @@ func (c *controller) keepLeader(ctx context.Context) {
 			beat, beatAt, silence = state.Beat(), time.Now(), vigil{}
 		}
 		leader, silent := state.Leader(), silence.look()
+		if c.calls.Load() != calls || len(state.Catalog().Nodes) == 0 {
+			calls, uncalled = c.calls.Load(), vigil{}
+		}
+		unreachable := uncalled.look() >= takeoverAfter
 		var err error
 		switch {
+		case unreachable:
 		case leader == c.self && time.Since(beatAt) >= heartbeatEvery:
 			err = c.commit(ctx, c.heartbeat)
 		case leader == c.self:
@@ -129,12 +137,14 @@ func (e leaderError) Unwrap() error { return e.error }
 func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], serve handler[Request, Reply]) handler[Request, Reply] {
 	forward := wire.Method[Request, Reply]{Name: m.Name + "/forwarded"} // It is not passed on again.
 	forward.Handle(ownCluster{c}, func(ctx context.Context, request Request) (none Reply, _ error) {
+		c.calls.Add(1)
 		if c.replica.current().Leader() != c.self {
 			return none, wire.Errorf(notLeader, "%s does not lead", c.self.ID)
 		}
 		return serve(ctx, request)
 	})
 	return func(ctx context.Context, request Request) (none Reply, _ error) {
+		c.calls.Add(1)
 		state := c.replica.current()
 		leader := state.Leader()
 		if leader == c.self {

@@ -103,6 +103,20 @@ func TestControllersThatReachOnlyTheStoreKeepOneLeader(t *testing.T) {
 	})
 }
 
+func TestALeaderThatNoNodeCanReachIsReplaced(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.store.Net.Deafen("c0")
+		time.Sleep(2*takeoverAfter + heartbeatEvery)
+		require.NotEqual(c, "c0", c.state().Leader().ID)
+		require.Equal(c, 1, c.leaders(time.Minute))
+		require.EqualValues(c, 2, ask(c, admin.InstallMethod, summing("c")).Generation)
+
+		c.store.Net.Deafen("c1")
+		c.store.Net.Deafen("c2")
+		require.Equal(c, 1, c.leaders(2*time.Minute), "no other would do better")
+	})
+}
+
 func TestAnOutageOfTheStoreChangesNoLeaderAndDownsNoNode(t *testing.T) {
 	serving(t, func(c *cluster) {
 		leader, published := c.state().Leader(), c.state().Published()
