@@ -33,6 +33,8 @@ type evidence struct {
 
 	wanted      map[metricWindow]map[seriesKey]bool
 	wantsActive bool
+	// wantedTimes covers every time that any trial has wanted, unless it is nil.
+	wantedTimes *pane.Span
 	// swept says that the write has met a limit, and had the inactive series dropped.
 	swept bool
 
@@ -66,8 +68,9 @@ type windowKey struct {
 // window is the chunks that blocks have of one source in a metricWindow. It is immutable.
 type window struct {
 	series map[seriesKey][]chunks.Meta
-	// asked is nil if series is complete. Otherwise it has the only series that were read.
+	// asked is nil if series is complete. Otherwise it has the only series that were read, and times their only times.
 	asked map[seriesKey]bool
+	times pane.Span
 	bytes int
 }
 
@@ -90,8 +93,8 @@ func (e *evidence) sampleAt(v view, s *knownSeries, name labels.Labels, at int64
 	}
 	where := metricWindow{name.Get(model.MetricNameLabel), blocks.WindowStart(at, blocks.Window)}
 	w := e.windows[where]
-	if w == nil || w.asked != nil && !w.asked[s.key] {
-		e.want(where, s.key)
+	if w == nil || w.asked != nil && (!w.asked[s.key] || !w.times.Has(at)) {
+		e.want(where, s.key, at)
 		return series.Sample{}, false, nil
 	}
 	stored := w.series[s.key]
@@ -113,7 +116,11 @@ func (e *evidence) sampleAt(v view, s *knownSeries, name labels.Labels, at int64
 	return e.decoded[i], true, nil
 }
 
-func (e *evidence) want(where metricWindow, key seriesKey) {
+func (e *evidence) want(where metricWindow, key seriesKey, at int64) {
+	if e.wantedTimes == nil {
+		e.wantedTimes = &pane.Span{From: at, To: at}
+	}
+	*e.wantedTimes = pane.Span{From: min(e.wantedTimes.From, at), To: max(e.wantedTimes.To, at)}
 	if e.wanted == nil {
 		e.wanted = map[metricWindow]map[seriesKey]bool{}
 	}
@@ -209,17 +216,21 @@ func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64,
 	return nil
 }
 
-// fillWindows keeps the series of a set. Once they have used up the room, it keeps only those that are wanted.
+// fillWindows keeps the series of a set. Once they have used up the room, it keeps only the chunks that are wanted.
 func (e *evidence) fillWindows(set storage.ChunkSeriesSet, start int64, room *int) error {
 	var keys keyer
 	for set.Next() {
 		where := metricWindow{set.At().Labels().Get(model.MetricNameLabel), start}
 		w, key := e.windows[where], keys.of(set.At().Labels())
-		if *room < 0 && !e.wanted[where][key] {
-			w.asked = e.wanted[where]
-			continue
+		times := allTime
+		if *room < 0 {
+			times = *e.wantedTimes
+			w.asked, w.times = e.wanted[where], times
+			if !w.asked[key] {
+				continue
+			}
 		}
-		stored, size, err := copyChunks(set.At().Iterator(nil), &e.share)
+		stored, size, err := copyChunks(set.At().Iterator(nil), times, &e.share)
 		if err != nil {
 			return err
 		}
@@ -230,10 +241,13 @@ func (e *evidence) fillWindows(set storage.ChunkSeriesSet, start int64, room *in
 	return set.Err()
 }
 
-// copyChunks returns chunks that outlive their querier, and their size.
-func copyChunks(it chunks.Iterator, share *memory.Share) (copied []chunks.Meta, size int, err error) {
+// copyChunks returns those that overlap a span, and their size. They outlive their querier.
+func copyChunks(it chunks.Iterator, span pane.Span, share *memory.Share) (copied []chunks.Meta, size int, err error) {
 	for it.Next() {
 		meta := it.At()
+		if meta.MaxTime < span.From || meta.MinTime > span.To {
+			continue
+		}
 		cost := 160 + len(meta.Chunk.Bytes())
 		err := share.Grow(int64(cost))
 		if err != nil {
