@@ -90,25 +90,14 @@ func TestWrongPointsInRandomMixesOfFaults(t *testing.T) { judgeRuns(t, mix, runs
 func TestWrongPointsInEachStory(t *testing.T) {
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
-			if *long && *first == referenceSeed && !*live && s.name == "rolling, empty disks" {
-				xfail.OnRequest(t, "a quantile lacks some points where an heir leads from its first scrape")
-			}
 			judgeRuns(t, s, runs(1, 10))
 		})
 	}
 }
 
-func TestNoStoryHasMoreWrongPointsThanThePrototype(t *testing.T) {
-	xfail.Always(t, "around a change of leader, a few more points are missing or torn than in the design's prototype")
-	for _, s := range stories {
-		_, excess := reference(t, s.name)
-		if len(excess) > 0 {
-			assert.Zero(t, judgeRuns(t, s, runs(1, 10)), s.name)
-		}
-	}
-	if *long {
-		assert.Zero(t, judgeRuns(t, mix, 400), mix.name)
-	}
+func TestMixesHaveNoMoreWrongPointsThanThePrototype(t *testing.T) {
+	xfail.OnRequest(t, "with -long, a few more points are torn than in the design's prototype")
+	assert.Zero(t, judgeRuns(t, mix, runs(12, 400)))
 }
 
 func TestTheOracleFindsEveryKindInTheUnionOfReplicas(t *testing.T) {

@@ -20,7 +20,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // bits is a sample that can be compared. A native histogram stands as its count.
@@ -227,9 +226,6 @@ func TestAHealthyFirstReplicaIsTheAnswer(t *testing.T) {
 	}}
 	for i := range runs(8, 200) {
 		t.Run(fmt.Sprint(*first+i), func(t *testing.T) {
-			if *first+i == 20154 {
-				xfail.OnRequest(t, "after a restart that shows no break, another replica's rules fill in labels that are gone")
-			}
 			t.Parallel()
 			requireAnswersOfA(t, play(healthyA, *first+i), 15*minute)
 		})

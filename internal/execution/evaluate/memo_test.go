@@ -268,10 +268,10 @@ func TestASeriesOfTooManyHistogramsIsRefused(t *testing.T) {
 	require.Empty(t, codeOf(e.Panes(t.Context(), store, hostA, []pull.Want{want(short, hour, hour)})[0]))
 }
 
-// countingLongReads returns a store of four hours, and counts the reads of it that span over 15 minutes.
+// countingLongReads returns a store of four hours, and counts the reads of it that span over 17 minutes.
 func countingLongReads(t *testing.T, long *int) spy {
 	return spy{memoryOf(t, pods(3, 4*hour)...), func(hints *storage.SelectHints) error {
-		if hints.End-hints.Start > 15*minute {
+		if hints.End-hints.Start > 17*minute {
 			*long++
 		}
 		return nil

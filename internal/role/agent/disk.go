@@ -45,6 +45,8 @@ type Samples interface {
 	Progress([]plan.Source) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64
+	// CopiesEnd returns a time after every sample of an HA replica, or 0 if there is none.
+	CopiesEnd() int64
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error

@@ -16,8 +16,10 @@ import (
 
 const (
 	hour = int64(time.Hour / time.Millisecond)
-	// retentionMargin allows for clocks that differ, and for what an election of replicas reads before a window.
+	// retentionMargin allows for clocks that differ.
 	retentionMargin = hour
+	// readMargin also allows for what an election of replicas reads before a window.
+	readMargin = 2 * hour
 	// mendable is how long after a write the agent can still send its samples again.
 	mendable = plan.AgentsKeep + retentionMargin
 	// rateSpan is the time over which the samples that a plan reads are counted.
@@ -101,8 +103,8 @@ func (h *holdings) expire(wall int64) expiry {
 	// Deleting cannot be undone, so the wall clock's word is not enough.
 	witnessed := r.witness(0)
 	now := min(wall, witnessed+retentionMargin/2)
-	whole := min(now-mendable, max(now-r.Keep.All-retentionMargin, r.afforded))
-	from := min(whole, max(now-r.Keep.Longest-retentionMargin, r.afforded))
+	whole := min(now-mendable, max(now-r.Keep.All-readMargin, r.afforded))
+	from := min(whole, max(now-r.Keep.Longest-readMargin, r.afforded))
 	thinned := int64(0)
 	if from < whole && len(r.Keep.Metrics) > 0 {
 		thinned = whole

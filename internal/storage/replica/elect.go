@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"sort"
 )
@@ -11,8 +12,10 @@ type term struct {
 	from, to int64
 	// shownTo is when its samples stop being shown: to, or half an interval sooner if another term follows.
 	shownTo int64
-	// since is when the replica's last break before the term ended, or about a lookback before the term if that is later.
+	// since is when the replica's last break or failure before the term ended, or about a lookback before the term if that is later.
 	since int64
+	// partial is the last beat of the leader before, which may have sent only a part of those samples.
+	partial int64
 }
 
 // timeline is all that a merge needs to know of a target.
@@ -22,6 +25,17 @@ type timeline struct {
 	elected int64
 	// starts has, for each replica, the first beat after each of its breaks.
 	starts map[string][]int64
+	// witnesses are in order of name.
+	witnesses []*witness
+}
+
+// witness returns that of a replica. It is empty if the replica has no beats.
+func (l *timeline) witness(replica string) *witness {
+	i := slices.IndexFunc(l.witnesses, func(w *witness) bool { return w.replica == replica })
+	if i < 0 {
+		return &witness{}
+	}
+	return l.witnesses[i]
 }
 
 // overlapping returns the terms that hold any time from one to another.
@@ -55,9 +69,14 @@ type candidate struct {
 	// since is when its last break ended. All that are seasoned have the same.
 	since    int64
 	seasoned bool
+	// spare is its newest beat's.
+	spare bool
 }
 
 func (c candidate) outranks(other candidate) bool {
+	if c.spare != other.spare {
+		return other.spare
+	}
 	if c.failures != other.failures {
 		return c.failures < other.failures
 	}
@@ -68,8 +87,10 @@ func (c candidate) outranks(other candidate) bool {
 //
 // A replica takes the lead at any beat of its own at which it ranks first. Of those that are not silent, that is the one
 // with the fewest failing scrapes, then the longest time without a break up to a lookback, and then the first name.
+// A spare beat wins nothing.
 func elect(witnesses []*witness) *timeline {
-	line := &timeline{starts: map[string][]int64{}}
+	line := &timeline{starts: map[string][]int64{}, witnesses: witnesses}
+	markSpares(witnesses)
 	passed := make([]int, len(witnesses))
 	var candidates []candidate
 	for {
@@ -91,8 +112,12 @@ func elect(witnesses []*witness) *timeline {
 			if since == now {
 				line.starts[w.replica] = append(line.starts[w.replica], now)
 			}
+			if w.beats[newest].isUneven() {
+				since = max(since, ofAge+1) // Or it would take the lead in each round, and lose it again.
+			}
 			candidates = append(candidates, candidate{
 				witness: w, newest: newest, failures: w.failing(now), since: max(since, ofAge), seasoned: since <= ofAge,
+				spare: w.beats[newest].spare,
 			})
 		}
 		line.vote(now, candidates)
@@ -121,11 +146,11 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 			best = c
 		}
 	}
-	if best.beats[best.newest].t != now {
+	if best.spare || best.beats[best.newest].t != now {
 		return
 	}
 
-	from := now
+	next := term{replica: best.replica, from: now, to: now + lookback, shownTo: now + lookback, since: best.since, partial: math.MinInt64}
 	if n := len(l.terms); n > 0 && now < l.terms[n-1].to {
 		last := &l.terms[n-1]
 		if last.replica == best.replica {
@@ -133,26 +158,41 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 			return
 		}
 		// The old leader's last scrape may have come in part. If it has died, so may several before that.
-		doubtful := last.to - lookback - flush
+		// But those are better than none, from an heir that reaches less.
+		lastBeat := last.to - lookback
+		doubtful, limit := lastBeat-flush, now-best.backdateAt(now)
 		alive := slices.ContainsFunc(candidates, func(c candidate) bool { return c.replica == last.replica })
-		if !alive && best.seasoned {
-			doubtful = now - backdate
+		if !alive && best.seasoned && best.failures <= l.witness(last.replica).failing(lastBeat) {
+			doubtful = limit
 		}
-		var margin int64
-		from, margin = best.backdated(doubtful)
+		from, margin := best.backdated(doubtful, limit)
 		l.endBefore(from, margin)
+		next.from, next.partial = from, lastBeat
+		next.since = max(best.beats[best.newest].since, ofAgeAt(from))
+		if best.failing(from-1) > best.failures {
+			next.since = from
+		}
 	}
 	l.elected = now
-	l.terms = append(l.terms, term{replica: best.replica, from: from, to: now + lookback, shownTo: now + lookback, since: best.since})
+	l.terms = append(l.terms, next)
+}
+
+// backdateAt returns how long before its election a replica's term may begin. It gets only half of the most
+// if that would reach its own first minutes, or if it has no `up` to show that it saw as much as the old leader.
+func (c candidate) backdateAt(now int64) int64 {
+	scrapes := slices.ContainsFunc(c.ups, func(up samples) bool { return up.liveBetween(now-lookback, now) })
+	if !scrapes || c.beats[c.newest].since > now-backdate-lookback {
+		return backdate / 2
+	}
+	return backdate
 }
 
 // backdated returns the beat at which a new leader's term begins: the last one up to a doubtful time, or the nearest
 // to that from which the replica has been as healthy as it is now.
 //
 // A scrape of the old leader within the margin before that would be one too many.
-func (c candidate) backdated(doubtful int64) (from, margin int64) {
+func (c candidate) backdated(doubtful, limit int64) (from, margin int64) {
 	i := c.newest
-	limit := c.beats[i].t - backdate
 	earliest := max(c.since, limit)
 	for i > 0 && c.beats[i].t > doubtful && c.beats[i-1].t >= earliest && c.failing(c.beats[i-1].t) <= c.failures {
 		i--

@@ -57,6 +57,9 @@ func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
 		if c.line != line || unled || c != leader && (c.acrossTargets || slices.ContainsFunc(own, series.Sample.Stale)) {
 			return nil
 		}
+		if c != leader && !leader.keepUpWith(own) {
+			return nil
+		}
 		if len(own) > 0 {
 			newest = max(newest, own[len(own)-1].T)
 		}
@@ -100,8 +103,8 @@ func follow(copies []*copyOf, line *timeline, span pane.Span) []pick {
 			picks = append(picks, pick{Sample: marker(t.from)})
 		}
 		for _, s := range leader.between(t.from, t.to-1) {
-			// A scrape that is one too many still begins and ends series.
-			if s.T < t.shownTo || !isLive(s) || !shownAt(picks, s.T) {
+			// A scrape that is one too many still ends series, and gives new ones the two samples that a rate needs.
+			if s.T < t.shownTo || !isLive(s) || !shownAt(picks, s.T) || !shownAt(picks[:len(picks)-1], s.T) {
 				picks = append(picks, pick{Sample: s, copy: leader})
 			}
 		}
@@ -120,37 +123,9 @@ func (c *copyOf) continuesIn(t term) bool {
 	return newest.T == t.from || isLive(newest)
 }
 
-// fill returns the samples of a settled replica that has had the series for a lag, in which no leader and no copy
-// before it had. It need not wait if nobody leads.
-func fill(copies []*copyOf, led samples) []pick {
-	var picks []pick
-	for n, c := range copies {
-		// first is the newest sample that is a lag old, or else the oldest since the series last began.
-		first := 0
-		for i, s := range c.samples {
-			if !isLive(s) {
-				first = i + 1
-				continue
-			}
-			for c.samples[first].T < s.T-lookback || first < i && c.samples[first+1].T <= s.T-lag {
-				first++
-			}
-			since := min(c.samples[first].T, s.T-lag)
-			if led.liveBetween(since, s.T) || anyLive(copies[:n], since, s.T) {
-				continue
-			}
-			lasted := c.samples[first].T == since
-			if lasted && c.line.settled(c.replica, s.T) || c.line.at(s.T) == (term{}) {
-				picks = append(picks, pick{Sample: s, copy: c})
-			}
-		}
-	}
-	return picks
-}
-
 // endings returns the markers that end a series which is still shown. The marker of a copy that fills in counts at once,
 // and so does any if no copy is shown, for the sake of plain samples. Another copy's counts once all have been silent
-// for an interval and a half, since a leader that restarts forgets which series it had.
+// for an interval and a half, or the leader's sample is overdue, since a leader that restarts forgets which series it had.
 func endings(copies []*copyOf, picks []pick) []pick {
 	var markers []pick
 	for _, c := range copies {
@@ -165,7 +140,12 @@ func endings(copies []*copyOf, picks []pick) []pick {
 			}
 			due := s.T + lag
 			if i > 0 && c.samples[i-1].T >= s.T-lookback {
-				due = s.T + (s.T-c.samples[i-1].T)*3/2
+				interval := s.T - c.samples[i-1].T
+				patience := interval * 5 / 4
+				if c.acrossTargets {
+					patience = 2 * interval // After an empty disk, a rule waits for a scrape.
+				}
+				due = max(s.T, min(last.T+patience, s.T+interval*3/2))
 			}
 			if shownAt(picks, due) && !anyLive(copies, s.T, due) {
 				markers = append(markers, pick{Sample: marker(due)})
@@ -185,6 +165,9 @@ func borrow(picks []pick, c *copyOf) {
 			continue
 		}
 		recent := c.between(p.T-counterSpan, p.T)
+		if n := len(recent) - 1; n > 0 && recent[n].T == c.line.at(p.T).partial {
+			recent = recent[:n]
+		}
 		newest := recent[len(recent)-1]
 		hasRisen := recent.onlyRise() && trendOf(newest, recent[0]) == falling
 		if hasRisen && !recent.overdue(p.T) && (c.line.settled(c.replica, p.T) || p.copy.between(p.T-lookback, p.T).onlyRise()) {

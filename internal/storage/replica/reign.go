@@ -39,6 +39,11 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 	if since >= from || leader.failing(from) > 0 || slices.ContainsFunc(leader.ups, func(up samples) bool { return up.between(from, math.MaxInt64).fail() }) {
 		return nil
 	}
+	for i := max(0, leader.beatsThrough(from)-1); i < len(leader.beats); i++ {
+		for range leader.slowRounds(i) {
+			return nil // Another replica could make its beats spare. Otherwise none can, while they are at most a lag apart.
+		}
+	}
 
 	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}}
 	for _, w := range witnesses {
@@ -118,7 +123,7 @@ func (r *reign) holdsFrom(index int) bool {
 		if i+1 < len(beats) {
 			next = beats[i+1].t
 		}
-		if next > b.until || next >= b.t+lookback {
+		if next > b.until || next > b.t+lag {
 			return false
 		}
 	}

@@ -28,12 +28,16 @@ const (
 	// flush is how long a sample may be in a healthy sender's queue.
 	flush = 5_000
 	// backdate is how long before its election a term may begin.
-	backdate = 2 * 60_000
+	backdate = 4 * 60_000
+	// longestRound is the longest interval at which replicas count once though their times differ: an hour, and some jitter.
+	longestRound = 61 * 60_000
 
+	// fillReach is how far back it matters to a sample that may fill in who had its series. It is over a lookback and a lag.
+	fillReach = 7 * 60_000
 	// seriesReach is how far back a merged sample depends on the copies of its series.
-	seriesReach = 2 * lookback
+	seriesReach = lookback + fillReach
 	// beatReach is how far back it depends on its target's beats and `up`.
-	beatReach = 28 * 60_000
+	beatReach = longestRound + 29*60_000
 )
 
 // Needed returns the times of the stored samples that a read of a span depends on.

@@ -43,6 +43,29 @@ func (s samples) onlyRise() bool {
 	return true
 }
 
+// everRise reports whether any sample is above the one before it.
+func (s samples) everRise() bool {
+	for i := 1; i < len(s); i++ {
+		if trendOf(s[i], s[i-1]) == falling {
+			return true
+		}
+	}
+	return false
+}
+
+// keepUpWith reports whether there is a sample after each of some others, and no later than the next of those.
+func (s samples) keepUpWith(others samples) bool {
+	for i := 1; i < len(others); i++ {
+		for len(s) > 0 && s[0].T <= others[i-1].T {
+			s = s[1:]
+		}
+		if len(s) == 0 || s[0].T > others[i].T {
+			return false
+		}
+	}
+	return true
+}
+
 // catchUpWith reports whether the samples begin below an earlier one, only rise, and stay below it for no more than a lag.
 func (s samples) catchUpWith(earlier series.Sample) bool {
 	past := slices.IndexFunc(s, func(later series.Sample) bool { return trendOf(earlier, later) != falling })

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
@@ -21,10 +22,17 @@ type beat struct {
 	since int64
 	// until is when its silence would become the next break.
 	until int64
+	// breaks counts those in the longest round before this beat, but only one in each lookback of the clock.
+	breaks int32
+	// spare is set if another replica has made the same slow round.
+	spare bool
 }
 
 // shortestBreak keeps a sender's batching from passing for a break.
 const shortestBreak = 2 * flush
+
+// longestSilence is the longest that can be no break: a lookback, and some jitter.
+const longestSilence = lookback + flush
 
 // beatsAt finds the breaks among some beats. A silence is a break once it is half as long again as the second longest
 // in the lookback before it. The longest may itself have been a break.
@@ -33,6 +41,8 @@ func beatsAt(stored samples) []beat {
 	beats := make([]beat, len(stored))
 	// long has the recent gaps that can matter. An exporter that stamps its samples has thousands of shorter ones.
 	var long []gap
+	// breaks has the times at which the recent ones began.
+	var breaks []int64
 	first := 0
 	for i, s := range stored {
 		beats[i] = beat{t: s.T, since: s.T}
@@ -40,17 +50,23 @@ func beatsAt(stored samples) []beat {
 			previous := beats[i-1]
 			if s.T <= previous.until {
 				beats[i].since = previous.since
+			} else if len(breaks) == 0 || breaks[len(breaks)-1]/lookback != previous.t/lookback {
+				breaks = append(breaks, previous.t)
 			}
 			if length := s.T - previous.t; length*3/2 > shortestBreak {
 				long = append(long, gap{previous.t, length})
 			}
 		}
-		for stored[first].T < s.T-lookback {
+		for stored[first].T < s.T-longestSilence {
 			first++
 		}
-		for len(long) > 0 && long[0].from < s.T-lookback {
+		for len(long) > 0 && long[0].from < s.T-longestSilence {
 			long = long[1:]
 		}
+		for len(breaks) > 0 && breaks[0] < s.T-longestRound {
+			breaks = breaks[1:]
+		}
+		beats[i].breaks = int32(len(breaks))
 
 		var longest, interval int64
 		for _, g := range long {
@@ -63,7 +79,7 @@ func beatsAt(stored samples) []beat {
 		case 1:
 			interval = longest
 		}
-		beats[i].until = s.T + min(max(interval*3/2, shortestBreak), lookback+flush)
+		beats[i].until = s.T + min(max(interval*3/2, shortestBreak), longestSilence)
 	}
 	return beats
 }
@@ -77,6 +93,24 @@ func (w *witness) failing(t int64) int {
 		}
 	}
 	return n
+}
+
+// failedAt reports whether a scrape at just that time failed.
+func (w *witness) failedAt(t int64) bool {
+	return slices.ContainsFunc(w.ups, func(up samples) bool { return up.between(t, t).fail() })
+}
+
+// beatsThrough counts the beats up to a time.
+func (w *witness) beatsThrough(t int64) int {
+	return sort.Search(len(w.beats), func(i int) bool { return w.beats[i].t > t })
+}
+
+func (w *witness) beatAt(t int64) (b beat, found bool) {
+	n := w.beatsThrough(t)
+	if n == 0 || w.beats[n-1].t != t {
+		return beat{}, false
+	}
+	return w.beats[n-1], true
 }
 
 func isFailure(up series.Sample) bool { return up.H == nil && up.F == 0 }

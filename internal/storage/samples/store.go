@@ -173,6 +173,13 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current(), copiesEnd: s.copiesEnd}, nil
 }
 
+// CopiesEnd returns a time after every sample of an HA replica, or 0 if there is none.
+func (s *Store) CopiesEnd() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copiesEnd
+}
+
 // Oldest returns a time that no sample is older than. It is math.MaxInt64 if there is none.
 func (s *Store) Oldest() int64 {
 	s.mu.Lock()

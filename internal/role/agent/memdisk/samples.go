@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // seriesMap is keyed by labels. Its runs of samples are never changed in place.
@@ -90,6 +91,19 @@ func (s store) Oldest() int64 {
 		}
 	}))
 	return oldest
+}
+
+func (s store) CopiesEnd() int64 {
+	end := int64(math.MaxInt64) // all that a dead disk can say
+	_ = s.disk.read(s.whole(func() {
+		end = 0
+		for _, series := range s.disk.held {
+			if n := len(series.Samples); n > 0 && replica.IsCopy(series.Labels) {
+				end = max(end, series.Samples[n-1].T+1)
+			}
+		}
+	}))
+	return end
 }
 
 func (s store) Sync(note []byte) error {
