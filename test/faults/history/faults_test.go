@@ -63,6 +63,7 @@ func faults() (all []fault) {
 		fault{name: "add and drain an engine", prepare: func(w *world) harm { return succeeded(w, "engine") }},
 		fault{name: "lose a holder in mid-answer", prepare: holderLostInMidAnswer},
 		fault{name: "abort", prepare: aborted},
+		fault{name: "teams edit through a fold", prepare: teamsEdit},
 		fault{name: "roll back", prepare: rolledBack},
 		fault{name: "hosts join and leave", prepare: hostsJoinAndLeave},
 		fault{name: "replace an agent's machine", prepare: machineReplaced},

@@ -58,6 +58,13 @@ var designBugs = []bug{
 	{"TestAGenerationsNumberIsUsedTwice/an_agent", inAgent("plans.go", "g != nil && g.plan.ID == id {", "g != nil {")},
 	// A gap in the catalog leaves no trace there.
 	{"TestALostPlanIsNamedAndCanBeRolledBack", inController("rules/void.go", "c.head.LastGeneration = max(c.head.LastGeneration, number)", "")},
+	// A fold empties the small plan.
+	{"TestAQueryThatIsEditedDuringAFoldIsNeverLeftToRaw", inController("rules/generations.go", "	c.markPartial(g.Track, number, before)\n",
+		"	c.markPartial(g.Track, number, before)\n	if g.Track == plan.Large { c.Vacate(plan.Small) }\n")},
+	// A query leaves the small plan once a fold has it.
+	{"TestAQueryThatIsEditedDuringAFoldIsNeverLeftToRaw", inController("rules/tracks.go", "r.whole.has(need) && r.active.has(need) && ", "")},
+	// Each install aborts the staged generation.
+	{"TestWaitReturnsWhileEditsComeFasterThanTheyAreBuilt", inController("fold.go", ", !state.MayStageSmall():", ":")},
 	// Only the leader's own successor may lead.
 	{"TestEitherControllerCanBeLost", inController("leader.go", ", silent >= takeoverAfter:", ", silent < 0:")},
 
