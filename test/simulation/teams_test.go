@@ -24,7 +24,7 @@ import (
 
 // teamShapes are those of edits. No other query's summary serves them.
 var teamShapes = func() (all []shape) {
-	for seconds := int64(31); seconds < 50; seconds++ {
+	for seconds := int64(6); seconds < 30; seconds++ {
 		all = append(all, shape{fmt.Sprintf(`sum by (service) (sum_over_time(g[%ds]))`, seconds), seconds * 1000, spelled, false})
 	}
 	return all
@@ -47,7 +47,7 @@ func (w *world) installAs(owner string, history time.Duration, of ...shape) erro
 
 // ballast is too many queries for an edit to build again. No host has their metrics.
 func ballast() (all []shape) {
-	for i := range 33 {
+	for i := range 129 {
 		all = append(all, shape{expr: fmt.Sprintf("sum(absent_%d)", i)})
 	}
 	return all
@@ -183,7 +183,7 @@ func TestWaitReturnsWhileEditsComeFasterThanTheyAreBuilt(t *testing.T) {
 		asker, _ := s.twoEngines(false)
 		require.NoError(s.t, s.installAs("ballast", time.Hour, ballast()...))
 		time.Sleep(time.Minute)
-		s.slowHistory(func(plan.Track) fate { return fate{delay: 2 * time.Second} })
+		s.slowHistory(func(track plan.Track) fate { return fate{delay: 4 * time.Second, loseRequest: track == plan.Large} })
 		editing, stop := context.WithCancel(s.ctx)
 		var editor sync.WaitGroup
 		var edits atomic.Int64

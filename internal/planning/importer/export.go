@@ -48,7 +48,7 @@ func WriteQueryFile(w io.Writer, sections []Section) error {
 			if err != nil {
 				return err
 			}
-			if string(expanded) != "{}" {
+			if string(expanded) != "{}" || strings.Contains(q.Expr, "$") || strings.Contains(q.Expr, "[[") { // Those would be read as variables.
 				e.Expanded = string(expanded)
 			}
 			entries = append(entries, e)

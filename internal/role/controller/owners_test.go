@@ -61,7 +61,7 @@ func numbered(prefix string, count int) (metrics []string) {
 	return metrics
 }
 
-var many = numbered("m", 60)
+var many = numbered("m", 130)
 
 // servingMany runs a test on a cluster whose large plan is generation 2, with too many queries for an edit to build them again.
 func servingMany(t *testing.T, test func(c *cluster)) {
@@ -154,7 +154,7 @@ func TestAQueryThatIsEditedDuringAFoldStaysInTheSmallPlan(t *testing.T) {
 			c.installAs("red", edits...)
 			time.Sleep(3 * time.Second)
 		}
-		require.Len(c, edits, 12, "the small plan has been built for 78 queries in all, and a fold has 72")
+		require.Len(c, edits, 17, "the small plan has been built for 153 queries in all, and a fold has 147")
 		fold := c.status().Staged
 
 		rewritten := summing(edits...)

@@ -28,8 +28,8 @@ func (w *world) installAs(owner string, exprs ...string) {
 // teamsEdit has teams add queries while an aggregator is dead, until a fold has taken some over. All are asked for throughout.
 // Once an engine has served one from summaries, it must never again lack a plan for it.
 func teamsEdit(w *world) harm {
-	var ballast []string // It is too much for an edit to build again.
-	for i := range 40 {
+	var ballast []string // With the dashboard, it is too much for an edit to build again.
+	for i := range 60 {
 		ballast = append(ballast, fmt.Sprintf("sum(absent_%d)", i))
 	}
 	w.installAs("ballast", ballast...)
@@ -59,6 +59,7 @@ func teamsEdit(w *world) harm {
 		for _, owner := range append(owners, "ballast") {
 			w.installAs(owner)
 		}
+		w.Settle()
 	})
 	return h
 }

@@ -21,14 +21,12 @@ import (
 // journal/small-and-large-plans.md has the reasons for the numbers.
 
 const (
-	// fewNeeds are so cheap to build that each edit builds them all.
-	fewNeeds = 32
+	// Each edit builds all queries while there are only fewQueries. A plan of more leaves editRoom to the small one.
+	fewQueries, editRoom = 128, 1.0 / 16
 	// mostSmallNeeds bounds the small plan. Its last quarter is for edits of up to slightEdit needs.
 	mostSmallNeeds, slightEdit = 512, 8
 	// smallRoom and autoRoom are the most that those plans take of the room for one generation.
 	smallRoom, autoRoom = 1.0 / 8, 1.0 / 16
-	// A large plan of over manyQueries leaves editRoom to the small one.
-	manyQueries, editRoom = 100, 1.0 / 16
 	// foldAfter is the longest that an edit stays out of the large plan.
 	foldAfter = time.Hour
 )
@@ -165,7 +163,7 @@ func (s *State) Taken(track plan.Track, queries int) planner.Shares {
 	case track == plan.Auto:
 		installed := active.AtLeast(cmp.Or(large.newest, &Installed{}).Use.All).Plus(planner.Even(smallRoom))
 		return installed.AtLeast(planner.Even(1 - autoRoom))
-	case queries > manyQueries:
+	case queries > fewQueries:
 		return planner.Even(editRoom)
 	}
 	return planner.Shares{}
@@ -354,7 +352,7 @@ func (s *State) drift() (wanted, changed int) {
 // FoldsAtOnce reports whether an install should plan all owners' queries, since a small plan would save little. s includes that install.
 func (s *State) FoldsAtOnce(owner string, rebuild bool) bool {
 	wanted, changed := s.drift()
-	return wanted <= fewNeeds || s.IsAlone(owner) && (rebuild || 4*changed >= wanted)
+	return wanted <= fewQueries || s.IsAlone(owner) && (rebuild || 4*changed >= wanted)
 }
 
 // FoldDue says why the large plan should be made again from all owners' queries, if it should.

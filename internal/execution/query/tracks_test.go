@@ -1,0 +1,56 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+)
+
+// threeTracks has plans, and no panes.
+type threeTracks struct {
+	*world
+	others map[plan.Track]*plan.Plan
+}
+
+func (w threeTracks) Rollout(track plan.Track) [2]*plan.Plan { return [2]*plan.Plan{w.others[track]} }
+
+func TestWhatOnePlanSaysOfAQueryHoldsInTheOthers(t *testing.T) {
+	const median, sum, day = "quantile(0.5, a)", "sum(a)", 24 * 60 * minute
+	other := plan.Query{Expr: "sum(other)"}
+	for name, c := range map[string]struct {
+		large, small, auto plan.Query
+		asked              string
+		back               int64
+		// want has the generations that may answer, which are 1, 2 and 3 for the tracks.
+		want []uint64
+	}{
+		"an edit":                  {other, plan.Query{Expr: sum}, other, sum, 0, []uint64{2}},
+		"both have it":             {plan.Query{Expr: sum}, plan.Query{Expr: sum}, other, sum, 0, []uint64{1, 2}},
+		"a longer history":         {plan.Query{Expr: sum}, plan.Query{Expr: sum, History: 2 * day}, other, sum, 2 * day, []uint64{2, 1}},
+		"a tighter target":         {plan.Query{Expr: median}, plan.Query{Expr: median, Error: new(0.001)}, other, median, 0, []uint64{2}},
+		"another's looser target":  {plan.Query{Expr: "quantile(0.9, a)", Error: new(0.1)}, plan.Query{Expr: median}, other, median, 0, []uint64{2}},
+		"a rule records it":        {plan.Query{Expr: sum}, plan.Query{Expr: other.Expr, Records: "a"}, other, sum, 0, nil},
+		"installed since its draw": {other, plan.Query{Expr: sum}, plan.Query{Expr: sum, Error: new(0.0)}, sum, 0, []uint64{2, 3}},
+	} {
+		planOf := func(generation uint64, q plan.Query) *plan.Plan {
+			p := planner.Plan([]plan.Query{q}, planner.DefaultTopology(), planner.Measured{}, nil).Plan
+			p.SetGeneration(generation)
+			return p
+		}
+		w := threeTracks{&world{t: t, plan: planOf(1, c.large)}, map[plan.Track]*plan.Plan{plan.Small: planOf(2, c.small), plan.Auto: planOf(3, c.auto)}}
+		r := New(w, nil, Limits{}, nil).newRequest(Request{Query: c.asked, Start: 3*day - c.back, End: 3 * day, Step: min(c.back, minute)}, nil)
+		r.seen = r.rollouts()
+		choices, err := r.choices()
+		require.NoError(t, err)
+		var got []uint64
+		for _, choice := range choices {
+			if choice.reach() != reachesNothing {
+				got = append(got, choice.plans[0].Generation)
+			}
+		}
+		require.Equal(t, c.want, got, name)
+	}
+}
