@@ -10,8 +10,8 @@ import (
 // for each panel that they serve are left to raw. Large ones are never left out in this way: they fit, or the plan is refused.
 
 const (
-	// mostSummaries bounds what every node needs outside its budget, however small they are: 4 KiB each on an agent.
-	mostSummaries = 16_000
+	// mostSummaries bounds what every node needs outside its budget, however small they are: about 10 KiB each on an engine.
+	mostSummaries = 32_000
 	// smallShare is the most of any budget that a small summary takes.
 	smallShare = 1.0 / 64
 	// largeShare is how much of a budget the other summaries may have when small ones are left out.

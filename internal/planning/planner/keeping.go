@@ -13,19 +13,19 @@ type keeping struct {
 	// running is what agents keep already.
 	running plan.Keep
 	metrics map[string]*keptMetric
-	// rate is the bytes a second of all metrics.
-	rate float64
+	// rates has the bytes a second of all metrics, as their disk.
+	rates agentTotals
 	// ages counts the candidates that need each age, and more those that need what running lacks.
 	ages    map[int64]int
 	more    int
 	longest int64
 }
 
-// keptMetric is the candidates that read a metric, and the most bytes a second that any of them needs.
+// keptMetric is the candidates that read a metric, and a copy of the one that needs the most bytes a second.
 type keptMetric struct {
 	name    string
 	readers []*longKept
-	rate    float64
+	most    longKept
 }
 
 // longKept is what one candidate adds to a keeping. Its age is 0 while it adds nothing.
@@ -33,7 +33,9 @@ type longKept struct {
 	metric *keptMetric
 	age    int64
 	rate   float64
-	more   bool
+	// profiles are those of the candidate's load.
+	profiles []int
+	more     bool
 }
 
 func newKeeping(running *plan.Plan) keeping {
@@ -58,23 +60,23 @@ func (k *keeping) watch(c *candidate) {
 func (k *keeping) update(c *candidate) {
 	kept, metric := c.long, c.long.metric
 	age, rate := keptOf(c)
-	if age == kept.age && rate == kept.rate {
+	if age == kept.age && rate == kept.rate && slices.Equal(c.load.profiles, kept.profiles) {
 		return
 	}
-	wasMost := kept.rate == metric.rate
+	wasMost := kept.rate == metric.most.rate
 	k.count(kept, -1)
-	kept.age, kept.rate = age, rate
+	kept.age, kept.rate, kept.profiles = age, rate, c.load.profiles
 	_, has := slices.BinarySearch(k.running.Metrics, metric.name)
 	kept.more = kept.age > k.running.All && (kept.age > k.running.Longest || !has)
 	k.count(kept, 1)
 
-	k.rate -= metric.rate
-	if rate >= metric.rate {
-		metric.rate = rate
+	k.rates.add(usage{disk: metric.most.rate}, metric.most.profiles, -1)
+	if rate >= metric.most.rate {
+		metric.most = *kept
 	} else if wasMost {
-		metric.rate = slices.MaxFunc(metric.readers, func(a, b *longKept) int { return cmp.Compare(a.rate, b.rate) }).rate
+		metric.most = *slices.MaxFunc(metric.readers, func(a, b *longKept) int { return cmp.Compare(a.rate, b.rate) })
 	}
-	k.rate += metric.rate
+	k.rates.add(usage{disk: metric.most.rate}, metric.most.profiles, 1)
 }
 
 func (k *keeping) count(kept *longKept, n int) {
@@ -99,7 +101,7 @@ func (k *keeping) bytes() float64 {
 	if k.more == 0 { // Refusing what agents keep already would free nothing, and move its reads to the raw store.
 		return 0
 	}
-	return keptBytes(k.longest, k.rate)
+	return keptBytes(k.longest, k.rates.worst()[disk])
 }
 
 // keptOf returns the age of the samples that c needs, and their bytes a second on the worst agent. Both are 0 if agents keep them anyway.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/teams"
@@ -60,7 +61,25 @@ func measureTeams(all []teams.Team, queries []plan.Query) Measured {
 		}
 		measured.sizes[identity(s.Kind, s.Grouping, s.Input)] = c
 	}
-	return measured
+	return measured.WithProfiles(profilesOf(all))
+}
+
+// profilesOf gives each team's hosts an agent each.
+func profilesOf(all []teams.Team) (profiles []plan.Profile) {
+	var agents uint64
+	for _, t := range all {
+		var names []string
+		for _, m := range slices.Concat(t.Own, teams.Shared()) {
+			names = append(names, m.Name)
+		}
+		profile := plan.Profile{Metrics: pane.MetricsOf(names...)}
+		for range t.Hosts {
+			agents++
+			profile.Agents = append(profile.Agents, agents)
+		}
+		profiles = append(profiles, profile)
+	}
+	return profiles
 }
 
 func countServed(r *Report) map[Served]int {
@@ -77,7 +96,9 @@ func TestSmallQueriesAreCrowdedOutAndALargeOneIsRefused(t *testing.T) {
 	all := company.Generate()
 	queries, topology := queriesOf(t, all), DefaultTopology()
 	topology.Agents.Memory = 6 << 20
-	r := Plan(queries, topology, measureTeams(all, queries), nil)
+	measured := measureTeams(all, queries)
+	measured.presences = nil // Every agent has every metric.
+	r := Plan(queries, topology, measured, nil)
 	requireSound(t, r, topology, nil)
 	crowded, copies := 0, map[string]int{}
 	for _, q := range r.Queries {
@@ -97,6 +118,32 @@ func TestSmallQueriesAreCrowdedOutAndALargeOneIsRefused(t *testing.T) {
 	r = Plan(Concat(queriesOf(t, all[:2]), []plan.Query{large}), DefaultTopology(), Measured{}, nil)
 	require.False(t, r.Fits)
 	require.Equal(t, "large", r.Refusal.Query)
+}
+
+func TestAnAgentIsChargedOnlyForItsOwnMetrics(t *testing.T) {
+	company := teams.Config{Seed: 1, Teams: 20, Queries: 10, OwnShare: 1}
+	all := company.Generate()
+	queries, topology := queriesOf(t, all), DefaultTopology()
+	topology.Agents.Memory = 512 << 10
+	measured := measureTeams(all, queries)
+	r := Plan(queries, topology, measured, nil)
+	requireSound(t, r, topology, nil)
+	require.Equal(t, map[Served]int{FromSummary: len(queries)}, countServed(r))
+
+	index, worst := plan.NewIndex(r.Plan.Summaries), int64(0)
+	for _, profile := range profilesOf(all) {
+		excerpt := r.Plan.Excerpt(index.Select(profile.Metrics))
+		require.Equal(t, topology.Agents.Memory/4, excerpt.Reserved(plan.Agent, ""))
+		worst = max(worst, excerpt.ReservedWithin(plan.Agent, "", 0))
+	}
+	require.Equal(t, worst, r.Tiers[agents].Reserved)
+
+	// One agent has a host of each team, in as many shards.
+	profiles := profilesOf(all)
+	for i := range profiles {
+		profiles[i].Agents[0] = 0
+	}
+	require.False(t, Plan(queries, topology, measured.WithProfiles(profiles), nil).Fits)
 }
 
 func TestAPlanHasNoMoreThanSoManySummaries(t *testing.T) {

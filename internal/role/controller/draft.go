@@ -30,9 +30,10 @@ type groundwork struct {
 	newest *rules.Installed
 	// reusable are the generations that need no successor if they have the summaries of the new plan.
 	reusable []*rules.Installed
-	// candidates and sizes are what was measured.
+	// candidates, sizes and profiles are what was measured.
 	candidates []*plan.Summary
 	sizes      []summary.Size
+	profiles   []plan.Profile
 	notes      []string
 	// retention is as far back as the plan may reach. It is 0 for an automatic plan, which reaches no further than the last.
 	retention int64
@@ -95,7 +96,7 @@ func (c *controller) groundwork(ctx context.Context, track plan.Track, queries [
 	}
 	g.candidates = planner.Candidates(queries, g.catalog.SourceLabels)
 	measured, notes := measure(ctx, c.node.Transport, g.catalog, g.candidates)
-	g.sizes, g.notes = measured.Sizes, notes
+	g.sizes, g.profiles, g.notes = measured.Sizes, measured.Profiles, notes
 
 	up := *g.catalog
 	up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && n.Down })
@@ -143,7 +144,7 @@ func (c *controller) agentBudget(measured int64) int64 {
 
 // plan plans queries with two copies of each summary. If those do not fit for want of an engine that has left, it plans with one.
 func (g *groundwork) plan(queries []plan.Query) (report *planner.Report, oneCopy bool) {
-	measured := planner.NewMeasured(g.candidates, g.sizes)
+	measured := planner.NewMeasured(g.candidates, g.sizes).WithProfiles(g.profiles)
 	report = planner.Plan(queries, g.topology, measured, g.running)
 	if report.Fits || !g.lacksAnEngine() {
 		return report, false
