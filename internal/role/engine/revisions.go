@@ -37,8 +37,13 @@ func (r revisions) with(span pane.Span, pull uint64) revisions {
 
 // from returns r without the hours that end before t.
 func (r revisions) from(t int64) revisions {
-	r.Latest = maps.Clone(r.Latest)
-	maps.DeleteFunc(r.Latest, func(hour int64, _ uint64) bool { return hour < t })
+	for hour := range r.Latest {
+		if hour < t {
+			r.Latest = maps.Clone(r.Latest)
+			maps.DeleteFunc(r.Latest, func(hour int64, _ uint64) bool { return hour < t })
+			break
+		}
+	}
 	return r
 }
 

@@ -76,6 +76,7 @@ func (c *collector) round(ctx context.Context) error {
 	absent := census.New(reports...)
 	c.update(func() {
 		c.asOf, c.completed, c.through, c.cut = began.Add(shift).UnixMilli(), number, through, cut
+		c.reopenBundles()
 		c.record(dated{c.asOf, through, absent})
 		c.closeGaps(knownGaps, heads)
 		c.settle()
@@ -106,6 +107,7 @@ func (c *collector) askShards(ctx context.Context, heads []header.Head, through 
 		shards = append(shards, head.Shards...)
 	}
 	reports, errs := make([]census.Shard, len(shards)), make([]error, len(shards))
+	answers := make([]shardAnswer, len(shards))
 	reportBytes := c.censusRoom.reserve(len(shards))
 	clocks := map[string]time.Duration{}
 	var asked sync.WaitGroup
@@ -120,11 +122,11 @@ func (c *collector) askShards(ctx context.Context, heads []header.Head, through 
 			if errs[i] != nil {
 				return
 			}
+			answers[i] = shardAnswer{s, aggregator, reply}
 			reports[i] = census.Shard{Region: s.Region, Report: reply.Sources}
 			opinion, prompt := c.clock.opinion(sent, reply.Clock), c.clock.prompt(sent)
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.apply(s, aggregator, reply)
 			if prompt {
 				clocks[aggregator] = opinion
 			}
@@ -139,6 +141,7 @@ func (c *collector) askShards(ctx context.Context, heads []header.Head, through 
 	early := time.AfterFunc(clockSlack, func() { c.clock.confirmEarly(allOpinions()) })
 	asked.Wait()
 	early.Stop()
+	c.apply(slices.DeleteFunc(answers, func(a shardAnswer) bool { return a.aggregator == "" }))
 	lost := slices.IndexFunc(errs, pull.IsLost)
 	if lost >= 0 {
 		return nil, nil, errs[lost]
@@ -159,24 +162,41 @@ func (c *collector) after(id int) *objectlog.Position {
 	return nil
 }
 
-// apply moves a shard's cursor and marks what its changes touch, in one step. The caller holds the lock.
-func (c *collector) apply(listed header.Shard, aggregator string, reply pull.ShardChangesReply) {
-	id := listed.ID
-	if c.shards[id] == nil {
-		c.shards[id] = &shard{}
+// shardAnswer is what an aggregator has said of a shard in a round.
+type shardAnswer struct {
+	header.Shard
+	aggregator string
+	reply      pull.ShardChangesReply
+}
+
+// apply moves some shards' cursors and marks what their changes touch, in one step.
+// It takes them all together, since queries wait while it goes through the ledgers.
+func (c *collector) apply(answers []shardAnswer) {
+	var changed pane.Changes
+	for _, a := range answers {
+		changed = changed.Merge(a.reply.Changed...)
 	}
-	if former := c.shards[id].aggregator; former != "" && former != aggregator {
-		c.log.Info("a shard has moved", "shard", id, "from", former, "to", aggregator)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range answers {
+		if c.shards[a.ID] == nil {
+			c.shards[a.ID] = &shard{}
+		}
+		s := c.shards[a.ID]
+		if s.aggregator != "" && s.aggregator != a.aggregator {
+			c.log.Info("a shard has moved", "shard", a.ID, "from", s.aggregator, "to", a.aggregator)
+		}
+		s.region = a.Region
+		s.move(a.aggregator, a.reply)
+		c.keep(a.reply.Cursor)
 	}
-	c.shards[id].region = listed.Region
-	c.shards[id].move(aggregator, reply)
-	c.keep(reply.Cursor)
-	if len(reply.Changed) == 0 {
+	if len(changed) == 0 {
 		return
 	}
-	c.written = max(c.written, reply.Changed.Times().Hull().To)
+	c.written = max(c.written, changed.Times().Hull().To)
+	c.reopenBundles()
 	for l := range c.ledgers {
-		l.touch(reply.Changed, c.asOf)
+		l.touch(changed, c.asOf)
 	}
 }
 
@@ -190,6 +210,7 @@ func (c *collector) trim(through int64) {
 		l.revisions = l.revisions.from(before)
 		for _, lost := range c.store.Lost(l.summary.Key) {
 			l.forget(lost)
+			c.reopenBundles()
 		}
 		c.mu.Unlock()
 		c.store.Trim(l.summary, before)
