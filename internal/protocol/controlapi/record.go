@@ -9,7 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/fxamacker/cbor/v2"
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
@@ -71,17 +71,17 @@ var (
 // Encode returns a value as the catalog's log stores it. Equal values give equal bytes.
 func Encode(value any) ([]byte, error) {
 	body, err := encoder.Marshal(value)
-	return snappy.Encode(nil, body), err
+	return s2.EncodeBetter(nil, body), err
 }
 
 // Decode returns what Encode was given.
 func Decode[T any](data []byte) (*T, error) {
 	const mostExpansion = 32 // Snappy cannot reach it.
-	size, err := snappy.DecodedLen(data)
+	size, err := s2.DecodedLen(data)
 	if err != nil || size > mostExpansion*len(data) {
 		return nil, ErrDamaged
 	}
-	body, err := snappy.Decode(nil, data)
+	body, err := s2.Decode(nil, data)
 	if err != nil {
 		return nil, ErrDamaged
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -38,7 +39,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
-		for _, a := range askEach(ctx, catalog, shardsOf, pull.MeasureTime+pull.PatientMeasureTime+2*measureSlack, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), pull.MeasureTime+pull.PatientMeasureTime+2*measureSlack, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
 			request, began := pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, time.Now()
 			reply, err := measureAt(ctx, t, to, request)
 			if request.Patient = err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime; request.Patient {
@@ -99,7 +100,7 @@ func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *pl
 		}
 	}
 	var unheard []answer[wire.Empty]
-	for _, a := range askEach(ctx, catalog, shardsOf, prepareTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+	for _, a := range askEach(ctx, catalog, shardsOf, len(p.Summaries), prepareTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
 		return pull.ShardPrepare.Call(ctx, t, to, pull.ShardPrepareRequest{Shards: shardsOf[to.ID], PrepareRequest: request})
 	}) {
 		// Invalid is a node that could never run the plan, for instance because it is an older version.
@@ -133,17 +134,23 @@ type answer[Reply any] struct {
 	err   error
 }
 
-// askEach calls the aggregators at once, and returns their answers in order of id.
-func askEach[Reply any](ctx context.Context, catalog *plan.Catalog, shardsOf map[string][]int, timeout time.Duration,
+// A call and its reply take askedBytes for each summary that they name. All calls under way name at most mostAsked.
+const askedBytes, mostAsked = 768, 3 << 19
+
+// askEach calls the aggregators about so many summaries, and returns their answers in order of id.
+func askEach[Reply any](ctx context.Context, catalog *plan.Catalog, shardsOf map[string][]int, summaries int, timeout time.Duration,
 	call func(context.Context, wire.Peer) (Reply, error),
 ) []answer[Reply] {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	answers := make([]answer[Reply], len(shardsOf))
 	var calls sync.WaitGroup
+	underWay := await.NewGate(max(1, mostAsked/max(summaries, 1)))
 	for i, id := range slices.Sorted(maps.Keys(shardsOf)) {
 		n, _ := catalog.Node(id)
+		underWay.MustEnter()
 		calls.Go(func() {
+			defer underWay.Leave()
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			reply, err := call(ctx, wire.Peer{ID: id, URL: n.URL})
 			answers[i] = answer[Reply]{id, reply, err}
 		})
