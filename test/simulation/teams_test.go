@@ -167,7 +167,9 @@ func TestAQueryThatIsEditedDuringAFoldIsNeverLeftToRaw(t *testing.T) {
 		require.Equal(s.t, large, s.status().Active)
 
 		// A small plan that had to be built again would take its time.
-		s.slowHistory(func(track plan.Track) fate { return fate{delay: map[plan.Track]time.Duration{plan.Small: 3 * time.Second}[track]} })
+		s.slowHistory(func(track plan.Track) fate {
+			return fate{delay: map[plan.Track]time.Duration{plan.Small: 3 * time.Second}[track]}
+		})
 		for range 60 {
 			time.Sleep(time.Second)
 			require.NoError(s.t, s.answerFromSummaries(rewritten[0], 50*time.Minute))

@@ -71,7 +71,7 @@ var (
 // Encode returns a value as the catalog's log stores it. Equal values give equal bytes.
 func Encode(value any) ([]byte, error) {
 	body, err := encoder.Marshal(value)
-	return s2.EncodeBetter(nil, body), err
+	return s2.EncodeSnappyBetter(nil, body), err
 }
 
 // Decode returns what Encode was given.

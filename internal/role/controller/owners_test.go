@@ -155,6 +155,8 @@ func TestAQueryThatIsEditedDuringAFoldStaysInTheSmallPlan(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		require.Len(c, edits, 17, "the small plan has been built for 153 queries in all, and a fold has 147")
+		require.Equal(c, c.status().Staged, ask(c, admin.AbortMethod, admin.AbortRequest{Generation: c.status().Staged}).Generation)
+		time.Sleep(time.Second)
 		fold := c.status().Staged
 
 		rewritten := summing(edits...)

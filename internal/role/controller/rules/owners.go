@@ -14,7 +14,7 @@ import (
 const (
 	maxOwners = 2000
 	// maxWantedBytes bounds the installs that owners have, or can return to.
-	maxWantedBytes = keptBytes / 2
+	maxWantedBytes = keptBytes - 3*maxInstalledBytes
 )
 
 // NewWanted returns the record for an install of some queries.
@@ -198,10 +198,15 @@ func (s *State) generationWith(owner string, id uint64) plan.Generation {
 }
 
 // Abort takes back an owner's installs that are not active yet, by an install with the given ID. It returns the generation that
-// it gave up with them, or 0. An owner who is alone can also give up a generation that the controller has staged.
-func (c *Change) Abort(name string, id uint64) (aborted uint64, _ error) {
+// it gave up with them, or 0. Anyone who names a large generation that the controller has staged gives up just that.
+// An owner who is alone need not name it.
+func (c *Change) Abort(name string, named, id uint64) (aborted uint64, _ error) {
 	owner := c.Catalog().Owner(name)
 	staged, _ := c.Catalog().Numbered(c.Basis(plan.Large).Staged)
+	if named != 0 && named == staged.Number && staged.Owner == "" {
+		c.setState(named, plan.Aborted)
+		return named, nil
+	}
 	if owner.Active || owner.Install.ID == 0 {
 		if staged.Number == 0 || !c.IsAlone(name) {
 			return 0, wire.Errorf(wire.Invalid, "no generation is staged for the owner %q; to leave its active queries, roll back", name)
