@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// An engine reports every second. What it says of a generation's summaries is worked out anew once it is
+	// reportAge old for each whole thousand of them, but at most oldestReport.
+	reportAge, oldestReport = time.Second, 10 * time.Second
+	// rolloutHaste divides that while the controller waits for the generation.
+	rolloutHaste = 5
+	// reportedAtOnce is how many are looked at without letting go of the lock. A landing that waits for it holds up queries.
+	reportedAtOnce = 256
+)
+
+// reported is what was last said of a generation's summaries. It is immutable.
+type reported struct {
+	at        time.Time
+	summaries controlapi.SummaryReports
+}
+
+func (c *collector) reportGenerations() (reports []controlapi.GenerationReport) {
+	c.mu.RLock()
+	generations := maps.Clone(c.generations)
+	c.mu.RUnlock()
+	for _, number := range slices.Sorted(maps.Keys(generations)) {
+		g := generations[number]
+		reports = append(reports, controlapi.GenerationReport{Generation: number, ID: g.plan.ID, Summaries: c.reportSummaries(g)})
+	}
+	return reports
+}
+
+func (c *collector) reportSummaries(g *generation) controlapi.SummaryReports {
+	last := g.reported.Load()
+	if last != nil && time.Since(last.at) < c.reportLife(g, len(last.summaries)) {
+		return last.summaries
+	}
+	c.mu.RLock()
+	ledgers := slices.Clone(g.ledgers)
+	c.mu.RUnlock()
+	next := &reported{at: time.Now(), summaries: slices.Grow(controlapi.SummaryReports(nil), len(ledgers))}
+	for some := range slices.Chunk(ledgers, reportedAtOnce) {
+		c.mu.RLock()
+		for _, l := range some {
+			next.summaries = append(next.summaries, c.reportSummary(l))
+		}
+		c.mu.RUnlock()
+	}
+	g.reported.Store(next)
+	return next.summaries
+}
+
+func (c *collector) reportLife(g *generation, summaries int) time.Duration {
+	life := min(time.Duration(summaries/1000)*reportAge, oldestReport)
+	listed := c.listed(g.plan.Generation)
+	if listed.State == plan.Staged || listed.Partial {
+		return life / rolloutHaste
+	}
+	return life
+}
+
+// reportSummary needs the lock.
+func (c *collector) reportSummary(l *ledger) controlapi.SummaryReport {
+	held, progress := c.holdingOf(l)
+	key := l.summary.Key
+	report := controlapi.SummaryReport{
+		Key: key, Ready: held.whole && l.confirmation.wasWhole, Coarse: held.coarse, Progress: progress,
+		Bytes: c.store.Bytes(key), Disk: c.store.DiskBytes(key), Problem: l.lastProblem(),
+		Crossed: l.summary.Local != nil && c.store.EndsUndecided(key),
+	}
+	report.Holes, report.Crowded = l.holes(c.through)
+	if report.Problem != nil && report.Problem.Code == wire.OverBudget {
+		report.Ready, report.Coarse = false, false
+	}
+	if report.Problem == nil {
+		report.Problem = wire.ErrorOf(c.problem)
+	}
+	return report
+}
