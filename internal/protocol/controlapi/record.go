@@ -68,15 +68,21 @@ var (
 	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 )
 
+// mostExpansion bounds what a damaged block can have its reader allocate, as a multiple of its size.
+const mostExpansion = 32
+
 // Encode returns a value as the catalog's log stores it. Equal values give equal bytes.
 func Encode(value any) ([]byte, error) {
 	body, err := encoder.Marshal(value)
-	return s2.EncodeSnappyBetter(nil, body), err
+	block := s2.EncodeBetter(nil, body)
+	if len(body) > mostExpansion*len(block) {
+		block = s2.EncodeSnappy(nil, body) // That cannot reach it.
+	}
+	return block, err
 }
 
 // Decode returns what Encode was given.
 func Decode[T any](data []byte) (*T, error) {
-	const mostExpansion = 32 // Snappy cannot reach it.
 	size, err := s2.DecodedLen(data)
 	if err != nil || size > mostExpansion*len(data) {
 		return nil, ErrDamaged
