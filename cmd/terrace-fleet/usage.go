@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -81,7 +80,7 @@ func (c *usageCommand) merge() error {
 	var machines [][]rig.Reading
 	from, to := time.Unix(c.From, 0), time.Now()
 	for _, path := range paths {
-		readings, err := readUsage(path)
+		readings, err := rig.ReadUsage(path)
 		if err != nil {
 			return err
 		}
@@ -96,24 +95,6 @@ func (c *usageCommand) merge() error {
 	}
 	fmt.Print(rig.UsageTable(machines, from, to))
 	return nil
-}
-
-// readUsage ignores half of a last line, as the file may have been copied while it was written.
-func readUsage(path string) (readings []rig.Reading, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	for lines := json.NewDecoder(file); ; {
-		var r rig.Reading
-		if err := lines.Decode(&r); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return readings, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("%s is not a file of usage --save: %w", path, err)
-		}
-		readings = append(readings, r)
-	}
 }
 
 func printUsage(usage map[string]rig.Usage) {

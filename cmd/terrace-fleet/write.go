@@ -27,6 +27,11 @@ func (f fleetFlags) loadHistory(ctx context.Context, w *fleet.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, f.Patience)
 	defer cancel()
 	started := time.Now()
+	go func() {
+		for await.Sleep(ctx, saveEvery) {
+			log.Printf("loading: %+v", w.Stats())
+		}
+	}()
 	for range 2 {
 		if err := w.Load(ctx, time.Now()); err != nil {
 			return fmt.Errorf("loading history: %w", err)
@@ -45,6 +50,8 @@ type writeCommand struct {
 	HostsTo    int           `help:"Host after the last. The default is one host for each URL."`
 	Duration   time.Duration `default:"5m" help:"How long to write live."`
 	Ramp       time.Duration `help:"Start the hosts one by one over this long, each with no earlier data. Needs --history 0."`
+	Thin       bool          `help:"Send a part of each host's series and scrapes, with all its pods and metrics."`
+	Resume     bool          `help:"Carry on from the end of --record. Without --thin, thinned hosts become whole over --ramp."`
 	Record     string        `help:"File for the record of what was sent and acknowledged." required:""`
 }
 
@@ -68,7 +75,7 @@ func (c *writeCommand) Run(ctx context.Context) error {
 	config := fleet.WriterConfig{
 		Model: c.Model, From: c.HostsFrom, To: c.HostsTo, Protocol: c.Protocol, Start: time.Now().Add(-c.History), Ramp: c.Ramp,
 		// Live, one refusal must not end a long run for all hosts. Loading would only wait out its patience.
-		Persist: c.History == 0,
+		Persist: c.History == 0, Thin: c.Thin,
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return c.write(ctx, config, c.URL, c.Record) })
@@ -83,6 +90,13 @@ func (c *writeCommand) Run(ctx context.Context) error {
 
 func (c *writeCommand) write(ctx context.Context, config fleet.WriterConfig, urls []string, record string) error {
 	config.URLs = urls
+	if c.Resume {
+		earlier, err := fleet.ReadRecords(record)
+		if err != nil {
+			return err
+		}
+		config.After = earlier
+	}
 	w, err := fleet.NewWriter(config)
 	if err != nil {
 		return err

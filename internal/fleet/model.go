@@ -14,11 +14,13 @@ import (
 
 // Model describes a fleet. A host does not depend on the number of hosts, so a small fleet is the start of a large one.
 type Model struct {
-	Seed     uint64  `default:"1"    help:"Seed of all data."                         json:"seed"`
-	Series   int     `default:"1500" help:"Active series on each host, roughly."      json:"series"`
-	Services int     `default:"500"  help:"Services, whose sizes follow Zipf's law."  json:"services"`
-	Late     float64 `default:"0.01" help:"Share of hosts that send 30 to 120s late." json:"late"`
-	Even     bool    `help:"Deal the services to pods in turn, so that a small fleet has them all." json:"even,omitempty"`
+	Seed        uint64  `default:"1"    help:"Seed of all data."                         json:"seed"`
+	Series      int     `default:"1500" help:"Active series on each host, roughly."      json:"series"`
+	Services    int     `default:"500"  help:"Services, whose sizes follow Zipf's law."  json:"services"`
+	Late        float64 `default:"0.01" help:"Share of hosts that send 30 to 120s late." json:"late"`
+	Even        bool    `help:"Deal the services to pods in turn, so that a small fleet has them all." json:"even,omitempty"`
+	Company     int     `placeholder:"TEAMS" help:"Teams that each run a service, and have metrics and a dashboard of their own." json:"company,omitempty"`
+	RegionHosts int     `help:"How many hosts in a row have one region. The default is 1." json:"region_hosts,omitempty"`
 }
 
 // DefaultModel returns the fleet that the flags default to.
@@ -31,6 +33,9 @@ func (m Model) Validate() error {
 	}
 	if !(m.Late >= 0 && m.Late <= 1) {
 		return errors.New("the share of late hosts must be between 0 and 1")
+	}
+	if m.Company < 0 || m.Company > m.Services {
+		return errors.New("a company can have as many teams as there are services, and no more")
 	}
 	return nil
 }

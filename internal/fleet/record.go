@@ -11,7 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet/packed"
 )
 
-const recordVersion = 2
+const recordVersion = 3
 
 // Record says which scrapes were sent and acknowledged, and when. With the model, that is all a checker needs.
 type Record struct {
@@ -20,13 +20,17 @@ type Record struct {
 	Hosts   []HostRecord
 	// Until is 0 if the senders have stopped. Otherwise the record may lack what they sent from then on, in Unix microseconds.
 	Until int64
+	// Refused counts the times that good data got a status which no sender retries.
+	Refused int64
 }
 
 // HostRecord is one host's part of a Record. A host sends its scrapes in order and one batch at a time,
 // so both what it has sent and what was acknowledged are always runs of scrapes from First.
 type HostRecord struct {
-	Host    int
-	First   int64
+	Host  int
+	First int64
+	// Full is the first scrape that is not thinned.
+	Full    int64
 	Batches []Batch
 }
 
@@ -67,19 +71,20 @@ func (r *HostRecord) before(done func(*Batch) bool) int64 {
 
 // savedRecord is a Record by columns of small numbers, which compress to about four bytes a batch.
 type savedRecord struct {
-	Model Model
-	Until int64
+	Model          Model
+	Until, Refused int64
 	// These have a place for each host.
-	Host, First, Batches packed.Numbers
+	Host, First, Full, Batches packed.Numbers
 	// These have one for each batch. Delay is from its last scrape to Sent, and Took from there to Acked, or -1.
 	Scrapes, Delay, Took packed.Numbers
 }
 
 // Save writes the record to a file, atomically.
 func (r *Record) Save(path string) error {
-	s := savedRecord{Model: r.Model, Until: r.Until}
+	s := savedRecord{Model: r.Model, Until: r.Until, Refused: r.Refused}
 	for _, h := range r.Hosts {
 		s.Host, s.First, s.Batches = append(s.Host, int64(h.Host)), append(s.First, h.First), append(s.Batches, int64(len(h.Batches)))
+		s.Full = append(s.Full, h.Full)
 		clock, last := r.Model.Clock(h.Host), h.First-1
 		for _, b := range h.Batches {
 			took := int64(-1)
@@ -99,15 +104,15 @@ func readRecord(path string) (*Record, error) {
 		return nil, err
 	}
 	damaged := fmt.Errorf("%s is damaged: its columns do not match", path)
-	if len(s.First) != len(s.Host) || len(s.Batches) != len(s.Host) || len(s.Delay) != len(s.Scrapes) || len(s.Took) != len(s.Scrapes) {
+	if len(s.First) != len(s.Host) || len(s.Full) != len(s.Host) || len(s.Batches) != len(s.Host) || len(s.Delay) != len(s.Scrapes) || len(s.Took) != len(s.Scrapes) {
 		return nil, damaged
 	}
-	r, next := &Record{Version: recordVersion, Model: s.Model, Until: s.Until}, 0
+	r, next := &Record{Version: recordVersion, Model: s.Model, Until: s.Until, Refused: s.Refused}, 0
 	for i, host := range s.Host {
 		if s.Batches[i] < 0 || s.Batches[i] > int64(len(s.Scrapes)-next) {
 			return nil, damaged
 		}
-		h := HostRecord{Host: int(host), First: s.First[i]}
+		h := HostRecord{Host: int(host), First: s.First[i], Full: s.Full[i]}
 		clock, last := r.Model.Clock(h.Host), h.First-1
 		h.Batches = slices.Grow(h.Batches, int(s.Batches[i]))
 		for range s.Batches[i] {
@@ -136,6 +141,7 @@ func ReadRecords(paths ...string) (*Record, error) {
 			return nil, fmt.Errorf("%s is of the fleet %+v, not %+v: give every sender the same flags", path, r.Model, merged.Model)
 		default:
 			merged.Hosts = append(merged.Hosts, r.Hosts...)
+			merged.Refused += r.Refused
 			if merged.Until == 0 || r.Until != 0 && r.Until < merged.Until {
 				merged.Until = r.Until
 			}

@@ -43,7 +43,7 @@ func (m *meter) count(normal, incident float64) float64 {
 	return math.Floor(normal*(m.done.normal+u*m.step.normal) + incident*(m.done.incident+u*m.step.incident))
 }
 
-// Fill writes the values of a scrape into row, which has Width cells.
+// Fill writes the values of a scrape into row, which has Width cells. Those of series that thinning leaves out mean nothing.
 func (h *Host) Fill(scrape int64, row []float64) {
 	h.fillNode(scrape, row[:h.nodeWidth()])
 	for slot := range h.pods {
@@ -84,6 +84,12 @@ func (h *Host) fillPod(p *pod, scrape int64, row []float64) {
 		dice: p.dice.at(-scrape),
 	}
 	for route := range h.routes {
+		if scrape < h.full && route != p.thinRoute {
+			// Each bucket and code takes one draw.
+			m.draws += int64(len(p.classic) + len(statusCodes))
+			row = row[routeSeries:]
+			continue
+		}
 		rate := p.rate / float64(3*(route+1))
 		var count, sum float64
 		for i, s := range p.classic {
@@ -115,4 +121,5 @@ func (h *Host) fillPod(p *pod, scrape int64, row []float64) {
 		row[1+i] = m.count(p.rate*s.normal, p.rate*s.incident)
 		row[0] += row[1+i] * s.seconds
 	}
+	p.fillTeam(&m, row[len(row)-p.teamWidth():])
 }

@@ -29,6 +29,8 @@ const (
 	batchSamples = 100_000
 	// loadStride is how far one host may be ahead of another while history loads.
 	loadStride = 10 * time.Minute
+	// Thinned history is sent in spans of thinStride, of thinLoaders hosts at once. A bucket takes a while over each request.
+	thinStride, thinLoaders = time.Hour, 64
 	// One live batch in resendEvery is sent again after its acknowledgement, as by a sender that missed the reply.
 	resendEvery = 200
 )
@@ -55,6 +57,11 @@ type WriterConfig struct {
 	Start time.Time
 	// Ramp spreads the hosts' own starts evenly over this long after Start.
 	Ramp time.Duration
+	// Thin thins every scrape.
+	Thin bool
+	// After is the record of an earlier Writer of the same hosts, which this one carries on. Unless Thin is set, hosts
+	// that were thinned become whole from Start on, spread over Ramp.
+	After *Record `json:"-"`
 	// Persist makes a refusal of good data count in WriteStats and be retried, where otherwise it stops all hosts.
 	Persist bool
 	// Once sends no acknowledged batch again. Prometheus refuses a second staleness marker of a native histogram.
@@ -105,29 +112,54 @@ func NewWriter(c WriterConfig) (*Writer, error) {
 	if c.Ramp < 0 {
 		return nil, errors.New("a ramp cannot be negative")
 	}
+	if c.After != nil && (c.After.Model != c.Model || len(c.After.Hosts) != c.To-c.From || c.After.Hosts[0].Host != c.From || c.After.Until != 0) {
+		return nil, errors.New("a writer can carry on only the record of one that had the same hosts, and has stopped")
+	}
 	if c.Transport == nil {
 		c.Transport = &http.Transport{MaxIdleConnsPerHost: c.To - c.From, IdleConnTimeout: time.Minute}
 	}
 	w := &Writer{config: c, client: &http.Client{Timeout: writeTimeout, Transport: c.Transport}}
 	for host := c.From; host < c.To; host++ {
 		s := &sender{url: c.URLs[(host-c.From)%len(c.URLs)], delay: c.Model.Delay(host)}
-		s.host, s.v2 = c.Model.Host(host), c.Protocol == V2 || c.Protocol == Mixed && host%2 == 1
-		start := c.Start.Add(c.Ramp / time.Duration(c.To-c.From) * time.Duration(host-c.From))
-		s.next = s.host.Scrape(start.UnixMilli()-1) + 1
-		s.record = HostRecord{Host: host, First: s.next}
+		s.record = c.firstRecord(host)
+		s.host, s.v2 = c.Model.Recorded(&s.record), c.Protocol == V2 || c.Protocol == Mixed && host%2 == 1
+		s.next = s.record.AckedBefore(math.MaxInt64) + 1
 		w.senders = append(w.senders, s)
 	}
 	return w, nil
 }
 
+// firstRecord returns a host's record before the Writer has sent anything.
+func (c WriterConfig) firstRecord(host int) HostRecord {
+	start := c.Start.Add(c.Ramp / time.Duration(c.To-c.From) * time.Duration(host-c.From))
+	first := c.Model.Clock(host).Scrape(start.UnixMilli()-1) + 1
+	switch {
+	case c.After == nil && c.Thin:
+		return HostRecord{Host: host, First: first, Full: neverFull}
+	case c.After == nil:
+		return HostRecord{Host: host, First: first}
+	}
+	r := c.After.Hosts[host-c.From]
+	r.Batches = slices.Clone(r.Batches)
+	if !c.Thin && r.Full == neverFull {
+		r.Full = max(first, r.SentBefore(math.MaxInt64)+1)
+	}
+	return r
+}
+
 // Load sends all that is due by until as fast as it is taken, with the hosts moving through time together.
 func (w *Writer) Load(ctx context.Context, until time.Time) error {
+	stride, loaders := loadStride, 2*runtime.GOMAXPROCS(0)
+	if w.config.Thin {
+		stride, loaders = thinStride, thinLoaders
+	}
 	for t := w.config.Start; t.Before(until); {
-		if t = t.Add(loadStride); t.After(until) {
+		t = t.Add(stride)
+		if t.After(until) {
 			t = until
 		}
 		g, ctx := errgroup.WithContext(ctx)
-		g.SetLimit(2 * runtime.GOMAXPROCS(0))
+		g.SetLimit(loaders)
 		for _, s := range w.senders {
 			g.Go(func() error {
 				_, err := w.catchUp(ctx, s, min(t.UnixMilli(), until.Add(-s.delay).UnixMilli()))
@@ -173,10 +205,10 @@ func (w *Writer) Hold(host int, until time.Time) {
 
 // Record returns a copy of what has been sent and acknowledged so far.
 func (w *Writer) Record() *Record {
-	r := &Record{Version: recordVersion, Model: w.config.Model}
+	r := &Record{Version: recordVersion, Model: w.config.Model, Refused: w.refused.Load()}
 	for _, s := range w.senders {
 		s.mu.Lock()
-		r.Hosts = append(r.Hosts, HostRecord{s.record.Host, s.record.First, slices.Clone(s.record.Batches)})
+		r.Hosts = append(r.Hosts, HostRecord{s.record.Host, s.record.First, s.record.Full, slices.Clone(s.record.Batches)})
 		s.mu.Unlock()
 	}
 	return r
@@ -195,6 +227,9 @@ func (w *Writer) Stats() WriteStats {
 func (w *Writer) catchUp(ctx context.Context, s *sender, t int64) (body []byte, err error) {
 	for due := s.host.Scrape(t); s.next <= due; {
 		last := min(due, s.next+int64(batchSamples/s.host.Width))
+		if w.config.Thin {
+			last = min(due, s.next+thinStride.Milliseconds()/s.host.Interval)
+		}
 		// Only this goroutine changes the record. A batch that an earlier call left in doubt is sent again as it was.
 		n := len(s.record.Batches)
 		inDoubt := n > 0 && s.record.Batches[n-1].Acked == 0

@@ -61,6 +61,8 @@ type Team struct {
 	Range string
 	// Exprs are its panels' queries, with Grafana's macros and the variable $region.
 	Exprs []string
+	// Regions are the choices of $region.
+	Regions []string
 }
 
 // Shared returns the metrics that every host has.
@@ -81,16 +83,25 @@ func Shared() []Metric {
 func (c Config) Generate() []Team {
 	all := make([]Team, c.Teams)
 	for i := range all {
-		all[i] = c.team(generator{rand.New(rand.NewPCG(c.Seed, uint64(i)))}, fmt.Sprint("team", i))
+		all[i] = c.Team(i)
 	}
 	return all
 }
 
-func (c Config) team(g generator, name string) Team {
+// Metrics returns a team's own metrics, without the cost of its queries.
+func (c Config) Metrics(number int) []Metric {
+	c.Queries = 0
+	return c.Team(number).Own
+}
+
+// Team returns one team.
+func (c Config) Team(number int) Team {
+	g, name := generator{rand.New(rand.NewPCG(c.Seed, uint64(number)))}, fmt.Sprint("team", number)
 	t := Team{Name: name, Hosts: 2 + int(78*g.ExpFloat64()), Range: g.pick("1h", "1h", "1h", "3h", "6h", "6h", "6h", "12h", "24h", "7d")}
 	for _, noun := range []string{"jobs", "orders", "messages", "batches", "lookups", "retries", "uploads", "quotes"}[:4+g.IntN(5)] {
 		t.Own = append(t.Own, g.metric(name+"_"+noun))
 	}
+	t.Regions = []string{"eu", "us", "ap", "sa"}
 	shared := Shared()
 	for range c.Queries {
 		if g.Float64() < c.OwnShare {
@@ -148,7 +159,7 @@ func (t Team) Dashboard() []byte {
 	for i, expr := range t.Exprs {
 		panels[i] = object{"type": "timeseries", "title": fmt.Sprint("Panel ", i+1), "targets": []object{{"refId": "A", "expr": expr}}}
 	}
-	region := object{"name": "region", "type": "custom", "query": "eu,us,ap,sa", "multi": true, "includeAll": true}
+	region := object{"name": "region", "type": "custom", "query": strings.Join(t.Regions, ","), "multi": true, "includeAll": true}
 	text, _ := json.Marshal(object{ // Strings and maps always encode.
 		"title": t.Name, "time": object{"from": "now-" + t.Range, "to": "now"}, "panels": panels, "templating": object{"list": []object{region}},
 	})

@@ -33,7 +33,7 @@ type column struct {
 
 // newScrapes covers what a host ever sent with timestamps from from to to.
 func newScrapes(m fleet.Model, r *fleet.HostRecord, from, to int64) *scrapes {
-	h := m.Host(r.Host)
+	h := m.Recorded(r)
 	s := &scrapes{Host: h, first: max(r.First, h.Scrape(from)), last: min(r.SentBefore(math.MaxInt64), h.Scrape(to))}
 	s.rows, s.byName = make([][]float64, max(0, s.last-s.first+1)), map[string][]*column{}
 	if len(s.rows) == 0 {

@@ -16,6 +16,8 @@ import (
 type fragment struct {
 	expr parser.Expr
 	text string
+	// metric is the name in the fragment's selector, if it has just one. A host without that metric has no results.
+	metric string
 	// reach is how far before a time the fragment reads.
 	reach int64
 	// pool is the only leaf of a fragment that is a window of samples.
@@ -77,6 +79,13 @@ func (c *compiler) attach(l *leaf, key string, expr parser.Expr) {
 		f = &fragment{
 			expr: expr, text: expr.String(), reach: -oldest,
 			index: map[labels.Label][]*leaf{}, widest: map[int64]view{}, steps: map[int64]bool{},
+		}
+		if selectors := parser.ExtractSelectors(expr); len(selectors) == 1 {
+			for _, m := range selectors[0] {
+				if m.Name == "__name__" && m.Type == labels.MatchEqual {
+					f.metric = m.Value
+				}
+			}
 		}
 		c.fragments[key] = f
 	}

@@ -35,6 +35,9 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 				h.record = &record.Hosts[i]
 				h.data = newScrapes(record.Model, h.record, from, to)
 				for _, f := range c.fragments {
+					if f.metric != "" && h.data.byName[f.metric] == nil {
+						continue
+					}
 					for _, r := range f.runs {
 						if err := h.fill(running, f, r); err != nil {
 							return fmt.Errorf("evaluating %s on %s: %w", f.text, fleet.HostName(h.record.Host), err)

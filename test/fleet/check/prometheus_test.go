@@ -34,7 +34,7 @@ type prometheus struct {
 	writer *fleet.Writer
 }
 
-func newPrometheus(t *testing.T, until time.Time) *prometheus {
+func emptyPrometheus(t *testing.T) *prometheus {
 	options := tsdb.DefaultOptions()
 	options.WALSegmentSize = -1
 	db, err := tsdb.Open(t.TempDir(), nil, nil, options, nil)
@@ -50,11 +50,15 @@ func newPrometheus(t *testing.T, until time.Time) *prometheus {
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
+	return &prometheus{db: db, url: server.URL}
+}
 
-	p := &prometheus{db: db, url: server.URL}
+func newPrometheus(t *testing.T, until time.Time) *prometheus {
+	p := emptyPrometheus(t)
+	var err error
 	p.writer, err = fleet.NewWriter(fleet.WriterConfig{
 		Model: fleet.Model{Seed: 7, Series: 200, Services: 12, Late: 0.1}, To: 12,
-		URLs: []string{server.URL + "/write"}, Protocol: fleet.Mixed, Start: end.Add(-25 * time.Minute),
+		URLs: []string{p.url + "/write"}, Protocol: fleet.Mixed, Start: end.Add(-25 * time.Minute),
 	})
 	require.NoError(t, err)
 	require.NoError(t, p.writer.Load(t.Context(), until))

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -33,6 +35,15 @@ type Client struct {
 
 // NewClient returns a client that keeps its connections.
 func NewClient() *Client { return NewClientAt(new(net.Dialer).DialContext) }
+
+// NewDriverClient returns a balanced client, and readies a process that does nothing else for graphs up to a length.
+func NewDriverClient(engines []string, silence, longest time.Duration) *Client {
+	// A collection takes a quarter of the cores, and its delay would be timed as the engines'.
+	debug.SetGCPercent(400)
+	// A graph of every service takes about 1 MiB for each hour, up to 24.
+	Reserve(2*runtime.GOMAXPROCS(0), (2+int(min(longest.Hours(), 24)))<<20)
+	return NewClient().Balanced(engines, silence)
+}
 
 // NewClientAt returns a client whose connections dial makes.
 func NewClientAt(dial func(ctx context.Context, network, address string) (net.Conn, error)) *Client {

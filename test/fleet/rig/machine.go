@@ -2,7 +2,11 @@ package rig
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -97,5 +101,23 @@ func Watch(ctx context.Context, every time.Duration, list func() ([]Process, err
 		if before = now; err != nil || !going {
 			return err
 		}
+	}
+}
+
+// ReadUsage reads saved readings. It ignores half of a last line, as the file may have been copied while it was written.
+func ReadUsage(path string) (readings []Reading, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for lines := json.NewDecoder(file); ; {
+		var r Reading
+		if err := lines.Decode(&r); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return readings, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s is not a file of usage --save: %w", path, err)
+		}
+		readings = append(readings, r)
 	}
 }

@@ -19,10 +19,10 @@ type total struct {
 	received, sent          float64
 }
 
-// UsageTable merges the readings of several machines between two times. It has a line for each role, and one for each
-// kind of machine. A reading counts by the share of it that is between the times.
-func UsageTable(machines [][]Reading, from, to time.Time) string {
-	roles, kinds := map[string]*total{}, map[string]*total{}
+// merge adds up the readings of several machines between two times, by role and by kind of machine.
+// A reading counts by the share of it that is between the times.
+func merge(machines [][]Reading, from, to time.Time) (roles, kinds map[string]*total) {
+	roles, kinds = map[string]*total{}, map[string]*total{}
 	of := func(totals map[string]*total, name string) *total {
 		if totals[name] == nil {
 			totals[name] = new(total)
@@ -61,7 +61,23 @@ func UsageTable(machines [][]Reading, from, to time.Time) string {
 			}
 		}
 	}
+	return roles, kinds
+}
 
+// Used returns the mean cores of some roles between two times, and the sum of each machine's peak of their memory.
+func Used(machines [][]Reading, from, to time.Time, roles ...string) (cores float64, memory uint64) {
+	totals, _ := merge(machines, from, to)
+	for _, role := range roles {
+		if t := totals[role]; t != nil {
+			cores, memory = cores+t.cores, memory+t.memory
+		}
+	}
+	return cores, memory
+}
+
+// UsageTable has a line for what each role used between two times, and one for each kind of machine.
+func UsageTable(machines [][]Reading, from, to time.Time) string {
+	roles, kinds := merge(machines, from, to)
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "role\tcount\tcores\tbusiest\tmemory\tlargest")

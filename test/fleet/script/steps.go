@@ -1,0 +1,71 @@
+package script
+
+import (
+	"context"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+)
+
+type step struct {
+	name, title string
+	play        func(*Machine, context.Context) error
+	// figures, if set, returns those that need the files of all machines.
+	figures func(*results, string) []Figure
+}
+
+// Outside is the one step that a whole run leaves out. It is for a fault that only the operator can make.
+const Outside = "outside"
+
+// Steps returns the names of the steps, in the order of a run.
+func Steps() (names []string) {
+	for _, s := range steps() {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func steps() []step {
+	var (
+		teams = load.Traffic{Own: 0.8}
+		mixed = load.Traffic{Own: 0.5, Teams: 0.3, Unplanned: 0.05}
+		late  = fault{victims: everyHundredthAgent, make: (*Machine).pause, from: 0, to: 0.8}
+		crash = fault{victims: lastOf(wire.Aggregator), make: (*Machine).kill, from: 0.3, to: 0.6}
+		// hit leaves over a third of the step for the return.
+		hit = func(victims chooser, how faultMaker, to float64) func(*Machine, context.Context) error {
+			return situation{traffic: teams, faults: []fault{{victims: victims, make: how, from: 0.1, to: to}}}.play
+		}
+	)
+	return []step{
+		{"start", "The nodes start", (*Machine).start, nil},
+		{"load", "History is loaded", (*Machine).loadHistory, (*results).loaded},
+		{"write", "Hosts write all their series", (*Machine).write, nil},
+		{"install", "The 50 panels are installed", onDriver((*Machine).installPanels), (*results).built},
+		{"calm", "The 50 panels", situation{}.play, (*results).calm},
+		{"steady", "The 50 panels, with 1% of agents paused and an aggregator killed", situation{long: true, faults: []fault{late, crash}}.play, (*results).steady},
+		{"climb", "The 50 panels, at rising rates", onDriver((*Machine).climb), nil},
+		{"absent", "Queries of metrics that no host has are installed", onDriver((*Machine).installAbsent), (*results).absent},
+		{"teams", "The teams' dashboards and the service dashboard are installed", onDriver((*Machine).installTeams), (*results).built},
+		{"viewing", "The teams' dashboards", situation{traffic: teams}.play, (*results).viewing},
+		{"editing", "The same, with an edit every 10 s", situation{traffic: teams, editEvery: 10 * time.Second}.play, (*results).editing},
+		{"mixed", "All dashboards, an edit each minute, and one query in twenty unplanned", situation{long: true, traffic: mixed, editEvery: time.Minute}.play, (*results).mixed},
+		{"neighbours", "One team misbehaves, and another plans nothing", (*Machine).neighbours, nil},
+		{"raw", "A raw node is killed", hit(lastOf(wire.Raw), (*Machine).kill, 0.6), (*results).faulted},
+		{"engine", "An engine is emptied", hit(lastOf(wire.Engine), (*Machine).wipe, 0.1), (*results).faulted},
+		{"aggregators", "All aggregators are restarted", hit(allOf(wire.Aggregator), (*Machine).kill, 0.1), (*results).faulted},
+		{"region", "A region is cut off, and comes back with its backlog", hit(lastRegion, (*Machine).cutOff, 0.6), (*results).regionCut},
+		{Outside, "A fault from outside", situation{long: true, traffic: teams}.play, (*results).outside},
+		{"audit", "The senders stop, and their samples are read back", (*Machine).audit, (*results).audited},
+		{"stop", "The nodes stop", (*Machine).stop, nil},
+	}
+}
+
+func onDriver(play func(*Machine, context.Context) error) func(*Machine, context.Context) error {
+	return func(m *Machine, ctx context.Context) error {
+		if m.Name != Driver {
+			return nil
+		}
+		return play(m, ctx)
+	}
+}
