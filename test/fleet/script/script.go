@@ -94,8 +94,11 @@ func ReadKit(dir string) (*Kit, error) {
 }
 
 func (s Settings) validate() error {
-	if s.Model.Company < 1 || s.Owners < 1 || s.History <= 0 || s.Rate <= 0 || s.Long <= 0 || s.Short <= 0 || s.Keep <= 0 || s.Audit <= 0 || s.Absent < 1 {
-		return errors.New("company, owners, history, rate, long, short, keep, audit and absent must be above 0")
+	if s.Model.Company < 1 || s.Owners < 1 || s.History <= 0 || s.Rate <= 0 || s.Long <= 0 || s.Keep <= 0 || s.Audit <= 0 || s.Absent < 1 {
+		return errors.New("company, owners, history, rate, long, keep, audit and absent must be above 0")
+	}
+	if s.Short < 45*time.Second {
+		return errors.New("short must be at least 45s, so that every host scrapes during a fault")
 	}
 	if !slices.IsSorted(s.Climb) {
 		return errors.New("the rates of climb must rise")

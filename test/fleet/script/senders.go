@@ -115,14 +115,12 @@ func (m *Machine) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// One that runs out of time still says what it found in the hosts that it finished.
 	audit, err := check.Audit(ctx, record, store, m.Audit)
-	if err != nil {
-		return err
-	}
 	m.note.Audits = []*check.AuditReport{survey, audit}
 	fmt.Fprint(m.Output, survey.String(), audit.String())
 	if record.Refused > 0 {
 		return fmt.Errorf("good writes were refused %d times: see %s", record.Refused, m.out("write.log"))
 	}
-	return nil
+	return err
 }
