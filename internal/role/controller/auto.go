@@ -130,11 +130,11 @@ func (c *controller) planWhatIsDrawn(ctx context.Context) {
 
 // stageAuto stages some queries with each candidate that leaves them all served from summaries.
 func (c *controller) stageAuto(ctx context.Context, queries []plan.Query, candidates []*habit) error {
-	err := c.planning[plan.Auto].Enter(ctx)
+	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Auto])
 	if err != nil {
 		return err
 	}
-	defer c.planning[plan.Auto].Leave()
+	defer end()
 	// Each is measured and planned by itself: folded into one, copies would serve values that nobody draws.
 	measured := slices.Clone(queries)
 	for _, h := range candidates {

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -53,9 +54,6 @@ type draft struct {
 
 // groundworkAsked is groundwork for a plan that a user asks for.
 func (c *controller) groundworkAsked(ctx context.Context, queries []plan.Query) (*groundwork, error) {
-	if err := memory.HoldOf(ctx).Add(planningBytes(queries)); err != nil {
-		return nil, wire.Errorf(wire.Unavailable, "%v", err)
-	}
 	g, err := c.groundwork(ctx, plan.Large, queries)
 	if err == nil {
 		g.retention = cmp.Or(g.catalog.Retention, plan.DefaultRetention)
@@ -63,9 +61,10 @@ func (c *controller) groundworkAsked(ctx context.Context, queries []plan.Query) 
 	return g, err
 }
 
-// planningBytes is about what it takes to plan queries. Those past the planner's limits are refused before they take more than the most.
+// planningBytes is about the most that is live while queries are planned, as BenchmarkPlanningMemory shows.
+// Those past the planner's limits are refused before they take more than the most.
 func planningBytes(queries []plan.Query) (bytes int64) {
-	const formBytes, copyBytes, textCopies, most = 12 << 10, 2 << 10, 64, 1280 << 20
+	const formBytes, copyBytes, textCopies, most = 16 << 10, 2 << 10, 64, 1280 << 20
 	for _, q := range queries {
 		if q.CopyOf > 0 {
 			bytes += copyBytes + 8*int64(len(q.Expr))
@@ -77,6 +76,27 @@ func planningBytes(queries []plan.Query) (bytes int64) {
 		}
 	}
 	return min(bytes, most)
+}
+
+// beginPlan waits for a gate, and returns a context to which the plan's memory is charged until end is called.
+func (c *controller) beginPlan(ctx context.Context, gate await.Gate) (_ context.Context, end func(), _ error) {
+	err := gate.Enter(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	hold := c.node.Memory.Open(memory.Upkeep, func(error) {}) // The account stops only queries, and requests that wait for a client.
+	return memory.With(ctx, hold), func() {
+		hold.Close()
+		gate.Leave()
+	}, nil
+}
+
+func charge(ctx context.Context, bytes int64) error {
+	err := memory.HoldOf(ctx).Add(bytes)
+	if err != nil {
+		return wire.Errorf(wire.Unavailable, "%v", err)
+	}
+	return nil
 }
 
 // groundwork reads the cluster, and measures what the queries might need.
@@ -94,7 +114,15 @@ func (c *controller) groundwork(ctx context.Context, track plan.Track, queries [
 	if active != nil {
 		g.running = g.catalog.Placed(active.Plan)
 	}
+	err = charge(ctx, planningBytes(queries))
+	if err != nil {
+		return nil, err
+	}
 	g.candidates = planner.Candidates(queries, g.catalog.SourceLabels)
+	err = charge(ctx, askedBytes*int64(min(mostAsked, len(g.candidates)*len(byAggregator(g.catalog.Shards, 0)))))
+	if err != nil {
+		return nil, err
+	}
 	measured, notes := measure(ctx, c.node.Transport, g.catalog, g.candidates)
 	g.sizes, g.profiles, g.notes = measured.Sizes, measured.Profiles, notes
 

@@ -80,11 +80,11 @@ func (c *controller) keepSmallPlan(ctx context.Context) {
 }
 
 func (c *controller) advanceSmallPlan(ctx context.Context) error {
-	err := c.planning[plan.Small].Enter(ctx)
+	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Small])
 	if err != nil {
 		return err
 	}
-	defer c.planning[plan.Small].Leave()
+	defer end()
 	state := c.replica.current()
 	wanted, newest := state.SmallPlan(), state.Newest(plan.Small)
 	switch {
@@ -157,11 +157,11 @@ func (c *controller) foldWhenDue(ctx context.Context) {
 // fold stages all owners' queries as the large plan. Each was admitted, but sizes may have changed since.
 // If they no longer fit, queries go to raw: first those that the large plan did not have.
 func (c *controller) fold(ctx context.Context, state *rules.State, reason string) error {
-	err := c.planning[plan.Large].Enter(ctx)
+	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Large])
 	if err != nil {
 		return err
 	}
-	defer c.planning[plan.Large].Leave()
+	defer end()
 	intent := state.Intent()
 	g, err := c.groundwork(ctx, plan.Large, intent.Queries)
 	if err != nil {

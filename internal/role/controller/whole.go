@@ -13,11 +13,11 @@ import (
 
 // installWhole plans all owners' queries, and stages them as the large plan in the record of the install.
 func (c *controller) installWhole(ctx context.Context, a *attempt) (admin.Planned, error) {
-	err := c.planning[plan.Large].Enter(ctx)
+	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Large])
 	if err != nil {
 		return admin.Planned{}, err
 	}
-	defer c.planning[plan.Large].Leave()
+	defer end()
 	basis, intent := a.before.Basis(plan.Large), a.intent()
 	g, err := c.groundworkAsked(ctx, intent.Queries)
 	if err != nil {
