@@ -118,16 +118,21 @@ func TestAWriteChangesNothingOutsideWhatItTouches(t *testing.T) {
 
 func TestAWriteRevisesThePastOnlyIfItSaysSo(t *testing.T) {
 	eachTrace(t, 2, func(t *testing.T, trace Trace, _ *rand.Rand) {
-		// One target of each kind is enough, and many times quicker.
-		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t0" || s.Labels.Get("shard") > "0" })
-		eachWrite(t, trace, func(before, after *store, span pane.Span, revises bool) {
-			past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
-			for _, metric := range []string{"state", "name:state", "shard:requests"} {
-				if !revises {
-					require.Equal(t, read(t, before, past, metric), read(t, after, past, metric), "%s at %d", metric, after.now)
-				}
+		requireRevisionsAreTold(t, trace)
+	})
+}
+
+func requireRevisionsAreTold(t *testing.T, trace Trace) {
+	t.Helper()
+	// One target of each kind is enough, and many times quicker.
+	trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t0" || s.Labels.Get("shard") > "0" })
+	eachWrite(t, trace, func(before, after *store, span pane.Span, revises bool) {
+		past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
+		for _, metric := range []string{"state", "name:state", "shard:requests"} {
+			if !revises {
+				require.Equal(t, read(t, before, past, metric), read(t, after, past, metric), "%s at %d", metric, after.now)
 			}
-		})
+		}
 	})
 }
 
@@ -228,6 +233,19 @@ func TestAHealthyFirstReplicaIsTheAnswer(t *testing.T) {
 		t.Run(fmt.Sprint(*first+i), func(t *testing.T) {
 			t.Parallel()
 			requireAnswersOfA(t, play(healthyA, *first+i), 15*minute)
+		})
+	}
+}
+
+func TestAWriteOfASlowPairRevisesThePastOnlyIfItSaysSo(t *testing.T) {
+	slow := story{set: func(w *world, a, b *server, at int64) {
+		mix.set(w, a, b, at)
+		w.scrape, w.eval = w.oneOf(80, 120, 180, 300, 400), w.oneOf(80, 120, 180, 300, 400)
+	}}
+	for i := range runs(8, 200) {
+		t.Run(fmt.Sprint(*first+i), func(t *testing.T) {
+			t.Parallel()
+			requireRevisionsAreTold(t, play(slow, *first+i))
 		})
 	}
 }
