@@ -4,6 +4,8 @@
 That took 4,400 lines and a lease. It still lost acknowledged samples and stalled healthy pairs, and 16 of the README's known issues were its own.
 Each of its last three patches brought another. A wrong choice at write time is final, and a safe one has to wait.
 
+Some of the rules below [have changed since](slow-pairs-and-holes.md).
+
 ## The oracle
 
 `test/pairs` plays Prometheus servers with queues, rules, restarts and lost targets. Prometheus's engine answers 20 queries every 5 s on a server

@@ -187,8 +187,9 @@ func hold(picks []pick) []pick {
 		}
 		for j := i; j < len(picks) && picks[j].copy == c && picks[j].T <= before.T+lag; j++ {
 			since := before.T - lag
-			if t := c.line.at(picks[j].T); t.replica == c.replica {
-				since = max(since, t.since)
+			own, found := c.line.witness(c.replica).beatAt(picks[j].T)
+			if found && c.line.at(own.t).replica == c.replica {
+				since = max(since, own.since)
 			}
 			if before.borrowed && !before.copy.wasAbove(picks[j].Sample) {
 				since = before.T // The leader's own fall was not shown.
