@@ -271,6 +271,18 @@ func TestAnOutageOfTheStoreGivesOnePage(t *testing.T) {
 	})
 }
 
+// What a rule writes late must not pass for a backlog of the hosts that it is about.
+func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
+	withRules(t, func(s *ruled) {
+		for _, r := range s.rulers {
+			r.Install("late", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, query_offset: 2m, rules: [{record: "host:up", expr: up}]}]`}})
+		}
+		time.Sleep(4 * time.Minute)
+		require.Len(s.t, s.stored("host:up"), 4*hostsPerAgent)
+		s.requirePages()
+	})
+}
+
 func TestRulesNeedNoRoundsOfTheirOwn(t *testing.T) {
 	withRules(t, func(s *ruled) {
 		calls := func(rules string) (rounds, reads int64) {

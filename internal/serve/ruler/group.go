@@ -30,6 +30,8 @@ type group struct {
 	stop context.CancelFunc
 	// attempted is the time of the last evaluation that was begun, and resent when firing alerts were last repeated. Only Ruler.Run uses them.
 	attempted, resent time.Time
+	// waited is set if that evaluation was put off for the store.
+	waited bool
 	// evaluated is the time of the last evaluation that began from the right state. Only jobs use it.
 	evaluated time.Time
 }

@@ -227,13 +227,14 @@ func (r *Ruler) advance(ctx context.Context, g *group, v view) {
 		g.resend(ctx, waiting)
 	}
 	at := g.due(r.env.Now())
-	if at.Equal(g.attempted) || g.busy.Load() {
+	resumes := g.waited && !waiting
+	if at.Equal(g.attempted) && !resumes || g.busy.Load() {
 		return
 	}
 	if !g.attempted.IsZero() {
 		r.metrics.missed.Add(float64(max(0, at.Sub(g.attempted)/g.interval-1)))
 	}
-	g.attempted = at
+	g.attempted, g.waited = at, waiting
 	switch {
 	case g.key == builtInKey:
 		g.report(ctx, at, findings(v, &r.outages), waiting)
