@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -33,9 +34,16 @@ var contentTypes = map[string]string{
 // Register serves the page at / and its assets under /console/.
 func Register(mux *http.ServeMux) {
 	mux.Handle("GET /{$}", page())
+	mux.HandleFunc("GET /graph", followAlertLink)
 	for name, contentType := range contentTypes {
 		mux.Handle("GET /console/"+name, gzhttp.GzipHandler(asset(name, contentType)))
 	}
+}
+
+// followAlertLink opens the query that an alert links to in Prometheus's form. http.Redirect would drop a proxy's path prefix.
+func followAlertLink(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Location", "./#/query?expr="+url.QueryEscape(r.URL.Query().Get("g0.expr")))
+	w.WriteHeader(http.StatusFound)
 }
 
 func page() http.HandlerFunc {
