@@ -67,3 +67,17 @@ It failed on seven measures of memory and disk that had not levelled off, such a
 ## Times
 
 In that first pass, 35 restores were mended in 1 to 76 s, with a median of 12 s. One of the longest was under an idle agent, which calls once a minute. Takeovers of a dead or paused owner took 11 to 28 s.
+
+## A run of all faults at 2d896e3
+
+Seed 60173, with 14 clusters at a time. It was stopped after 53 minutes and 569 faults, before the last clusters on a bucket had ended. So it was not whole.
+Running it beside the soak, and beside other work at idle priority, was a mistake: the load average was 60 at first and then 200 to 400. Idle priority does not protect memory bandwidth, the disk, or a core's other thread.
+
+No answer that was judged was wrong. 13 of 14 clusters with partitioned summaries passed, and one had a single refusal. Three clusters on a folder failed, and 15 on a bucket.
+
+| Failure | Clusters | Cause |
+|---|---|---|
+| An install hung, or a rollout never ended, under `deafen controller` | 2 | A real bug: [a deaf leader kept its place](catalog-in-the-log.md). Fixed. |
+| "No answer was rounded" | 2 | The test was wrong. Its wide graph has `le`, which is no longer rounded. It now renames that label. |
+| A pair showed nothing near its last acknowledged sample | 1 | That sample was scraped 6 s after the test began to stop the replicas, which it did one after the other. It now stops both at once. The test ended before it read each replica's own samples. |
+| Queries were refused, or passed 30 s | 15, all but one on a bucket | Not traced. The machine's overload is a likely cause, but clusters on a folder ran under less of it, so this does not clear the bucket's path. |

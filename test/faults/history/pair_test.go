@@ -125,9 +125,11 @@ func (p *pair) awaitScrapes() {
 
 // judge stops both replicas, and checks that they count once.
 func (p *pair) judge() {
+	var stopping sync.WaitGroup
 	for _, end := range p.ends {
-		end()
+		stopping.Go(end) // Each waits for its last write. The other must not scrape on meanwhile.
 	}
+	stopping.Wait()
 	t, interval := p.w.T, pairInterval.Milliseconds()
 	p.w.Settle()
 	stored, err := p.w.fromRaw(fmt.Sprintf("paired_total{host=%q}", p.host))
