@@ -124,7 +124,11 @@ func (s *sourceSet) selectors() [][]*labels.Matcher {
 
 // selectAll asks for the series of some sources that satisfy the matchers.
 func selectAll(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher) (sets []storage.SeriesSet) {
-	for _, selector := range sources.selectors() {
+	selectors := sources.selectors()
+	if sources.all && len(matchers) > 0 {
+		selectors = [][]*labels.Matcher{nil} // A matcher for all names would have an index list every series.
+	}
+	for _, selector := range selectors {
 		sets = append(sets, querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...))
 	}
 	return sets

@@ -60,6 +60,10 @@ func sendsEach(s *plan.Summary) bool { return s.Kind == plan.Series || s.Exact }
 
 // mayBeCostly reports whether q is worth the round trip of an estimate. The memory limits of each tier still stop one that is not.
 func (r *request) mayBeCostly(q *question) bool {
+	if r.asksRawNodes() {
+		// They estimate their own work, and bound each reply. Only many replies can be too much.
+		return !r.fleet.narrow && len(q.cut(q.times().Hull(), spanPanes)) > 1
+	}
 	agents := int64(r.fleet.Agents)
 	if r.holders != nil {
 		agents = int64(len(r.holders))
@@ -97,7 +101,7 @@ func (r *request) probe(ctx context.Context, q *question) (c cost, err error) {
 			scale = own
 		}
 	}
-	blocks, stats, err := r.send(ctx, p, wants)
+	blocks, stats, err := r.send(ctx, p, wants, 1)
 	if err != nil {
 		return c, r.orUnserved(ctx, err)
 	}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -47,6 +49,8 @@ type question struct {
 	needs []pane.Span
 	// most is the number of panes of one summary that a call may have.
 	most int64
+	// unanswered is the length of the times that are being asked for.
+	unanswered atomic.Int64
 
 	mu    sync.Mutex
 	panes []summary.Unstored
@@ -63,8 +67,15 @@ func newQuestion(p *plan.Plan) *question {
 }
 
 // held reports whether the agents have all the samples that the query needs at one of its steps.
-func (q *question) held(t int64) bool {
-	return !slices.ContainsFunc(q.leaves, func(l leaf) bool { return l.Summary.Grid.Next(l.needs(t).From-1)-l.Summary.Reach < q.oldest })
+func (q *question) held(t int64) bool { return q.firstSample(t) >= q.oldest }
+
+// firstSample returns the time of the oldest sample that the query needs at one of its steps.
+func (q *question) firstSample(t int64) int64 {
+	first := int64(math.MaxInt64)
+	for _, l := range q.leaves {
+		first = min(first, l.Summary.Grid.Next(l.needs(t).From-1)-l.Summary.Reach)
+	}
+	return first
 }
 
 // apart reports whether one value joins panes of different times, as under an @, a subquery or a pooled window.
@@ -160,6 +171,10 @@ func (r *request) gather(ctx context.Context, q *question) error {
 func (r *request) ask(ctx context.Context, q *question, times pane.Spans, share *memory.Share) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(spansAtOnce)
+	if r.asksRawNodes() && !r.fleet.narrow {
+		calls.SetLimit(1) // Each call has all their cores.
+	}
+	q.unanswered.Store(times.Length())
 	for _, span := range slices.Backward(times) {
 		for _, call := range q.cut(span, q.most) {
 			calls.Go(func() error { return guard.Run(func() error { return r.call(ctx, q, call, share) }) })
@@ -180,7 +195,10 @@ func (r *request) call(ctx context.Context, q *question, times pane.Span, share 
 	if len(wants) == 0 || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	blocks, stats, err := r.send(ctx, q.plan, wants)
+	// A short call's fixed costs must not be scaled up to the whole.
+	length := pane.Set(times).Length()
+	calls := float64(q.unanswered.Load()) / float64(max(length, 1)) * min(float64(most)/float64(q.most), 1)
+	blocks, stats, err := r.send(ctx, q.plan, wants, max(calls, 1))
 	if wire.Is(err, wire.TooLarge) && most > 1 && !q.apart() {
 		for _, half := range q.cut(times, (most+1)/2) {
 			if err := r.call(ctx, q, half, share); err != nil {
@@ -191,6 +209,7 @@ func (r *request) call(ctx context.Context, q *question, times pane.Span, share 
 	} else if err != nil {
 		return r.orUnserved(ctx, err)
 	}
+	q.unanswered.Add(-length)
 	var bytes int64
 	for n, want := range wants {
 		if q.plan.Summary(want.Key).Leaders.Only() {
@@ -208,17 +227,39 @@ func (r *request) call(ctx context.Context, q *question, times pane.Span, share 
 			return unserved{reason: fmt.Sprintf("they would bring over %s values to the engine", humanize.Comma(values))}
 		}
 	}
-	if r.answer.Stats.add(stats); stats.StandIns > 0 {
+	r.answer.Stats.add(stats)
+	readStore := stats.StandIns > 0 || r.asksRawNodes()
+	if readStore {
 		q.via |= ViaStore
 	}
-	if stats.Agents > 0 || stats.StandIns == 0 {
+	if stats.Agents > 0 || !readStore {
 		q.via |= ViaAgents
 	}
 	return noRoom(share.Grow(bytes))
 }
 
-// send takes a turn, and returns a block for each want.
-func (r *request) send(ctx context.Context, p *plan.Plan, wants []pull.Want) ([]*summary.Block, pull.Stats, error) {
+// send returns a block for each want. The question has so many calls like it left.
+func (r *request) send(ctx context.Context, p *plan.Plan, wants []pull.Want, calls float64) (blocks []*summary.Block, stats pull.Stats, err error) {
+	var results []pull.Result
+	if r.asksRawNodes() {
+		results, stats, err = r.askRawNodes(ctx, pull.LogPanesRequest{Plan: p, Wants: wants, Calls: calls})
+	} else {
+		results, stats, err = r.askInTurn(ctx, p, wants)
+	}
+	if err != nil {
+		return nil, stats, err
+	}
+	for _, result := range results {
+		if result.Err != nil {
+			return nil, stats, result.Err
+		}
+		blocks = append(blocks, result.Blocks[0])
+	}
+	return blocks, stats, nil
+}
+
+// askInTurn is send for the agents.
+func (r *request) askInTurn(ctx context.Context, p *plan.Plan, wants []pull.Want) ([]pull.Result, pull.Stats, error) {
 	var work schedule.Work
 	if r.holders == nil {
 		work.Cost = fleetCost
@@ -234,15 +275,9 @@ func (r *request) send(ctx context.Context, p *plan.Plan, wants []pull.Want) ([]
 	defer turn.Leave()
 	began := time.Now()
 	results, stats := r.fleet.Ask(ctx, p, wants, r.holders)
-	blocks := make([]*summary.Block, len(results))
-	for i, result := range results {
-		if result.Err != nil {
-			if ctx.Err() == nil {
-				r.stalls.note(result.Err, time.Since(began))
-			}
-			return nil, stats, result.Err
-		}
-		blocks[i] = result.Blocks[0]
+	failed := slices.IndexFunc(results, func(result pull.Result) bool { return result.Err != nil })
+	if failed >= 0 && ctx.Err() == nil {
+		r.stalls.note(results[failed].Err, time.Since(began))
 	}
-	return blocks, stats, nil
+	return results, stats, nil
 }

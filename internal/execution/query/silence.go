@@ -27,6 +27,9 @@ type ways struct {
 	reading atomic.Pointer[rawReader]
 	// notAgents is set once the agents have failed. They are then asked no more.
 	notAgents atomic.Pointer[setback]
+	// rawNodes is set once they are asked, and notRawNodes once they have left the query to the Prometheus engine.
+	rawNodes    *Fleet
+	notRawNodes bool
 }
 
 // setback is why the agents gave no answer, and when that was known.

@@ -147,6 +147,8 @@ func callersOf(method string) []Role {
 		return []Role{Controller, Aggregator, Engine, Admin}
 	case "raw/catalog-append", "raw/catalog-snapshot":
 		return []Role{Controller}
+	case "raw/panes", "raw/changes":
+		return []Role{Engine}
 	case "raw/weigh", "raw/share":
 		return []Role{Raw}
 	case "raw/clear-gap", "raw/retention", "raw/repair-block", "raw/import", "raw/limits":

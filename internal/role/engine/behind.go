@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
@@ -12,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -123,7 +126,10 @@ func (e *Engine) behindInStore(ctx context.Context, last dated, selectors []pane
 		return n
 	}
 	defer e.rechecks.Leave()
-	suspects := last.Behind(at, selectors...)
+	suspects := e.writtenSince(ctx, last.Behind(at, selectors...), last.asOf)
+	if len(suspects) == 0 {
+		return n
+	}
 	sources := make([]plan.Source, len(suspects))
 	for i, suspect := range suspects {
 		sources[i] = plan.Source(suspect.Source)
@@ -132,8 +138,38 @@ func (e *Engine) behindInStore(ctx context.Context, last dated, selectors []pane
 	if err != nil {
 		return n
 	}
-	unlisted := n - len(suspects)
-	return unlisted + census.Of(pane.Through(pane.KeepBacklogs(suspects, progress, at), last.through)).Count(at, nil).Behind
+	unread := n - len(suspects)
+	return unread + census.Of(pane.Through(pane.KeepBacklogs(suspects, progress, at), last.through)).Count(at, nil).Behind
+}
+
+// writtenSince returns the suspects that may have written since a time. The others cannot have caught up, and reading
+// their samples would cost more than the query.
+func (e *Engine) writtenSince(ctx context.Context, suspects []pane.Progress, since int64) []pane.Progress {
+	layout, err := e.raw.Layout(ctx)
+	if err != nil {
+		return suspects
+	}
+	byLog := make([][]plan.Source, layout.Logs)
+	for _, suspect := range suspects {
+		source := plan.Source(suspect.Source)
+		byLog[layout.LogOf(source)] = append(byLog[layout.LogOf(source)], source)
+	}
+	tables := make([]storeapi.SourcesReply, layout.Logs)
+	var asked sync.WaitGroup
+	for log, sources := range byLog {
+		if len(sources) > 0 {
+			// A log that does not answer has no rows, so its suspects stay.
+			asked.Go(func() { tables[log], _ = e.raw.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources}) })
+		}
+	}
+	asked.Wait()
+	idle := map[string]bool{}
+	for _, table := range tables {
+		for _, row := range table.Sources {
+			idle[string(row.Source)] = row.Newest.Time < since-clockSlack.Milliseconds()
+		}
+	}
+	return slices.DeleteFunc(suspects, func(suspect pane.Progress) bool { return idle[suspect.Source] })
 }
 
 // rawCensus finds in the raw store which sources are behind for some selectors, or returns last if it cannot in time.

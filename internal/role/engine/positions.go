@@ -95,11 +95,15 @@ func (c *collector) dropPanes(cause error) {
 // has gone back to a snapshot, the very first read then finds the gap.
 func (c *collector) reader() storage.Queryable {
 	return storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
-		options := storeapi.ReadOptions{Observe: func(log int, view storeapi.View) { c.lastReads.Store(log, view.Position) }}
-		for _, seen := range c.lastReads.Range {
-			options.Shown = append(options.Shown, seen.(objectlog.Position))
-		}
-		options.Shown = append(options.Shown, c.positions()...) // These come second, since a round moves positions to them.
-		return c.raw.Queryable(options).Querier(from, to)
+		return c.raw.Queryable(c.readOptions()).Querier(from, to)
 	})
+}
+
+func (c *collector) readOptions() storeapi.ReadOptions {
+	options := storeapi.ReadOptions{Observe: func(log int, view storeapi.View) { c.lastReads.Store(log, view.Position) }}
+	for _, seen := range c.lastReads.Range {
+		options.Shown = append(options.Shown, seen.(objectlog.Position))
+	}
+	options.Shown = append(options.Shown, c.positions()...) // These come second, since a round moves positions to them.
+	return options
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -98,7 +99,7 @@ func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
 	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
 		readers := []wire.Role{wire.Raw, wire.Controller, wire.Aggregator, wire.Engine, wire.Admin}
 		for method, allowed := range map[string][]wire.Role{
-			storeapi.Append.Name:          {wire.Agent, wire.Raw, wire.Admin},
+			storeapi.Append.Name:          {wire.Agent, wire.Raw, wire.Engine, wire.Admin},
 			storeapi.Head.Name:            readers,
 			storeapi.LookUp.Name:          readers,
 			storeapi.Metadata.Name:        readers,
@@ -106,6 +107,8 @@ func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
 			storeapi.FollowCatalog.Name:   readers[1:],
 			storeapi.AppendCatalog.Name:   {wire.Controller},
 			storeapi.SnapshotCatalog.Name: {wire.Controller},
+			pull.LogPanes.Name:            {wire.Engine},
+			pull.LogChanges.Name:          {wire.Engine},
 			storeapi.Share.Name:           {wire.Raw},
 			storeapi.Weigh.Name:           {wire.Raw},
 			storeapi.ClearGap.Name:        {wire.Admin},

@@ -47,5 +47,6 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 func (n *Node) Register(mux *http.ServeMux, registry prometheus.Registerer) {
 	registry.MustRegister(n.metrics)
 	n.serveCalls(wire.HTTPServer{Mux: mux})
+	n.serveQueries(wire.HTTPServer{Mux: mux})
 	n.serveUsers(mux, registry)
 }

@@ -1,0 +1,163 @@
+package pushdown
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// longestWait is how long other queries may be expected to hold one up. A dashboard gives up after 30 seconds
+	// without telling its deadline, and then shows no reason.
+	longestWait = 10 * time.Second
+	// mostAdmitted bounds the time that an estimate takes.
+	mostAdmitted = 2048
+	// fewestBatches must have ended before a query is judged by them, and leastSpent have been spent on those.
+	fewestBatches, leastSpent = 4, 20 * time.Millisecond
+)
+
+// progress is what one request has cost so far. All times are of the wall, so on a busy machine work counts as longer.
+type progress struct {
+	node     *Node
+	deadline time.Time
+	// calls and within are the request's.
+	calls  float64
+	within time.Duration
+
+	// The node's lock guards the rest.
+	sources int
+	// ended adds up the batches that have, and costliest is the one with the most time for a source.
+	ended, costliest tally
+	// running is the time so far of those that have not.
+	running time.Duration
+}
+
+type tally struct {
+	batches, sources int
+	took             time.Duration
+}
+
+func (t tally) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
+
+func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources int) (*progress, error) {
+	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, sources: sources}
+	p.deadline, _ = ctx.Deadline()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.admitted) >= mostAdmitted {
+		return nil, wire.Errorf(wire.Busy, "the raw store is overloaded: one of its nodes has %d queries under way. Try again shortly, or add the busiest queries to the plan", mostAdmitted)
+	}
+	n.admitted = append(n.admitted, p)
+	return p, nil
+}
+
+func (p *progress) end() {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	p.node.admitted = slices.DeleteFunc(p.node.admitted, func(other *progress) bool { return other == p })
+}
+
+// spend adds to the time of the batches that are running.
+func (p *progress) spend(took time.Duration) {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	p.running += took
+}
+
+// endBatch takes in a batch whose time has been spent. One that failed has done no sources.
+func (p *progress) endBatch(sources int, took time.Duration) {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	p.running -= took
+	if sources == 0 {
+		return
+	}
+	batch := tally{1, sources, took}
+	p.ended = tally{p.ended.batches + 1, p.ended.sources + sources, p.ended.took + took}
+	if batch.perSource() >= p.costliest.perSource() {
+		p.costliest = batch
+	}
+}
+
+// typical leaves out the costliest batch. One source, such as a cluster's exporter, can have more series than all the others.
+func (p *progress) typical() tally {
+	return tally{p.ended.batches - p.costliest.batches, p.ended.sources - p.costliest.sources, p.ended.took - p.costliest.took}
+}
+
+// projected returns the work that is left by the batches so far, or 0 if those are too few to tell.
+func (p *progress) projected() time.Duration {
+	typical := p.typical()
+	if p.ended.batches < fewestBatches || typical.took < leastSpent {
+		return 0
+	}
+	return time.Duration(typical.perSource() * float64(p.sources-p.ended.sources))
+}
+
+// left guesses the work that is left. What has yet to end is taken to need as long again.
+func (p *progress) left() time.Duration {
+	return max(p.projected(), p.running, time.Duration(p.ended.perSource()))
+}
+
+// isUnknown reports whether the request is long, and its batches do not say how long. That is so if it has few sources.
+func (p *progress) isUnknown() bool { return p.projected() == 0 && p.left() >= shortQuery*time.Duration(min(max(p.sources, 1), p.node.workers)) }
+
+// workAhead returns the work of others that the request must wait for.
+//
+// Only earlier requests count, so the oldest always end. Each counts for no more than its own work, since turns go to
+// the request that is expected to end first. Those of unknown length go in order, and are each taken for the longest of them.
+func (p *progress) workAhead() (ahead time.Duration) {
+	own, ownUnknown := p.left(), p.isUnknown()
+	var unknown, longest time.Duration
+	for _, other := range p.node.admitted[:slices.Index(p.node.admitted, p)] {
+		if ownUnknown && other.isUnknown() {
+			unknown, longest = unknown+1, max(longest, other.left())
+		} else {
+			ahead += min(other.left(), own)
+		}
+	}
+	return ahead + unknown*min(longest, longestWait)
+}
+
+// review returns when the request is expected to end, or why it must not go on.
+func (p *progress) review() (time.Duration, error) {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	own, cores := p.left(), time.Duration(p.node.cores)
+	wait := p.workAhead() / cores
+
+	laterCalls := (p.calls - 1) * float64(p.projected()+p.typical().took)
+	if p.projected() == 0 {
+		laterCalls = 0
+	}
+	estimate := &pull.Estimate{Work: p.projected() + time.Duration(min(laterCalls, float64(1000*time.Hour)))}
+	estimate.Wall = wait + estimate.Work/cores
+	timeLeft := time.Until(p.deadline)
+	late := !p.deadline.IsZero() && estimate.Wall > timeLeft && timeLeft > 0
+	switch {
+	case p.within > 0 && estimate.Work > 0 && estimate.Wall > p.within:
+		return 0, estimate
+	case wait > longestWait || late && estimate.Wall-wait <= timeLeft:
+		return 0, wire.Errorf(wire.Busy, "the raw store is overloaded: the query needs about %v of processor time there, and would wait %v for earlier ones. "+
+			"Try again shortly, or add the busiest queries to the plan", max(own, estimate.Work).Round(time.Millisecond), wait.Round(time.Millisecond))
+	case late:
+		return 0, wire.Errorf(wire.Busy, "the query is too costly: %v on one log, and %v is left of its timeout. "+
+			"Narrow its selectors or its time range, or add it to the plan", estimate, timeLeft.Round(time.Millisecond))
+	case p.isUnknown():
+		return wait + shortQuery, nil
+	}
+	return wait + own/cores, nil
+}
+
+// batchSize returns how many sources take about so long. It grows by steps, since the first sources may lack the series.
+func (p *progress) batchSize(target time.Duration) int {
+	const first, growth = 2, 8
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	if p.ended.sources == 0 {
+		return first
+	}
+	return int(max(1, min(float64(target)/max(p.ended.perSource(), 1), float64(growth*p.ended.sources))))
+}

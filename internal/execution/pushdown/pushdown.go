@@ -1,0 +1,110 @@
+// Package pushdown evaluates a query's plan on a raw node, beside the samples.
+//
+// A log's sources are cut into batches. The evaluator that agents run takes each batch in a turn at a core, and their
+// panes are merged. The first batches also show what the whole will cost, so a query that cannot end in time is refused
+// within its first moments. See journal/queries-on-raw-nodes.md.
+package pushdown
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Log is one snapshot of a log's samples.
+type Log interface {
+	// SourcesOf returns, in any order, at least the sources that have series of some selectors.
+	SourcesOf(selectors [][]*labels.Matcher) []plan.Source
+	// Read returns the series of some sources, or with nil those of all, as they are stored.
+	Read(sources []plan.Source) storage.Queryable
+}
+
+// Node has the cores that a raw node gives to queries, and the queries that it has admitted. It is safe for concurrent use.
+type Node struct {
+	turns *schedule.Queue
+	// cores counts those that any query may use. A few more are kept for short ones, which makes workers.
+	cores, workers int
+
+	// mu guards admitted, which is in order of arrival, and the progress of each.
+	mu       sync.Mutex
+	admitted []*progress
+}
+
+// NewNode returns the Node of a process with so many cores. Long queries leave a quarter of them to writes and short queries.
+func NewNode(cores int) *Node {
+	long, short := max(2, cores*3/4), max(1, cores/4)
+	lanes := []schedule.Lane{{Slots: long}, {Slots: short, Limit: shortQuery}}
+	return &Node{turns: schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: lanes}}).Processor, cores: long, workers: min(long+short, cores)}
+}
+
+// Evaluate returns one block for each want. It fails with a *pull.Estimate if the request asked for one, with wire.Busy
+// if it cannot end in time, and with wire.TooLarge if fewer panes might fit in memory.
+func (n *Node) Evaluate(ctx context.Context, log Log, request pull.LogPanesRequest) ([]pull.Result, error) {
+	panes, err := countPanes(request)
+	if err != nil {
+		return nil, err
+	}
+	err = memory.HoldOf(ctx).Add(evaluate.ParsedBytes(request.Plan) + panes*emptyPaneBytes)
+	if err != nil {
+		return nil, err
+	}
+	evaluator, err := evaluate.Prepare(request.Plan)
+	if err != nil {
+		return nil, err
+	}
+	evaluator.SetGrowing(n.workers)
+	sources := log.SourcesOf(evaluator.Selectors())
+	p, err := n.admit(ctx, request, len(sources))
+	if err != nil {
+		return nil, err
+	}
+	defer p.end()
+	r := &run{node: n, log: log, request: request, evaluator: evaluator, progress: p, total: newTotal(ctx, request)}
+	return r.evaluate(ctx, sources)
+}
+
+const (
+	// mostPanes and latestTime are above what any engine asks for.
+	mostPanes, latestTime = 1 << 22, 1 << 43
+	// emptyPaneBytes is about what a merge holds for a pane with no groups.
+	emptyPaneBytes = 160
+	// shortQuery is the longest that a query may need and still use the cores that are kept for short ones.
+	shortQuery = 250 * time.Millisecond
+)
+
+var errMalformed = errors.New("the request does not have the plan of one query, and wants of it")
+
+// countPanes checks a request, and returns how many panes it wants.
+func countPanes(request pull.LogPanesRequest) (panes int64, _ error) {
+	malformed := wire.Errorf(wire.Invalid, "%v", errMalformed)
+	if request.Plan == nil || len(request.Wants) == 0 || !(request.Calls >= 0 && request.Calls <= mostPanes) {
+		return 0, malformed
+	}
+	for _, s := range request.Plan.Summaries {
+		if s == nil || len(s.Grid) != 1 || s.Grid[0] <= 0 {
+			return 0, malformed
+		}
+	}
+	for _, want := range request.Wants {
+		s := want.Summary(request.Plan)
+		if s == nil || want.Span.From < -latestTime || want.Span.To > latestTime || s.Grid.Next(want.Span.From-1) > want.Span.To {
+			return 0, malformed
+		}
+		panes += (want.Span.To-want.Span.From)/s.Grid[0] + 1
+		if panes > mostPanes {
+			return 0, wire.Errorf(wire.TooLarge, "the request wants over %d panes", mostPanes)
+		}
+	}
+	return panes, nil
+}

@@ -1,0 +1,62 @@
+package samplelog
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// These serve the queries that a log's owner evaluates.
+
+// SourcesOf returns at least the sources that have series of some selectors, each once and in no fixed order.
+func (s *Snapshot) SourcesOf(selectors [][]*labels.Matcher) (names []plan.Source) {
+	for _, selector := range selectors {
+		named, pinned := pinnedSources(s.log.sourceLabels, selector)
+		if !pinned {
+			return s.sourceNames()
+		}
+		names = append(names, named...)
+	}
+	return s.Only(names...).only
+}
+
+func (s *Snapshot) sourceNames() (names []plan.Source) {
+	for src := range s.candidates() {
+		names = append(names, src.name)
+	}
+	return names
+}
+
+// Read returns the series of some sources, or with nil those of all.
+func (s *Snapshot) Read(sources []plan.Source) storage.Queryable {
+	if sources == nil {
+		return s
+	}
+	return s.Only(sources...)
+}
+
+// ChangedSince returns all that a read may show differently since the oldest of some positions. It fails unless the log contains them all.
+func (s *Snapshot) ChangedSince(ctx context.Context, positions []objectlog.Position) (pane.Changes, error) {
+	oldest := s.head.Position.Seq
+	for _, position := range positions {
+		err := s.log.objects.Contains(ctx, position)
+		if err != nil {
+			return nil, err
+		}
+		oldest = min(oldest, position.Seq)
+	}
+	// No sample is older, and arithmetic on this time does not overflow.
+	const earliest = -1 << 50
+	changed := pane.Changes{}.Merge(pane.Change{Spans: pane.Set(pane.Span{From: earliest, To: max(s.state.Forgotten, earliest) - 1})})
+	for src := range s.candidates() {
+		for _, e := range src.history[src.history.after(oldest):] {
+			changed = changed.Merge(e.written...).Merge(pane.Change{Spans: e.revised})
+		}
+	}
+	return changed, nil
+}
