@@ -35,3 +35,8 @@ and `TestRefreshesDoNotWaitLongForPanesThatHaveStopped` that an outage causes no
 
 **Cost.** After a raw answer, quick refreshes stay raw until the next pane's time, and one then waits about 5 s. With `source=summary`, a request below its floor gets a 503.
 A rule whose times are off the grid is evaluated from raw. An engine keeps up to 4 MiB of floors, and forgets them when it restarts.
+
+**Waits that could not help.** A sweep of the model from 20 to 56 s late found waits of 24 s, for 90 s in every 5 minutes, at most delays from 41 to 51 s. None could end well: a pane is due after 5 s and serves for 15,
+so past 40 s it is beyond `max_lag` in every step. Noting when that had happened missed 45 and 46 s, where refreshes fell between those moments.
+An engine now measures how late a query's panes are, and waits only if this wait or the next can reach one. The test that was marked to fail asked for a return at 45 s, which `max_lag` forbids.
+`TestRefreshesWaitOnlyForPanesThatTheyCanReturnTo` replaces it.

@@ -62,3 +62,5 @@ The path through agents was written before several of 8b12857's fixes, and merge
 
 One suspicion was wrong. An aggregator takes the lack of a marker as proof that a silent agent has not written, and seemed not to ask whether the store had lost writes.
 But the store's client refuses reads of markers, like any others, while a loss is open.
+
+Queries have since been [moved to the raw nodes, and routed by cost](queries-on-raw-nodes.md).

@@ -131,3 +131,59 @@ func TestARefreshOnRawNodesHasLateSamplesAndNoLostOnes(t *testing.T) {
 		require.Zero(t, refresh())
 	})
 }
+
+// slowRawNodes stand beside 40,000 agents, and would need 3 seconds for any query.
+type slowRawNodes struct {
+	*fleet
+	overloaded bool
+	// spare is the time that each agent has left.
+	spare time.Duration
+}
+
+func (n *slowRawNodes) RawNodes(context.Context, [][]*labels.Matcher) (query.Fleet, error) {
+	take := func(each time.Duration) bool {
+		n.spare -= each
+		return n.spare >= 0
+	}
+	return query.Fleet{RawNodes: n, SourceLabels: n.names, Agents: 40_000, TakeAgentTime: take, Notice: func(int64) error { return nil }}, nil
+}
+
+func (n *slowRawNodes) Evaluate(ctx context.Context, request pull.LogPanesRequest) ([]pull.Result, pull.Stats, error) {
+	if n.overloaded {
+		return nil, pull.Stats{}, wire.Errorf(wire.Busy, "the raw store is overloaded")
+	}
+	if request.Within > 0 {
+		return nil, pull.Stats{}, &pull.Estimate{Work: 300 * time.Second, Wall: 3 * time.Second}
+	}
+	results, _ := n.Ask(ctx, request.Plan, request.Wants, nil)
+	return results, pull.Stats{}, nil
+}
+
+func TestAQueryRunsWhereItCostsLeastAndOverloadStaysWhereItIs(t *testing.T) {
+	t.Parallel()
+	all := generator{rand.New(rand.NewPCG(17, 18))}.untidy(t)
+	n := &slowRawNodes{fleet: newFleet(t, plan.DefaultSourceLabels(), all, untidyEnd), spare: 20 * time.Millisecond}
+	e := query.New(n, inStore(t, all), query.Limits{}, nil)
+	e.Agents = n.fleet.fleet
+	wide, narrow := query.Request{Query: "sum(g)", Start: 900_000, End: 900_000}, query.Request{Query: `g{pod="0-0"}`, Start: 900_000, End: 900_000}
+	via := func(req query.Request) query.Via {
+		answer := askBoth(t, e, req)
+		require.Zero(t, answer.Stats.StoreSeries, "the engine fetched samples")
+		return answer.Via
+	}
+	require.Equal(t, query.ViaStore, via(narrow))
+	require.Equal(t, query.ViaAgents, via(wide))
+	require.Equal(t, query.ViaAgents, via(wide))
+	require.Equal(t, query.ViaStore, via(wide), "the agents have given their share")
+
+	n.spare, n.failure = time.Second, wire.Errorf(wire.Unavailable, "shard 3 is away")
+	require.Equal(t, query.ViaStore, askBoth(t, e, wide).Via)
+	n.failure, n.now = nil, n.now+plan.AgentsKeep
+	require.Equal(t, query.ViaStore, via(wide), "the agents no longer have those samples")
+
+	n.overloaded, n.now, n.evaluated = true, untidyEnd, 0
+	_, err := e.Query(t.Context(), wide)
+	require.Equal(t, query.Unavailable, query.FailureOf(err))
+	require.ErrorContains(t, err, "overloaded")
+	require.Zero(t, n.evaluated)
+}

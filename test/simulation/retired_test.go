@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
@@ -32,7 +33,7 @@ func (s *story) count(test func(message) bool, f func()) int64 {
 // readsSamples reports whether a call reads the store, and is no mere probe.
 func readsSamples(m message) bool {
 	if m.method != storeapi.ReadMethod {
-		return false
+		return m.method == pull.LogPanes.Name
 	}
 	rest := bytes.NewBuffer(m.body)
 	_, prefaceErr := storeapi.ReadPreface(rest)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ import (
 // Without the wait, quick refreshes would stay on raw for good, since each raises the floor past the next pane.
 // Panes that are steadily late are never about to come. Once they have passed the floor that first kept a query on raw,
 // its requests wait longer. One that waits in vain is answered for the time that it asked, so the floor falls back by that wait.
+// None waits for panes that are too late for two waits to reach. Those pass the default max_lag in every step anyway.
 
 const (
 	floorBytes = 4 << 20
@@ -189,6 +191,8 @@ type chase struct {
 	floor, seen int64
 	// began is when requests last began to wait for late panes.
 	began int64
+	// late is about how long after its time a pane comes, and no less.
+	late int64
 }
 
 // isLost notes that the panes reach only t, and reports whether they advance and yet gain nothing on the floor.
@@ -196,13 +200,24 @@ func (c *chase) isLost(r *request, t int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.arrival-c.seen > r.MaxLag.Milliseconds() {
-		c.floor = r.floor
+		c.floor, c.late = r.floor, math.MaxInt64
 	}
 	c.seen = max(c.seen, r.arrival)
+	now := r.Now().UnixMilli()
+	c.late = min(max(c.late, now-r.boundaryAfter(t)), now-t)
+	if !r.patient && !r.canBridge(c.late) {
+		return false
+	}
 	if t >= c.floor && r.arrival-c.began >= chaseEvery.Milliseconds() {
 		c.began = r.arrival
 	}
 	return r.patient || t >= c.floor && r.arrival-c.began < chaseFor.Milliseconds()
+}
+
+// canBridge reports whether a wait leads back to panes that are so late: in this request, or else in the refresh that follows it.
+func (r *request) canBridge(late int64) bool {
+	wait := latePaneWait.Milliseconds()
+	return r.boundaryAfter(r.floor-1)+late <= r.arrival+wait || r.boundaryAfter(r.End-1)+late <= r.arrival+2*wait
 }
 
 func (c *chase) answered(r *request) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // ticking is a world whose panes land 5 seconds after their time, or later by late seconds. Its clock moves only while a query waits.
@@ -100,18 +100,23 @@ func TestRefreshesReturnWithoutAWaitThatADashboardGivesUpOn(t *testing.T) {
 	})
 }
 
-func TestRefreshesReturnToPanesThatAreNearlyPastMaxLag(t *testing.T) {
-	xfail.Always(t, "a return from raw needs a wait about as long as the panes are late, and a dashboard gives up sooner")
-	w, last := newTicking(t), Origin("")
-	synctest.Test(t, func(t *testing.T) {
-		w.t, w.answerer, w.late = t, New(slowly{w}, w, Limits{}, nil), 100
-		require.Equal(t, FromRaw, w.ask(3001, Request{Query: rates})[0])
-		w.late = 45
-		for at := int64(3006); at < 3600; at = max(at+5, w.clock/1000) {
-			last = w.ask(at, Request{Query: rates})[0].(Origin)
+// A pane is due 5 s after its time, and serves for 15 s. So those that are over 40 s late pass max_lag in every step.
+func TestRefreshesWaitOnlyForPanesThatTheyCanReturnTo(t *testing.T) {
+	w := newTicking(t)
+	for late := int64(20); late <= 56; late++ {
+		story := func(t *testing.T) {
+			w.t, w.answerer, w.late = t, New(slowly{w}, w, Limits{}, nil), 100
+			require.Equal(t, FromRaw, w.ask(3001, Request{Query: rates})[0])
+			w.late = late
+			for at := int64(3006); at < 3500; at = max(at+5, w.clock/1000) {
+				answer := w.ask(at, Request{Query: rates})
+				returning := at < 3200
+				require.True(t, late > 35 || returning || answer[0] == FromSummary, "at %d: %v", at, answer)
+				require.True(t, late < 45 && returning || answer[2] == 0, "at %d: %v", at, answer)
+			}
 		}
-	})
-	require.Equal(t, FromSummary, last)
+		t.Run(strconv.Itoa(int(late)), func(t *testing.T) { synctest.Test(t, story) })
+	}
 }
 
 func TestRefreshesDoNotWaitLongForPanesThatHaveStopped(t *testing.T) {

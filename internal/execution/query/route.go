@@ -10,6 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -116,6 +117,7 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 	if !ok || !r.maySplit() || len(selectors) == 0 || r.reader.notRawNodes {
 		return r.fromStore(ctx, expr, s)
 	}
+	r.reader.rawNodes = &Fleet{}
 	err := r.reader.depend()
 	if err != nil {
 		return nil, err
@@ -149,6 +151,13 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 
 // askRawNodes is send for the raw nodes, which have their own queues.
 func (r *request) askRawNodes(ctx context.Context, request pull.LogPanesRequest) ([]pull.Result, pull.Stats, error) {
+	if !r.reader.waitUntil.IsZero() {
+		turn, err := r.reader.wait(ctx, r.awayCalls, "the raw store", schedule.Work{})
+		if err != nil {
+			return nil, pull.Stats{}, r.reader.whyQueueIsFull(err)
+		}
+		defer turn.Leave()
+	}
 	request.Narrow, request.Within = r.fleet.narrow, r.fleet.within
 	results, stats, err := r.fleet.RawNodes.Evaluate(ctx, request)
 	switch {

@@ -27,7 +27,7 @@ type ways struct {
 	reading atomic.Pointer[rawReader]
 	// notAgents is set once the agents have failed. They are then asked no more.
 	notAgents atomic.Pointer[setback]
-	// rawNodes is set once they are asked, and notRawNodes once they have left the query to the Prometheus engine.
+	// rawNodes is set once they are wanted, and notRawNodes once they have left the query to the Prometheus engine.
 	rawNodes    *Fleet
 	notRawNodes bool
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 // A frozen raw store and a heavy query look alike: nothing arrives. So a request that has been waiting
@@ -24,6 +25,8 @@ const (
 	ProbeTimeout = 7 * time.Second
 	// silenceLasts is how long an unanswered probe is held against the store, unless a later one is answered.
 	silenceLasts = 15 * time.Second
+	// probeAgain is how often a silent store is probed while requests wait for it.
+	probeAgain = ProbeEvery / 2
 )
 
 // ErrSilent is why a request that waited on the store was given up.
@@ -39,8 +42,10 @@ type Watcher struct {
 	probes singleflight.Group
 	// failed is when the last probe ended, if it went unanswered.
 	failed atomic.Pointer[time.Time]
-	// sent is when the probe that is under way began, if one is.
+	// sent is when the oldest probe that is under way began, if one is.
 	sent atomic.Pointer[time.Time]
+	// newest is when the last probe began, and answered when one last ended well.
+	newest, answered atomic.Pointer[time.Time]
 }
 
 // Unanswered returns how long the probe that is under way has waited, or 0 if there is none.
@@ -70,21 +75,33 @@ func (w *Watcher) Watch(ctx context.Context, silent func()) (stop func() bool) {
 	}
 	return time.AfterFunc(wait, func() {
 		for ; ctx.Err() == nil; await.Sleep(ctx, ProbeEvery) {
-			var impatient <-chan time.Time
-			if w.Silent() {
-				impatient = time.After(ProbeEvery)
-			}
-			select {
-			case probe := <-w.sharedProbe(ctx):
-				if probe.Err != nil {
-					silent()
-				}
-			case <-impatient:
+			if w.findsSilent(ctx) {
 				silent()
-			case <-ctx.Done():
 			}
 		}
 	}).Stop
+}
+
+// findsSilent reports false if ctx ends first.
+func (w *Watcher) findsSilent(ctx context.Context) bool {
+	var impatient, again <-chan time.Time
+	if w.Silent() {
+		impatient, again = time.After(ProbeEvery), time.Tick(probeAgain)
+	}
+	for {
+		select {
+		case probe := <-w.sharedProbe(ctx):
+			return probe.Err != nil
+		case <-again:
+			if !w.Silent() {
+				return false
+			}
+		case <-impatient:
+			return w.Silent()
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // Check brings Silent up to date. It returns early if ctx ends.
@@ -96,25 +113,41 @@ func (w *Watcher) Check(ctx context.Context) {
 }
 
 // sharedProbe returns the outcome of the probe that is under way, or else of a new one.
+// One that went out during an outage may hang after its end, so it is shared only for a moment.
 func (w *Watcher) sharedProbe(ctx context.Context) <-chan singleflight.Result {
-	return w.probes.DoChan("", func() (any, error) { return nil, w.note(w.probe(context.WithoutCancel(ctx))) })
+	newest := w.newest.Load()
+	if w.Silent() && newest != nil && time.Since(*newest) >= probeAgain && w.newest.CompareAndSwap(newest, nil) {
+		w.probes.Forget("")
+	}
+	return w.probes.DoChan("", func() (any, error) {
+		began := new(time.Now())
+		w.newest.Store(began)
+		w.sent.CompareAndSwap(nil, began)
+		defer w.sent.CompareAndSwap(began, nil)
+		return nil, w.note(*began, w.probe(context.WithoutCancel(ctx)))
+	})
 }
 
-func (w *Watcher) note(silence error) error {
-	if silence != nil {
-		w.failed.Store(new(time.Now()))
-	} else {
+// note takes in the outcome of a probe. Its silence counts for nothing if another was answered meanwhile.
+func (w *Watcher) note(began time.Time, silence error) error {
+	if silence == nil {
+		w.answered.Store(new(time.Now()))
 		w.failed.Store(nil)
+		w.sent.Store(nil)
+		return nil
 	}
+	if answered := w.answered.Load(); answered != nil && answered.After(began) {
+		return nil
+	}
+	w.failed.Store(new(time.Now()))
 	return silence
 }
 
 // probe fails only for silence. A store that returns errors returns them to the requests too.
+// It is urgent, so that it does not queue behind the reads that make the store busy.
 func (w *Watcher) probe(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	ctx, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), ProbeTimeout)
 	defer cancel()
-	w.sent.Store(new(time.Now()))
-	defer w.sent.Store(nil)
 	// Across a broken link the probe's own connection times out first, while the requests wait on older ones.
 	err := SelectNothing(ctx, w.Store)
 	if silence, ok := errors.AsType[net.Error](err); ok && silence.Timeout() {

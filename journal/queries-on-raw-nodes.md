@@ -1,0 +1,50 @@
+# Queries run on the raw nodes
+
+## The problem
+
+After a restore or an upgrade every graph is raw. On busy machines planned queries then passed 30 s, or were refused. The guess was that an engine of 2 cores has too few slots,
+holds one while it waits for the store, and learns wall time as cost.
+
+To see it, a cluster with no plan and 12 full hosts was pinned to 2 cores, and asked 24 of the dashboard's queries a second for 45 s. The machine's load was 70 to 90. Each row is one run of 1,116 queries.
+
+    terrace-fleet query --url URL --rate 24 --duration 45s --longest 30m --log DIR
+
+| Build | Refused | Timed out | p50 | p99 | Processor, engine + raw node |
+|---|---|---|---|---|---|
+| 87e61295 | 278 | 16 | 22 s | never | 61 + 61 s |
+| The same with 16 times the slots | 0 | 8 | 3.6 s | 25 s | 68 + 47 s |
+| Evaluated on the raw node | 0 | 0 | 0.24 s | 1.0 s | 20 + 50 s |
+
+**The guess was the smaller cause.** Both cores were nearly full with any number of slots, since a query cost over 100 ms. Profiles showed three parts:
+
+- The raw node decoded its tail, and then encoded it as Prometheus's chunks to send it: 43% of its time went to encoding alone.
+- The engine decoded those, and ran the Prometheus engine: 70% of its time.
+- To count `sources_behind`, each query read the samples of every suspect again: 25% at first, and two thirds of all in the last row. Just after a restore, all hosts are suspects.
+  Now only those that have written since the last round are read.
+
+## Where a query runs
+
+| Option | Result |
+|---|---|
+| More slots, or giving one up while waiting | The second row. |
+| All agents | [It collapses](unplanned-queries-stay-on-the-store.md), and after a restore they give no panes while they mend. |
+| Aggregators' stand-ins | Not built. They would still have the samples encoded and sent. |
+| The raw nodes, with the agents' evaluator | **Chosen.** One call to each log, whose reply has the position and the gaps. The engine's part is the code that finishes a query on agents. |
+
+The agents have far more cores than the raw nodes, so they are still quicker for a wide query on a large fleet. The raw nodes are asked first, and reply with an estimate if they would need over a second.
+The engine then knows what the query costs an agent, and keeps all such queries within 2% of its core, of the 5% that it allows. So its allowance does not run out, which is what started the stand-ins before.
+
+## Knowing the cost
+
+| Option | Result |
+|---|---|
+| Remember what the same text took | That is how the engine refused queries for "1m31s" after a slow bucket. It also knows nothing of a first asking. |
+| Count series in the index | Not built. A tail is empty just after a cut, a block's index must be fetched, and the cost of `quantile_over_time` is not in what it reads. |
+| Take the sources in the order of a hash, and scale up the first batches | **Chosen.** The work is not wasted, and a busy machine counts as slow only while it is. The costliest batch is left out, since one source can be larger than all the rest. |
+
+With one huge source there is nothing to scale. At first such a query was taken to need as long again as it had had. That served the newest first, and at three times the node's capacity queries took over 46 s in
+`TestUnderOverloadEachQueryIsAnsweredInTimeOrRefusedSoon`. They now go in order of arrival.
+
+## What it costs
+
+Raw answers now lack Prometheus's notices about single series, as those from summaries do. The raw nodes do the evaluating that engines did, though that is less than they spent on sending the samples.
