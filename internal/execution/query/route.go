@@ -117,7 +117,10 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 	if !ok || !r.maySplit() || len(selectors) == 0 || r.reader.notRawNodes {
 		return r.fromStore(ctx, expr, s)
 	}
-	r.reader.rawNodes = &Fleet{}
+	if r.reader.rawNodes == nil {
+		r.reader.rawNodes = &Fleet{}
+		r.reader.admitted.Store(false) // A turn at the agents is no claim on one here.
+	}
 	err := r.reader.depend()
 	if err != nil {
 		return nil, err
