@@ -72,7 +72,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of queries are planned and still need the raw store."}
       - alert: TerraceRawQueriesQueued
-        expr: min_over_time(terrace_query_raw_waiting[5m]) > 0
+        expr: min_over_time(terrace_query_raw_waiting[5m]) > 0 or rate(terrace_store_calls_total{method="panes", code="busy"}[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Raw queries arrive at {{ $labels.instance }} faster than they finish."}
