@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -22,15 +23,15 @@ import (
 
 const (
 	// installers is how many teams install at once.
-	installers = 16
-	// others owns the dashboards of the teams that are no owners themselves.
-	others = "platform"
+	installers = 4
+	// Platform owns the service dashboard, and those of the teams that are no owners themselves.
+	Platform = "platform"
 )
 
 // Company is the teams of a model, and the cluster that they use.
 type Company struct {
 	Model fleet.Model
-	// Owners is how many teams, from the first on, install and edit under their own names. One owner installs for the rest.
+	// Owners is how many teams, from the first on, install and edit under their own names.
 	Owners int
 	// Terrace is the binary, and Certs the admin's folder, if the cluster has one.
 	Terrace, Certs string
@@ -72,37 +73,43 @@ func (c Company) install(ctx context.Context, folder string) error {
 	return err
 }
 
-// Write writes every team's dashboard, and returns the owners' folders.
-func (c Company) Write() (folders []string, err error) {
+// Write writes every team's dashboard and the service dashboard, and returns their folder.
+func (c Company) Write() (folder string, err error) {
 	for rank := range c.Model.Company {
 		team := c.Model.Team(rank)
-		owner := team.Name
-		if rank >= c.Owners {
-			owner = others
-		}
-		folder, err := c.save(owner, team.Name+".json", team.Dashboard())
+		_, err = c.save(Platform, team.Name+".json", team.Dashboard())
 		if err != nil {
-			return nil, err
-		}
-		if rank <= c.Owners {
-			folders = append(folders, folder)
+			return "", err
 		}
 	}
-	return folders, nil
+	return c.save(Platform, "service.json", fleet.ServiceDashboard())
 }
 
-// InstallAll returns once every team's dashboard is admitted.
+// InstallAll returns once every dashboard is admitted. The company moves in as a whole, so that there is one rollout:
+// Platform installs all dashboards, and gives up those that their teams have then installed themselves.
 func (c Company) InstallAll(ctx context.Context) error {
-	folders, err := c.Write()
+	folder, err := c.Write()
 	if err != nil {
 		return err
 	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(installers)
-	for _, folder := range folders {
-		g.Go(func() error { return c.install(ctx, folder) })
+	err = c.install(ctx, folder)
+	if err != nil {
+		return err
 	}
-	return g.Wait()
+	teams, running := errgroup.WithContext(ctx)
+	teams.SetLimit(installers)
+	for rank := range c.Owners {
+		teams.Go(func() error {
+			team := c.Model.Team(rank)
+			name := team.Name + ".json"
+			return errors.Join(c.Install(running, team.Name, name, team.Dashboard()), os.Remove(filepath.Join(folder, name)))
+		})
+	}
+	err = teams.Wait()
+	if err != nil {
+		return err
+	}
+	return c.install(ctx, folder)
 }
 
 // AwaitSummaries sends a request at intervals, until it is answered from summaries. It returns that answer.

@@ -95,9 +95,13 @@ func (m *Machine) first(role wire.Role) int {
 	return slices.IndexFunc(m.nodes(role), func(node *launch.Process) bool { return node.Machine == m.Name })
 }
 
+func (m *Machine) hasFound(name string) bool {
+	return slices.ContainsFunc(m.note.Figures, func(f Figure) bool { return f.Name == name })
+}
+
 // found notes and prints a figure, unless an earlier try of the step has found it.
 func (m *Machine) found(f Figure) {
-	if slices.ContainsFunc(m.note.Figures, func(known Figure) bool { return known.Name == f.Name }) {
+	if m.hasFound(f.Name) {
 		return
 	}
 	m.note.Figures = append(m.note.Figures, f)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/owners"
 )
 
 func (m *Machine) installPanels(ctx context.Context) error {
@@ -71,22 +72,21 @@ func (m *Machine) awaitPlan(ctx context.Context) error {
 }
 
 func (m *Machine) installTeams(ctx context.Context) error {
-	company := m.company()
 	if len(m.note.Figures) == 0 {
 		err := m.checkTeams(ctx)
 		if err != nil {
 			return err
 		}
 	}
-	err := company.Install(ctx, "services", "service.json", fleet.ServiceDashboard())
-	if err == nil {
-		err = company.InstallAll(ctx)
+	const admitted = "All are admitted"
+	if !m.hasFound(admitted) {
+		err := m.company().InstallAll(ctx)
+		if err != nil {
+			return err
+		}
+		m.found(reported(admitted, "%v, with %d teams as owners", m.elapsed(), m.Owners))
 	}
-	if err != nil {
-		return err
-	}
-	m.found(reported("All are admitted", "%v, with %d teams as owners", m.elapsed(), m.Owners))
-	err = m.awaitPlan(ctx)
+	err := m.awaitPlan(ctx)
 	if err != nil {
 		return err
 	}
@@ -96,12 +96,12 @@ func (m *Machine) installTeams(ctx context.Context) error {
 
 // checkTeams times the planning of all teams' dashboards at once, with the measuring of the fleet.
 func (m *Machine) checkTeams(ctx context.Context) error {
-	folders, err := m.company().Write()
+	folder, err := m.company().Write()
 	if err != nil {
 		return err
 	}
 	began := time.Now()
-	text, err := m.company().Command(ctx, append([]string{"plan", "check", "--json"}, folders...)...)
+	text, err := m.company().Command(ctx, "plan", "check", "--json", "--owner", owners.Platform, folder)
 	if err != nil {
 		return fmt.Errorf("%.2000s", err.Error())
 	}
