@@ -35,7 +35,7 @@ import (
 )
 
 var (
-	agents        = flag.Int("agents", 40_000, "how many agents write, in multiples of 400")
+	agents        = flag.Int("agents", 40_000, "how many agents write, in multiples of 2000; each 250 get an aggregator")
 	measuredHosts = flag.Int("measured", 500, "hosts that are really measured, in multiples of 250; aggregators repeat their sizes")
 )
 
@@ -142,14 +142,14 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 	var nodes sync.WaitGroup
 	defer nodes.Wait()
 	defer stop()
-	step("160 aggregators and 12 engines register", func() {
+	step("The aggregators and engines register", func() {
 		for _, of := range p.aggregators {
 			nodes.Go(func() { p.aggregator(ctx, of) })
 		}
 		for _, of := range p.engines {
 			nodes.Go(func() { p.engine(ctx, of) })
 		}
-		awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.Len(c, s.Nodes, 172) })
+		awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.Len(c, s.Nodes, len(p.aggregators)+len(p.engines)) })
 	})
 
 	// Each part has agents of every region.

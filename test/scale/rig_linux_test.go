@@ -55,7 +55,7 @@ func newSite(t *testing.T, agents int) *site {
 - {name: "query{1..12}", run: {engine: 1}}
 `, s.address)
 	for region := range roundTrips {
-		text += fmt.Sprintf("- {name: \"mid%d-{1..20}\", region: r%[1]d, run: {aggregator: 2}}\n", region)
+		text += fmt.Sprintf("- {name: \"mid%d-{1..%d}\", region: r%[1]d, run: {aggregator: 2}}\n", region, agents/2000)
 		text += fmt.Sprintf("- {name: \"web%d-{1..10}\", region: r%[1]d, run: {agent: %d}}\n", region, agents/40)
 	}
 	path := cluster.File(t, "fleet.yaml", text)
@@ -211,5 +211,7 @@ func (s *site) usage(f func()) string {
 	stop()
 	sampling.Wait()
 	u := roles[string(wire.Controller)]
-	return fmt.Sprintf("%.2f cores in all; at most %.2f cores, %s and %d files each", u.Cores, u.MostCores, humanize.IBytes(u.MostPrivate), files)
+	store := roles[string(wire.Raw)]
+	return fmt.Sprintf("%.2f cores in all; at most %.2f cores, %s and %d files each\nstore: %.2f cores, %s",
+		u.Cores, u.MostCores, humanize.IBytes(u.MostPrivate), files, store.Cores, humanize.IBytes(store.MostPrivate))
 }

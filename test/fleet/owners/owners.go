@@ -85,14 +85,18 @@ func (c Company) Write() (folder string, err error) {
 	return c.save(Platform, "service.json", fleet.ServiceDashboard())
 }
 
-// InstallAll returns once every dashboard is admitted. The company moves in as a whole, so that there is one rollout:
-// Platform installs all dashboards, and gives up those that their teams have then installed themselves.
+// InstallAll has Platform install every dashboard. The company moves in as a whole, so that there is one rollout.
 func (c Company) InstallAll(ctx context.Context) error {
 	folder, err := c.Write()
 	if err != nil {
 		return err
 	}
-	err = c.install(ctx, folder)
+	return c.install(ctx, folder)
+}
+
+// HandOver follows that rollout. The owners install their own dashboards, and Platform gives those up.
+func (c Company) HandOver(ctx context.Context) error {
+	folder, err := c.Write()
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func defaults() Settings {
 	model := fleet.DefaultModel()
 	model.Company = 500
 	return Settings{
-		Model: model, Owners: 500, History: 24*time.Hour + 30*time.Minute, Thin: true, Ramp: 3 * time.Minute,
+		Model: model, Owners: 12, History: 24*time.Hour + 30*time.Minute, Thin: true, Ramp: 3 * time.Minute,
 		Rate: 50, Climb: []float64{500, 1000, 2500, 5000, 7500, 10_000, 15_000}, Long: 310 * time.Second, Short: 2 * time.Minute,
 		Absent: 5000, Audit: 0.01, Keep: 1, Skew: 100 * time.Millisecond,
 	}
