@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"math"
 	"sync"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -53,21 +54,30 @@ func (e *Editions) Current() Edition {
 
 // Agrees reports whether two editions are known to have the same samples of some metrics in span.
 func (e Edition) Agrees(o Edition, span pane.Span, metrics pane.Metrics) bool {
+	return e.of != nil && e.of == o.of && e.DiffersFrom(o, span, metrics) == math.MaxInt64
+}
+
+// DiffersFrom returns the first time in span at which two editions may have other samples of some metrics, or else math.MaxInt64.
+func (e Edition) DiffersFrom(o Edition, span pane.Span, metrics pane.Metrics) int64 {
 	if e.of == nil || e.of != o.of {
-		return false
+		return span.From
 	}
 	e.of.mu.Lock()
 	defer e.of.mu.Unlock()
 	older := min(e.number, o.number)
 	if e.of.newest-older > keptEditions {
-		return false
+		return span.From
 	}
+	first := int64(math.MaxInt64)
 	for n := max(e.number, o.number); n > older; n-- {
-		if len(e.of.touched[n%keptEditions].Of(metrics).Intersect(pane.Spans{span})) > 0 {
-			return false
+		for _, change := range e.of.touched[n%keptEditions] {
+			touched := change.Spans.Hull().Intersect(span)
+			if len(change.Spans) > 0 && !touched.Empty() && change.Metrics.Meets(metrics) {
+				first = min(first, touched.From)
+			}
 		}
 	}
-	return true
+	return first
 }
 
 func hull(a, b pane.Span) pane.Span { return pane.Span{From: min(a.From, b.From), To: max(a.To, b.To)} }

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// The head is flushed at a size that grows with the active series, between these two.
+	// The head is flushed once it has headScrapes samples of each series, at a size between these two.
+	headScrapes  = 24
 	minHeadBytes = 3 << 20
 	maxHeadBytes = 16 << 20
 	// smallSegment is a size that is always worth rewriting, so that a usual host has one segment a partition.
@@ -24,8 +25,7 @@ const (
 )
 
 func (s *Store) headIsFull() bool {
-	_, bytes := s.head.state()
-	return bytes >= min(max(minHeadBytes, 64*s.tails.len()), maxHeadBytes)
+	return s.head.isFull(max(minHeadBytes, headScrapes*pointBytes*s.head.series.repeated))
 }
 
 // flush moves the head into segments, without syncing them. It changes nothing if it fails.
@@ -52,7 +52,7 @@ func (s *Store) flush() error {
 	segments := slices.DeleteFunc(slices.Concat(s.segments, written), func(s *segment) bool { return slices.Contains(replaced, s) })
 	slices.SortStableFunc(segments, func(a, b *segment) int { return cmp.Compare(a.partition(), b.partition()) })
 	s.mu.Lock()
-	s.segments, s.head = segments, newHead()
+	s.segments, s.head = segments, s.head.next()
 	s.mu.Unlock()
 	discard(replaced)
 	s.tails.forget()
@@ -96,7 +96,7 @@ func mergeable(all []*segment, size, limit int64) []*segment {
 // Unless keep is nil, it has only the series that pass it.
 func rewrite(ctx context.Context, w *segmentWriter, partition int64, inputs []*segment, head *head, keep func(Key) bool) (*segment, error) {
 	span := partitionSpan(partition)
-	view := Snapshot{span: span, segments: inputs, head: head, batches: head.batches}
+	view := Snapshot{span: span, segments: inputs, head: head, points: head.points}
 	var run Run
 	var encoder chunkEncoder
 	err := view.Scan(ctx, "", span, func(series *Series) error {

@@ -169,8 +169,8 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 	if err := s.usable(); err != nil {
 		return nil, err
 	}
-	batches, _ := s.head.state()
-	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current(), copiesEnd: s.copiesEnd}, nil
+	points, _ := s.head.state()
+	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, points: points, edition: s.editions.Current(), copiesEnd: s.copiesEnd}, nil
 }
 
 // CopiesEnd returns a time after every sample of an HA replica, or 0 if there is none.
@@ -188,7 +188,7 @@ func (s *Store) Oldest() int64 {
 		return math.MinInt64
 	}
 	s.head.mu.Lock()
-	oldest := s.head.oldest
+	oldest := s.head.span.From
 	s.head.mu.Unlock()
 	for _, segment := range s.segments {
 		oldest = min(oldest, segment.Span.From)
