@@ -137,6 +137,14 @@ func (w *window) bytes() int {
 
 // reset readies w for the steps of p at some times, whose windows hold the floats from lo up to hi.
 func (w *window) reset(p *pipeline, run *samples.Run, times []int64, lo, hi int) {
+	w.place(p, run, times, lo, hi)
+	if p.kernel.prepare != nil {
+		p.kernel.prepare(w)
+	}
+}
+
+// place is the part of reset that looks at no value.
+func (w *window) place(p *pipeline, run *samples.Run, times []int64, lo, hi int) {
 	w.run, w.lo, w.hi, w.extrapolation, w.strict = run, lo, hi, p.extrapolation, p.strict
 	w.ends, w.offset, w.length, w.parameters = times, p.offset, p.window, p.parameters
 	w.marks, w.markLo, w.markHi, w.folding, w.omitted, w.slack, w.declined = w.marks[:0], 0, 0, false, 0, 0, false
@@ -150,9 +158,6 @@ func (w *window) reset(p *pipeline, run *samples.Run, times []int64, lo, hi int)
 			break
 		}
 		w.omitted += w.outlines[i].Count - 2
-	}
-	if p.kernel.prepare != nil {
-		p.kernel.prepare(w)
 	}
 }
 

@@ -98,6 +98,7 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 				summaries = append(summaries, &q.summary)
 			}
 			r, e := rand.New(rand.NewPCG(seed, 2)), prepare(t, summaries...)
+			e.SetSheetBytes(int64(seed%2) * evaluate.SheetBytes)
 			all, now := churn(r), int64(start+3*hour+30*minute)
 			store := openStore(t, part(all, 0, now)...)
 			// A stand-in reads the same samples through a plain querier, and is told of changes.

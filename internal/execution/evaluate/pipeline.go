@@ -163,18 +163,26 @@ type step struct {
 
 func (s step) filters() bool { return s.op.IsComparisonOperator() && !s.asBool }
 
+// of returns what the step makes of a float, and false if it drops it.
+func (s step) of(v float64) (_ float64, kept bool) {
+	a, b := v, s.constant
+	if s.swapped {
+		a, b = b, a
+	}
+	result, _ := dialect.Operate(s.op, a, b)
+	if s.filters() {
+		return v, result != 0
+	}
+	return result, true
+}
+
 func (s step) apply(c *column) {
-	filters := s.filters()
 	for i := c.from; i < c.to; i++ {
 		switch c.states[i] {
 		case isFloat:
-			a, b := c.floats[i], s.constant
-			if s.swapped {
-				a, b = b, a
-			}
-			if v, _ := dialect.Operate(s.op, a, b); !filters {
-				c.floats[i] = v
-			} else if v == 0 {
+			var kept bool
+			c.floats[i], kept = s.of(c.floats[i])
+			if !kept {
 				c.states[i] = isAbsent
 			}
 		case isHistogram:

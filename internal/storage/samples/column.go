@@ -173,6 +173,13 @@ func readFloats(d *varint.Reader, n int) floatColumn {
 	return floatColumn{ints: readInts(d, n), scale: scales[decimals]}
 }
 
+func (c *floatColumn) at(i int) float64 {
+	if c.raw != nil {
+		return math.Float64frombits(binary.LittleEndian.Uint64(c.raw[8*i:]))
+	}
+	return float64(c.ints.at(i)) / c.scale
+}
+
 func (c *floatColumn) appendTo(dst []float64, lo, hi int) []float64 {
 	if c.raw != nil {
 		dst = slices.Grow(dst, hi-lo)

@@ -98,14 +98,15 @@ func (o *Outline) join(next Outline) {
 
 // Finish returns a reader at the start of the list.
 func (w *ExcerptWriter) Finish() Excerpts {
-	return Excerpts{rest: bytes.Clone(w.list), base: w.Core.From, totals: w.Need&NeedTotals != 0}
+	list := bytes.Clone(w.list)
+	return Excerpts{list: list, rest: list, base: w.Core.From, totals: w.Need&NeedTotals != 0}
 }
 
 // Excerpts reads a list in key order. Copies made before the first call of Next read on their own.
 type Excerpts struct {
-	rest   []byte
-	base   int64
-	totals bool
+	list, rest []byte
+	base       int64
+	totals     bool
 	// key and body are those of the current excerpt, or empty past the last.
 	key, body []byte
 }
@@ -126,9 +127,48 @@ func (e *Excerpts) Next() {
 func (e *Excerpts) Key() Key { return e.key }
 
 // Read replaces r with what needs asks of the current excerpt. They may ask no more than its writer kept.
-func (e *Excerpts) Read(r *Run, needs Needs) {
+func (e *Excerpts) Read(r *Run, needs Needs) { e.read(e.body, r, needs) }
+
+// IsWild reports whether the current excerpt is of a wild run.
+func (e *Excerpts) IsWild() bool { return e.body[0] == flagWild }
+
+// Place is where an excerpt lies in its list.
+type Place struct {
+	from, to int32
+	// The column of the chunk's floats begins at values, and has count of them.
+	values, count int32
+}
+
+// Floats returns how many floats the excerpt has before its outlines.
+func (p Place) Floats() int { return int(p.count) }
+
+// Place returns that of the current excerpt.
+func (e *Excerpts) Place() Place {
+	end := len(e.list) - len(e.rest)
+	p := Place{from: int32(end - len(e.body)), to: int32(end)}
+	d := varint.Reader{Rest: e.body[1:]}
+	if d.Count() > 0 {
+		p.count = int32(d.UpTo(partitionLength))
+	}
+	if p.count > 0 {
+		readInts(&d, int(p.count))
+		p.values = int32(end - len(d.Rest))
+	}
+	return p
+}
+
+// Float returns one of those that Place.Floats counts.
+func (e *Excerpts) Float(p Place, i int) float64 {
+	column := readFloats(&varint.Reader{Rest: e.list[p.values:]}, int(p.count))
+	return column.at(i)
+}
+
+// ReadAt is Read for any excerpt.
+func (e *Excerpts) ReadAt(p Place, r *Run, needs Needs) { e.read(e.list[p.from:p.to], r, needs) }
+
+func (e *Excerpts) read(body []byte, r *Run, needs Needs) {
 	r.Reset()
-	d := varint.Reader{Rest: e.body}
+	d := varint.Reader{Rest: body}
 	r.Wild = d.Byte() == flagWild
 	if chunk := d.Bytes(); len(chunk) > 0 {
 		decodeChunk(r, chunk, needs, nil) // it has not left this process, so it is well formed

@@ -56,8 +56,11 @@ func (r *Run) Append(s series.Sample) {
 }
 
 func isWild(s series.Sample) bool {
-	return s.H != nil || !(math.Abs(s.F) < huge) && !value.IsStaleNaN(s.F)
+	return s.H != nil || IsWild(s.F) && !value.IsStaleNaN(s.F)
 }
+
+// IsWild reports whether a float makes its run wild.
+func IsWild(v float64) bool { return !(math.Abs(v) < huge) }
 
 // huge is the magnitude from which a sum of floats, or of their squares, may overflow.
 const huge = 1e150

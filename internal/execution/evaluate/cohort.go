@@ -1,0 +1,207 @@
+package evaluate
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// cohortKey names the lines whose floats have the same times, in the sheet and in a memo.
+type cohortKey struct {
+	times *timeline
+	past  *shape
+}
+
+// cohort is what the rates of such lines have in common.
+type cohort struct {
+	cohortKey
+	// beats index the floats of the past, and then those of the line from fresh on.
+	beats []beat
+	fresh int
+	// usable is false if the lines must be evaluated one by one.
+	usable bool
+}
+
+// shape is the times of a series' floats in a memo. The first edge of them are samples, and the others the ends of outlines.
+type shape struct {
+	t        []int64
+	outlines []samples.Outline
+	edge     int
+}
+
+// past is one active series of a memo.
+type past struct {
+	place samples.Place
+	// shape is nil unless all falls of the series lie inside every window.
+	shape *shape
+	// first and last are the outermost floats after the edge.
+	first, last float64
+	// falls are the floats that the series fell from. They are a part of pastIndex.falls.
+	fallsFrom, fallsTo int32
+	number             int32
+	wild               bool
+}
+
+// pastIndex lets the lines of a sheet find their pasts in any order.
+type pastIndex struct {
+	of    *memo
+	all   []past
+	falls []float64
+	bytes int64
+}
+
+func newPastIndex(m *memo, p *pipeline) pastIndex {
+	index := pastIndex{of: m, all: make([]past, 0, m.active.series)}
+	shapes := map[uint64]*shape{}
+	var run samples.Run
+	list := m.active.Excerpts
+	for list.Next(); len(list.Key()) > 0; list.Next() {
+		one := past{place: list.Place(), number: int32(len(index.all)), wild: list.IsWild()}
+		if !one.wild && p.extrapolation.per > 0 {
+			list.Read(&run, allSamples)
+			index.describe(&one, &run, p.extrapolation.counter, shapes)
+		}
+		index.all = append(index.all, one)
+	}
+	index.bytes += int64(len(index.all))*int64(unsafe.Sizeof(past{})) + 8*int64(cap(index.falls))
+	return index
+}
+
+// describe readies a past for rows.extrapolate, if it can be.
+func (index *pastIndex) describe(one *past, run *samples.Run, counter bool, shapes map[uint64]*shape) {
+	edge := one.place.Floats()
+	if edge == len(run.V) {
+		return
+	}
+	one.first, one.last, one.fallsFrom = run.V[edge], run.V[len(run.V)-1], int32(len(index.falls))
+	for i := 1; i < len(run.V) && counter; i++ {
+		if run.V[i] >= run.V[i-1] {
+			continue
+		}
+		if i <= edge {
+			return
+		}
+		index.falls = append(index.falls, run.V[i-1])
+	}
+	one.fallsTo = int32(len(index.falls))
+	hash := hashTimes(run.T)
+	known := shapes[hash]
+	if known == nil || known.edge != edge || !slices.Equal(known.t, run.T) || !slices.Equal(known.outlines, run.Outlines) {
+		known = &shape{slices.Clone(run.T), slices.Clone(run.Outlines), edge}
+		shapes[hash] = known
+		index.bytes += int64(64 + 8*len(run.T) + 48*len(run.Outlines))
+	}
+	one.shape = known
+}
+
+// findPasts matches the lines with the active series of the task's memo. It reports false if the memo does not hold.
+func (w *rows) findPasts() bool {
+	r := w.task.recall
+	if w.pasts.of != r.memo {
+		w.pasts, w.pastOf = newPastIndex(r.memo, w.task.pipeline), nil
+	}
+	if w.pastOf == nil {
+		pastOf, number := slices.Repeat([]int32{-1}, len(w.lines)), int32(0)
+		for i := range w.lines {
+			if bytes.Equal(w.lines[i].key, r.excerpts.Key()) {
+				pastOf[i] = number
+				number++
+				r.excerpts.Next()
+			}
+		}
+		if len(r.excerpts.Key()) > 0 {
+			return false
+		}
+		w.pastOf = pastOf
+	}
+	r.excerpts = samples.Excerpts{}
+	return true
+}
+
+// pastAt returns nil if the task has no memo, or that lacks the line.
+func (w *rows) pastAt(i int) *past {
+	if w.task.recall == nil || w.pastOf[i] < 0 {
+		return nil
+	}
+	return &w.pasts.all[w.pastOf[i]]
+}
+
+// extrapolate is compute for a rate, increase or delta, by the beats of the line's cohort. It is not done if a counter has fallen lately.
+func (w *rows) extrapolate(i int, l *line, past *past) (present, done bool) {
+	t := w.task
+	e, key := t.pipeline.extrapolation, cohortKey{times: l.times}
+	if past != nil {
+		key.past = past.shape
+	}
+	if e.per == 0 || e.counter && l.fell >= t.span.From || past != nil && past.shape == nil {
+		return false, false
+	}
+	if w.last == nil || w.last.cohortKey != key {
+		w.last = w.cohortOf(key)
+	}
+	c := w.last
+	if !c.usable || len(c.beats) == 0 {
+		return false, c.usable
+	}
+	fresh, before := l.values[c.fresh:], 0
+	var falls []float64
+	switch {
+	case past != nil:
+		if e.counter && fresh[0] < past.last {
+			return false, false
+		}
+		falls, before = w.pasts.falls[past.fallsFrom:past.fallsTo], len(key.past.t)
+	case t.recall != nil && t.recall.hasEnded(l.key):
+		return false, false
+	}
+	for n := range c.beats {
+		b := &c.beats[n]
+		var first float64
+		switch lo := int(b.lo); {
+		case lo >= before:
+			first = fresh[lo-before]
+		case lo == key.past.edge:
+			first = past.first
+		default:
+			first = t.recall.active.Float(past.place, lo)
+		}
+		change := fresh[int(b.hi)-1-before] - first
+		for _, fall := range falls {
+			change += fall
+		}
+		present = w.set(int(b.at), i, change*b.of(first, change, e)) || present
+	}
+	return present, true
+}
+
+func (w *rows) cohortOf(key cohortKey) *cohort {
+	if w.cohorts == nil {
+		w.cohorts = map[cohortKey]*cohort{}
+	}
+	if w.cohorts[key] == nil {
+		w.cohorts[key] = w.newCohort(key)
+	}
+	return w.cohorts[key]
+}
+
+func (w *rows) newCohort(key cohortKey) *cohort {
+	t, times := w.task, key.times.t
+	c := &cohort{cohortKey: key, fresh: search(times, t.span.From)}
+	run := &samples.Run{T: times[c.fresh:search(times, t.span.To+1)]}
+	// Without a fresh float, only its staleness markers can show whether a memo holds.
+	if len(run.T) == 0 {
+		c.usable = t.recall == nil
+		return c
+	}
+	before := 0
+	if key.past != nil {
+		run.T, run.Outlines, before = slices.Concat(key.past.t, run.T), key.past.outlines, len(key.past.t)
+	}
+	c.beats, c.usable = w.machine.beatsOf(t.pipeline, run, t.times)
+	// A memo is checked by the lines that have beats.
+	endsInPast := func(b beat) bool { return int(b.hi) <= before }
+	c.usable = c.usable && !slices.ContainsFunc(c.beats, endsInPast) && (len(c.beats) > 0 || t.recall == nil)
+	return c
+}
