@@ -89,7 +89,7 @@ groups:
 
 	// Only the other engine can resolve the alert, and only if it has read the alert's state. It would expire too late for the test.
 	c.Pause(data[groups](t, c.Query[0], "rules", nil).Groups[0].Engine)
-	defer c.ResumeAll()
+	defer func() { require.NoError(t, c.ResumeAll()) }()
 	c.Write(0, cluster.Steady(time.Now(), time.Now().Add(time.Minute), "__name__", "mended"))
 	await(t, "the alert to be resolved", resolved)
 }
