@@ -22,9 +22,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
-	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -118,24 +117,23 @@ func (f forwarders) RoundTrip(r *http.Request) (*http.Response, error) {
 type forwarder struct {
 	client *storeapi.Client
 	writer header.Writer
-	newest objectlog.Position
+	newest storeapi.Cut
 }
 
 func (f *forwarder) forward(ctx context.Context, host string, body []byte) error {
-	layout, err := f.client.Layout(ctx)
+	sent, err := remotewrite.Decode(body)
 	if err != nil {
 		return err
 	}
-	request := storeapi.AppendRequest{Writer: f.writer, Series: body, Newest: f.newest, Clock: time.Now().UnixMilli()}
-	reply, err := f.client.AppendTo(ctx, layout.LogOf(plan.Source("host="+host)), request)
+	reply, err := f.client.Append(ctx, storeapi.Write{Writer: f.writer, Series: sent, Newest: f.newest})
 	if err != nil {
 		return err
 	}
-	if len(reply.Refusals) > 0 || reply.Newest != objectlog.Contained {
+	if len(reply.Refusals) > 0 || len(reply.Verdicts) > 0 {
 		log.Fatalf("%s got %+v", host, reply)
 	}
 	for _, receipt := range reply.Receipts {
-		f.newest = receipt.Position
+		f.newest = storeapi.Cut{receipt.Position.Log: receipt.Position}
 	}
 	return nil
 }

@@ -15,6 +15,9 @@ type Relayed struct{ batch *batch }
 // DecodeRelayed reverses Encode, and checks each series as a receiver does, but for its age. It grows charged before it
 // allocates. It fails with memory.ErrShort, wire.TooLarge or wire.Invalid.
 func DecodeRelayed(body []byte, charged *memory.Share) (Relayed, error) {
+	if len(body) == 0 {
+		return Relayed{new(batch)}, nil
+	}
 	limits := Limits{}.withDefaults().widened()
 	size, err := limits.decodedSize(body, snappyBlocks, nil)
 	if err != nil {
@@ -74,6 +77,19 @@ func (r Relayed) Refusals(byStore []series.Refusal) (all []series.Refusal) {
 		}
 	}
 	return all
+}
+
+// ByOrigin takes a number for each series that TakeSeries returned, and indexes them as Refusals does. The result may
+// leave out zeros at its end.
+func (r Relayed) ByOrigin(numbers []uint32) (indexed []uint32) {
+	for i, number := range numbers {
+		origin := r.batch.origin[i]
+		if number != 0 && origin >= len(indexed) {
+			indexed = append(indexed, make([]uint32, origin-len(indexed))...)
+			indexed = append(indexed, number)
+		}
+	}
+	return indexed
 }
 
 // TooLarge returns the error by which a receiver's write function answers 413.

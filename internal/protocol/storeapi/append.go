@@ -6,10 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -31,21 +33,21 @@ type Appended struct {
 	header.Reply
 	// Verdicts has, by log, each verdict on Write.Newest other than objectlog.Contained. The caller must mend those logs.
 	Verdicts map[int]objectlog.Verdict
-	// Encoded has what was sent to each log that answered, as the body of a Remote Write 1.0 request.
-	Encoded [][]byte
 }
 
-// part is the series of a Write that belong in one log.
+// part is the series of a Write that belong in one log, as indexes.
 type part struct {
-	series []series.Series
-	// places has the index in the Write of each series that has samples.
-	places []int
-	// encoded is set once the series have been sent.
-	encoded []byte
+	// sources are in the order in which they first come.
+	sources      []plan.Source
+	bySource     map[plan.Source][]int
+	onlyMetadata []int
+	// These are what the log has answered.
+	reply   header.Reply
+	verdict objectlog.Verdict
 }
 
 // Append stores a write. Without an error, all its samples are durable but those that were refused.
-// With one, the result has the answers of the logs that gave any, and the other logs' samples may or may not be stored.
+// With one, the result has the answers of the logs that gave any, and the other samples may or may not be stored.
 func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 	layout, err := c.Layout(ctx)
 	if err != nil {
@@ -53,29 +55,18 @@ func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 	}
 	parts := split(layout, w.Series)
 	logs := slices.Sorted(maps.Keys(parts))
-	replies := make([]*AppendReply, len(logs))
-	err = eachLog(logs, func(place, log int) (err error) {
-		replies[place], err = c.appendPart(ctx, w, log, parts[log])
-		return err
-	})
+	err = eachLog(logs, func(_, log int) error { return c.appendPart(ctx, w, log, parts[log]) })
 	appended := Appended{Verdicts: map[int]objectlog.Verdict{}}
-	for place, reply := range replies {
-		if reply == nil {
-			continue
-		}
-		appended.Receipts = append(appended.Receipts, reply.Receipts...)
-		appended.Refusals = append(appended.Refusals, reply.Refusals...)
-		appended.Encoded = append(appended.Encoded, parts[logs[place]].encoded)
-		if reply.Newest != objectlog.Contained {
-			appended.Verdicts[logs[place]] = reply.Newest
+	for _, log := range logs {
+		p := parts[log]
+		appended.Receipts = append(appended.Receipts, p.reply.Receipts...)
+		appended.Refusals = append(appended.Refusals, p.reply.Refusals...)
+		if p.verdict != objectlog.Contained {
+			appended.Verdicts[log] = p.verdict
 		}
 	}
+	slices.SortStableFunc(appended.Refusals, func(a, b series.Refusal) int { return a.Series - b.Series })
 	return appended, err
-}
-
-// AppendTo is Append for series that are encoded already, and all belong in one log.
-func (c *Client) AppendTo(ctx context.Context, log int, request AppendRequest) (AppendReply, error) {
-	return call(ctx, c, Append, log, request)
 }
 
 // split deals series to their logs. Metadata without samples has no source, so it goes to a log that is written anyway.
@@ -83,41 +74,125 @@ func split(layout Layout, all []series.Series) map[int]*part {
 	parts := map[int]*part{}
 	partOf := func(log int) *part {
 		if parts[log] == nil {
-			parts[log] = new(part)
+			parts[log] = &part{bySource: map[plan.Source][]int{}, verdict: objectlog.Contained}
 		}
 		return parts[log]
 	}
-	var onlyMetadata []series.Series
 	log := 0
-	for place, s := range all {
-		if len(s.Samples) == 0 {
-			onlyMetadata = append(onlyMetadata, s)
-			continue
-		}
-		log = layout.LogOf(layout.SourceLabels.Of(s.Labels))
+	for _, g := range samplelog.GroupBySource(layout.SourceLabels, all) {
+		log = layout.LogOf(g.Source)
 		p := partOf(log)
-		p.series = append(p.series, s)
-		p.places = append(p.places, place)
+		p.sources = append(p.sources, g.Source)
+		p.bySource[g.Source] = g.Indexes
 	}
-	if len(onlyMetadata) > 0 {
-		p := partOf(log)
-		p.series = append(p.series, onlyMetadata...)
+	for index := range all {
+		if len(all[index].Samples) == 0 {
+			p := partOf(log)
+			p.onlyMetadata = append(p.onlyMetadata, index)
+		}
 	}
 	return parts
 }
 
-func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) (*AppendReply, error) {
-	p.encoded = remotewrite.Encode(p.series)
-	request := AppendRequest{Writer: w.Writer, Series: p.encoded, Mending: w.Mending, Newest: w.Newest[log], Clock: time.Now().UnixMilli()}
-	reply, err := c.AppendTo(ctx, log, request)
-	if err != nil {
-		return nil, err
-	}
-	for i, refusal := range reply.Refusals {
-		if refusal.Series < 0 || refusal.Series >= len(p.places) {
-			return nil, wire.Errorf(wire.Unavailable, "the raw store refused series %d of %d", refusal.Series, len(p.places))
+// appendPart sends what it can as continuations, and then spells out the sources whose continuations were stale.
+func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) error {
+	var sendings []*samplelog.Sending
+	for i, source := range p.sources {
+		begin := c.sender.Begin
+		if i >= MaxListed {
+			begin = c.sender.Spell
 		}
-		reply.Refusals[i].Series = p.places[refusal.Series]
+		sendings = append(sendings, begin(source, w.Series, p.bySource[source]))
 	}
-	return &reply, nil
+	for len(sendings) > 0 {
+		request, spelled := newAppendRequest(w, log, sendings, p.onlyMetadata)
+		reply, err := call(ctx, c, Append, log, request)
+		if err != nil {
+			return err
+		}
+		stale, err := p.takeReply(reply, sendings, spelled)
+		if err != nil {
+			return err
+		}
+		sendings, p.onlyMetadata = nil, nil
+		for _, source := range stale {
+			sendings = append(sendings, c.sender.Spell(source, w.Series, p.bySource[source]))
+		}
+		// The second call must lie in one history with the first.
+		for _, receipt := range reply.Receipts {
+			w.Newest = Cut{log: receipt.Position}
+		}
+	}
+	return nil
+}
+
+// newAppendRequest also returns the index in the write of each series with samples that it spells out.
+func newAppendRequest(w Write, log int, sendings []*samplelog.Sending, onlyMetadata []int) (_ AppendRequest, spelled []int) {
+	request := AppendRequest{Writer: w.Writer, Mending: w.Mending, Newest: w.Newest[log], Clock: time.Now().UnixMilli()}
+	for _, s := range sendings {
+		spelled = append(spelled, s.Spelled...)
+		if len(s.Continued) > 0 {
+			request.Continuations = append(request.Continuations, s.Continuation)
+		}
+	}
+	whole := make([]series.Series, 0, len(spelled)+len(onlyMetadata))
+	for _, index := range slices.Concat(spelled, onlyMetadata) {
+		whole = append(whole, w.Series[index])
+	}
+	if len(whole) > 0 {
+		request.Series = remotewrite.Encode(whole)
+	}
+	return request, spelled
+}
+
+var errBadAppendReply = wire.Errorf(wire.Unavailable, "the raw store's answer to a write names series that it was not sent")
+
+// takeReply returns the sources that must be sent again.
+func (p *part) takeReply(reply AppendReply, sendings []*samplelog.Sending, spelled []int) (stale []plan.Source, _ error) {
+	refusals, valid := reindex(reply.Refusals, spelled)
+	if !valid {
+		return nil, errBadAppendReply
+	}
+	refs := make([]uint32, len(spelled))
+	copy(refs, reply.Refs)
+	for _, refusal := range reply.Refusals {
+		refs[refusal.Series] = 0
+	}
+	outcomes := make(map[plan.Source]samplelog.Outcome, len(reply.Outcomes))
+	for _, outcome := range reply.Outcomes {
+		outcomes[outcome.Source] = outcome
+	}
+	for _, s := range sendings {
+		outcome, found := outcomes[s.Continuation.Source]
+		more, valid := reindex(outcome.Refusals, s.Continued)
+		continues := len(s.Continued) > 0
+		switch {
+		case !valid, continues && !found, outcome.Stale && !continues:
+			return nil, errBadAppendReply
+		case outcome.Stale:
+			stale = append(stale, outcome.Source)
+		case found:
+			s.End(outcome, refs[:len(s.Spelled)])
+		}
+		refs = refs[len(s.Spelled):]
+		refusals = append(refusals, more...)
+	}
+	p.reply.Receipts = append(p.reply.Receipts, reply.Receipts...)
+	p.reply.Refusals = append(p.reply.Refusals, refusals...)
+	if reply.Newest != objectlog.Contained {
+		p.verdict = reply.Newest
+	}
+	return stale, nil
+}
+
+// reindex returns refusals of some of a write's series as refusals of the write.
+func reindex(refusals []series.Refusal, indexes []int) (_ []series.Refusal, valid bool) {
+	refusals = slices.Clone(refusals)
+	for i, refusal := range refusals {
+		if refusal.Series < 0 || refusal.Series >= len(indexes) {
+			return nil, false
+		}
+		refusals[i].Series = indexes[refusal.Series]
+	}
+	return refusals, true
 }

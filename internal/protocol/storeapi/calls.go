@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -106,9 +107,11 @@ type Load struct {
 // AppendRequest is the part of a Write that belongs in one log.
 type AppendRequest struct {
 	Writer header.Writer
-	// Series is the body of a Remote Write 1.0 request.
-	Series  []byte
-	Mending bool
+	// Series is the body of a Remote Write 1.0 request, or empty.
+	Series []byte
+	// Continuations have the samples of series that the owner knows already.
+	Continuations []samplelog.Continuation `cbor:",omitempty"`
+	Mending       bool
 	// Newest is the newest position that this log has given the caller.
 	Newest objectlog.Position
 	// Clock is the caller's, in Unix milliseconds, or 0.
@@ -118,6 +121,9 @@ type AppendRequest struct {
 // AppendReply answers once the samples are durable. Its refusals count only the series that have samples.
 type AppendReply struct {
 	header.Reply
+	// Outcomes and Refs are those of a samplelog.Pending. Refs is indexed as the refusals are.
+	Outcomes []samplelog.Outcome `cbor:",omitempty"`
+	Refs     []uint32            `cbor:",omitempty"`
 	// Newest is the verdict on the caller's newest position. Whatever it is, the samples were stored.
 	Newest objectlog.Verdict
 }

@@ -20,11 +20,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 const (
 	// defaultPatience outlasts a takeover, even if its wait has doubled once.
 	defaultPatience = 30 * time.Second
+	// What a client remembers of its writes may take 1/senderShare of its node's ceiling, up to maxSenderBytes.
+	senderShare, maxSenderBytes = 32, 64 << 20
 	// The pause between two attempts doubles from the first to the longest.
 	firstPause, longestPause = 10 * time.Millisecond, time.Second
 )
@@ -50,6 +53,7 @@ type Config struct {
 type Client struct {
 	config    Config
 	transport wire.Transport
+	sender    *samplelog.Sender
 	layout    atomic.Pointer[Layout]
 	// asking shares one question to the raw nodes among the calls that need its answer.
 	asking singleflight.Group
@@ -82,6 +86,7 @@ func NewClient(config Config) (*Client, error) {
 		config: config, transport: wire.HTTPTransport{Client: config.HTTP, Account: config.Account},
 		routes: map[int]route{}, doubted: map[int]time.Time{},
 	}
+	c.sender = samplelog.NewSender(min(cmp.Or(config.Account.Usage().Ceiling/senderShare, maxSenderBytes), maxSenderBytes))
 	c.guide.Store(rand.Int64N(int64(len(addresses))))
 	return c, nil
 }

@@ -136,10 +136,7 @@ func (a *Agent) keep(sent []series.Series, reply appended) error {
 		return nil
 	}
 	kept := without(sent, reply.Refusals)
-	record := walRecord{Series: reply.Encoded, Receipts: reply.Receipts}
-	if len(reply.Refusals) > 0 {
-		record.Series = [][]byte{remotewrite.Encode(kept)}
-	}
+	record := walRecord{Series: [][]byte{remotewrite.Encode(kept)}, Receipts: reply.Receipts}
 
 	a.changing.MustEnter()
 	err := a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirms(reply, receipt) })

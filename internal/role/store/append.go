@@ -33,6 +33,7 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 	if err != nil {
 		return reply, err
 	}
+	reply.Outcomes, reply.Refs = pending.Outcomes, relayed.ByOrigin(pending.Refs)
 	reply.Refusals = relayed.Refusals(reply.Refusals)
 	return reply, nil
 }
@@ -50,7 +51,10 @@ func (n *Node) judge(ctx context.Context, log *samplelog.Log, request storeapi.A
 	if err != nil {
 		return relayed, nil, err
 	}
-	write := samplelog.Write{Writer: request.Writer, Series: relayed.TakeSeries(), Mending: request.Mending, Yield: n.admission.yieldWrite}
+	write := samplelog.Write{
+		Writer: request.Writer, Series: relayed.TakeSeries(), Continuations: request.Continuations,
+		Mending: request.Mending, Yield: n.admission.yieldWrite,
+	}
 	if request.Clock != 0 {
 		write.Clock = time.UnixMilli(request.Clock)
 	}

@@ -21,6 +21,8 @@ type Write struct {
 	// Series may repeat, and their samples may be in any order. Of two values at one time the first is kept.
 	// Those with samples must have sources of this log.
 	Series []series.Series
+	// Continuations are of distinct sources of this log.
+	Continuations []Continuation
 	// Mending marks samples that the store once had. No limit or age refuses those.
 	Mending bool
 	// Clock is the writer's time, or zero. See ErrClock.
@@ -31,6 +33,11 @@ type Write struct {
 
 // Pending is a write that has been judged, and whose records may not be durable yet.
 type Pending struct {
+	// Outcomes has one for each source with a record or a continuation.
+	Outcomes []Outcome
+	// Refs has for each of the write's series its reference plus one, or 0 if no Continuation can follow it.
+	Refs []uint32
+
 	log      *Log
 	records  []queuedRecord
 	refusals []series.Refusal
@@ -62,18 +69,22 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	if w.Yield == nil {
 		w.Yield = yieldNothing
 	}
-	groups, err := l.groupBySource(w.Series)
+	groups, err := l.groupBySource(w.Series, w.Continuations)
 	if err != nil {
 		return nil, err
 	}
 	share := memory.Share{Hold: memory.HoldOf(ctx)}
 	defer share.Release()
-	err = share.Grow(2 * int64(series.Bytes(w.Series...)))
+	bytes := 2 * int64(series.Bytes(w.Series...))
+	for i := range w.Continuations {
+		bytes += w.Continuations[i].bytes()
+	}
+	err = share.Grow(bytes)
 	if err != nil {
 		return nil, err
 	}
 
-	p := &Pending{log: l, needsLook: true}
+	p := &Pending{log: l, needsLook: true, Refs: make([]uint32, len(w.Series))}
 	r := l.rulesFor(w)
 	var short error
 	for _, g := range groups {
@@ -122,38 +133,66 @@ func (p *Pending) Wait(ctx context.Context) (header.Reply, error) {
 	return reply, nil
 }
 
-// group is the indexes of a write's series of one source.
-type group struct {
-	source  plan.Source
-	indexes []int
+// Group is the indexes of a write's series of one source.
+type Group struct {
+	Source  plan.Source
+	Indexes []int
 }
 
-func (l *Log) groupBySource(all []series.Series) ([]*group, error) {
-	var groups []*group
-	var current *group
-	bySource := map[plan.Source]*group{}
-	finder := sourceFinder{labels: l.sourceLabels}
+// GroupBySource leaves out the series that have no samples.
+func GroupBySource(sourceLabels plan.SourceLabels, all []series.Series) (groups []*Group) {
+	var current *Group
+	bySource := map[plan.Source]*Group{}
+	finder := sourceFinder{labels: sourceLabels}
 	for i := range all {
 		if len(all[i].Samples) == 0 {
 			continue
 		}
 		name := finder.of(all[i].Labels)
-		if current == nil || current.source != name {
+		if current == nil || current.Source != name {
 			current = bySource[name]
 		}
 		if current == nil {
-			err := l.checkSource(name)
-			if err != nil {
-				return nil, err
-			}
-			current = &group{source: name}
+			current = &Group{Source: name}
 			if len(groups) == 0 {
-				current.indexes = make([]int, 0, len(all))
+				current.Indexes = make([]int, 0, len(all))
 			}
 			bySource[name] = current
 			groups = append(groups, current)
 		}
-		current.indexes = append(current.indexes, i)
+		current.Indexes = append(current.Indexes, i)
+	}
+	return groups
+}
+
+// group is all that a write has of one source.
+type group struct {
+	source  plan.Source
+	indexes []int
+	// continuation is nil if the source has none.
+	continuation *Continuation
+}
+
+func (l *Log) groupBySource(all []series.Series, continuations []Continuation) (groups []*group, _ error) {
+	continued := map[plan.Source]*group{}
+	for i, c := range continuations {
+		if continued[c.Source] != nil || c.Series > c.Samples || int(c.Samples) > len(c.Runs) {
+			return nil, errBadContinuation
+		}
+		continued[c.Source] = &group{source: c.Source, continuation: &continuations[i]}
+		groups = append(groups, continued[c.Source])
+	}
+	for _, spelled := range GroupBySource(l.sourceLabels, all) {
+		err := l.checkSource(spelled.Source)
+		if err != nil {
+			return nil, err
+		}
+		g := continued[spelled.Source]
+		if g == nil {
+			g = &group{source: spelled.Source}
+			groups = append(groups, g)
+		}
+		g.indexes = spelled.Indexes
 	}
 	return groups, nil
 }
@@ -212,7 +251,11 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 
 	t := newTrial(j, v, r, e)
 	defer t.recycle()
-	err = t.decide(w.Series, g.indexes)
+	err = t.decide(w.Series, g)
+	if errors.Is(err, errStale) {
+		p.Outcomes = append(p.Outcomes, Outcome{Source: g.source, Stale: true})
+		return v, true, nil
+	}
 	mustSweep := t.atLimit && !e.swept && distance(r.now, j.sweptAt) >= sweepEvery.Milliseconds()
 	if err == nil && e.suffices() && !mustSweep {
 		keepsPast := t.hasCopy && l.keepsPast(ctx, w, t)
@@ -259,6 +302,13 @@ func (p *Pending) queue(writer header.Writer, t *trial, keepsPast bool) (bool, e
 	j.home = &h
 	t.commit(u, pending.Seq())
 	p.records = append(p.records, queuedRecord{rec, pending})
+	p.Outcomes = append(p.Outcomes, Outcome{Source: j.name, Edition: j.edition, Refusals: t.continuedRefusals})
+	for i := range t.kept {
+		k := &t.kept[i]
+		if k.index >= 0 && k.samples[len(k.samples)-1].T == j.series[k.at].latest {
+			p.Refs[k.index] = k.ref + 1
+		}
+	}
 	p.needsLook = false
 	p.count(t)
 	return true, nil
@@ -271,7 +321,7 @@ func (p *Pending) count(t *trial) {
 	}
 	p.log.appended.Add(int64(t.added))
 	p.log.repeated.Add(int64(t.repeats))
-	for _, refusal := range t.refusals {
+	for _, refusal := range slices.Concat(t.refusals, t.continuedRefusals) {
 		p.log.refused.Add(int64(len(refusal.Times)))
 	}
 }

@@ -74,22 +74,32 @@ type filled struct {
 	// appending is in nanoseconds, summed over all cores.
 	appending atomic.Int64
 	rolling   time.Duration
+	// continuedBytes is the size of the continuations.
+	continuedBytes atomic.Int64
 }
 
 func fill(b *testing.B, also func([]series.Series)) *filled {
 	f := &filled{folder: newFolder(b), end: now() / minute * minute}
 	f.Log = openOn(b, f.folder)
+	senders := make([]*Sender, *benchHosts)
+	for host := range senders {
+		senders[host] = NewSender(1 << 20)
+	}
 	for from := f.end - *benchMinutes*minute; from < f.end; from += minute {
 		began := time.Now()
 		require.NoError(b, f.RollUp(b.Context()))
 		require.NoError(b, f.tidy(b.Context()))
 		f.rolling += time.Since(began)
 		forEachHost(*benchHosts, func(host int) {
-			for _, write := range scrapes(host, from) {
+			for _, scrape := range scrapes(host, from) {
+				sending, write := begin(senders[host], scrape)
 				began := time.Now()
-				must(f.Append(b.Context(), Write{Writer: agent(fleet.HostName(host)), Series: write}))
+				pending := must(f.Append(b.Context(), write))
 				f.appending.Add(int64(time.Since(began)))
-				also(write)
+				must(pending.Wait(b.Context()))
+				sending.End(pending.Outcomes[0], pending.Refs)
+				f.continuedBytes.Add(int64(len(sending.Continuation.Runs)))
+				also(scrape)
 			}
 		})
 		require.NoError(b, f.drain(b.Context()))
@@ -116,6 +126,7 @@ func BenchmarkPeriod(b *testing.B) {
 		b.ReportMetric(samples, "samples")
 		b.ReportMetric(float64(stats.Series), "series")
 		b.ReportMetric(float64(f.appending.Load())/samples, "append-ns/sample")
+		b.ReportMetric(float64(f.continuedBytes.Load())/samples, "sent-B/sample")
 		b.ReportMetric(float64(f.rolling)/samples, "roll-up-ns/sample")
 		b.ReportMetric(heapBytes()/(1<<20), "heap-MiB")
 		b.ReportMetric(float64(stats.MemoryBytes)/(1<<20), "counted-MiB")

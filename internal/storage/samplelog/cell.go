@@ -133,21 +133,7 @@ func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
 			skip += r.UpTo(len(times))
 		}
 
-		var c cell
-		code := first & (1<<codeWidth - 1)
-		switch code {
-		case codeUnchanged:
-			c.float = previous
-		case codeStale:
-			c.float = math.Float64frombits(value.StaleNaN)
-		case codeBits:
-			c.float = r.Float()
-		case codeHistogram:
-			c.histogram = r.Bytes()
-		default:
-			scale := decimalScales[code-codeDecimal]
-			c.float = float64(units(previous, scale)+r.Int()) / scale
-		}
+		c := readValue(&r, first, previous)
 		if r.Bad || skip >= len(times) {
 			return out, errMalformed
 		}
@@ -162,6 +148,26 @@ func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
 		}
 	}
 	return out, nil
+}
+
+// readValue reads the rest of a cell that begins with a byte. It leaves the time 0.
+func readValue(r *varint.Reader, first byte, previous float64) cell {
+	var c cell
+	code := first & (1<<codeWidth - 1)
+	switch code {
+	case codeUnchanged:
+		c.float = previous
+	case codeStale:
+		c.float = math.Float64frombits(value.StaleNaN)
+	case codeBits:
+		c.float = r.Float()
+	case codeHistogram:
+		c.histogram = r.Bytes()
+	default:
+		scale := decimalScales[code-codeDecimal]
+		c.float = float64(units(previous, scale)+r.Int()) / scale
+	}
+	return c
 }
 
 // batchCells is the most cells that one segment adds to a batch.

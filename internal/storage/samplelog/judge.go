@@ -3,6 +3,7 @@ package samplelog
 import (
 	"hash/maphash"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -71,7 +72,12 @@ type judge struct {
 	// defined is how many series the dictionary of period has, once the queued records are applied.
 	period  uint32
 	defined int
-	queued  []queuedSegment
+	// byRef has the place in series of each of those. edition is a random number that stands for that dictionary.
+	byRef   []uint32
+	edition uint64
+	// olderPlaces has the place that each series had in the period before, until that has been cut.
+	olderPlaces []uint32
+	queued      []queuedSegment
 }
 
 // knownSeries is small and has no pointers, since a process may have tens of millions.
@@ -79,13 +85,13 @@ type knownSeries struct {
 	key seriesKey
 	// latest is a time that none of its samples is later than. A later sample needs no comparison.
 	latest int64
-	// places has its reference plus one, or 0, in the judge's period and in the one before.
-	places [2]uint32
+	// base is baseOf its sample at latest, or NaN if that is not known.
+	base float64
+	// place is its reference in the judge's period plus one, or 0.
+	place  uint32
 	metric pane.Metric
 	// team is set while it is active.
 	team teamID
-	// slot is where trial.kept has it, if that entry names it in turn.
-	slot uint32
 	// weight is what it counts towards the node's limit while it is active.
 	weight uint8
 	// These are its other traits. That struct would bring its padding along.
@@ -96,7 +102,7 @@ type knownSeries struct {
 
 func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries {
 	t := traitsOf(name)
-	s := knownSeries{key: key, latest: latest, metric: t.metric, isCopy: t.isCopy, isBeat: t.isBeat}
+	s := knownSeries{key: key, latest: latest, base: math.NaN(), metric: t.metric, isCopy: t.isCopy, isBeat: t.isBeat}
 	if !s.isBeat {
 		s.weight = uint8(min(1+name.ByteSize()/labelBytesPerWeight, math.MaxUint8))
 	}
@@ -107,11 +113,17 @@ func (s *knownSeries) traits() traits { return traits{s.metric, s.isCopy, s.isBe
 
 // refIn returns the reference that a series has in a period.
 func (j *judge) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
-	age := j.period - period
-	if age >= uint32(len(s.places)) || s.places[age] == 0 {
-		return 0, false
+	place := uint32(0)
+	switch j.period {
+	case period:
+		place = s.place
+	case period + 1:
+		at, found := j.find(s.key)
+		if found && int(at) < len(j.olderPlaces) {
+			place = j.olderPlaces[at]
+		}
 	}
-	return s.places[age] - 1, true
+	return place - 1, place != 0
 }
 
 // queuedSegment is the samples of a record that may not have been applied yet.
@@ -148,16 +160,17 @@ func (j *judge) advance(period uint32) {
 	if period == j.period {
 		return
 	}
+	j.olderPlaces = make([]uint32, len(j.series))
 	for i := range j.series {
-		s := &j.series[i]
 		if period == j.period+1 {
-			s.places = [2]uint32{0, s.places[0]}
-		} else {
-			s.places = [2]uint32{}
+			j.olderPlaces[i] = j.series[i].place
 		}
+		j.series[i].place = 0
 	}
 	j.period = period
 	j.defined = 0
+	j.byRef = nil
+	j.edition = rand.Uint64()
 }
 
 // build learns the series of the tail. It decodes no samples: each series takes the latest time of its source.
@@ -187,7 +200,8 @@ func (j *judge) build(v view, now int64) {
 			if !found {
 				at = j.add(newKnownSeries(key, name, latest))
 			}
-			j.series[at].places[0] = ref + 1
+			j.series[at].place = ref + 1
+			j.byRef = append(j.byRef, at)
 			if hasRecent && recent.hasSample(ref) {
 				j.activate(at, name)
 			}
@@ -248,11 +262,11 @@ func (j *judge) sweep(v view, now int64) {
 			j.deactivate(&j.series[at])
 		}
 	}
-	needless := func(s knownSeries) bool {
-		_, inOlder := j.refIn(v.Cut+1, &s)
-		_, inNewer := j.refIn(v.Cut+2, &s)
-		return !s.active && !inOlder && !inNewer
+	if j.period > v.Cut+1 {
+		return // olderPlaces is still needed, and goes by where the series are.
 	}
+	j.olderPlaces = nil
+	needless := func(s knownSeries) bool { return !s.active && (s.place == 0 || j.period <= v.Cut) }
 	if !slices.ContainsFunc(j.series, needless) {
 		return
 	}
@@ -265,7 +279,10 @@ func (j *judge) sweep(v view, now int64) {
 	j.reset()
 	j.series = make([]knownSeries, 0, len(kept))
 	for _, s := range kept {
-		j.add(s)
+		at := j.add(s)
+		if s.place != 0 {
+			j.byRef[s.place-1] = at
+		}
 	}
 }
 

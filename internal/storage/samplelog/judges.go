@@ -89,7 +89,7 @@ const (
 )
 
 func (j *judge) usage() usage {
-	bytes := judgeBytes + knownSeriesBytes*cap(j.series) + j.byKey.bytes() + 24*len(j.perMetric)
+	bytes := judgeBytes + knownSeriesBytes*cap(j.series) + j.byKey.bytes() + 4*(cap(j.byRef)+len(j.olderPlaces)) + 24*len(j.perMetric)
 	return usage{all: int64(bytes) + j.backlog.bytes(), backlog: j.backlog.bytes(), series: j.activeWeight, active: int64(j.counted)}
 }
 

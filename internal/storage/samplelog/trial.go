@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -36,6 +37,11 @@ type trial struct {
 
 	kept     []keptSeries
 	refusals []series.Refusal
+	// slots says for each of the judge's series where kept has it, if that entry names it in turn. So it is never cleared.
+	slots []uint32
+	// continued has the samples of a Continuation, and continuedRefusals index its series.
+	continued         []series.Sample
+	continuedRefusals []series.Refusal
 	// withBeats, if a replica's series was kept, is all that was kept with all its beats, new or not.
 	withBeats []series.Series
 	// added and repeats count samples other than beats.
@@ -54,8 +60,10 @@ type trial struct {
 // keptSeries is the new samples of one series, rising.
 type keptSeries struct {
 	// at is its place in judge.series.
-	at      uint32
-	ref     seriesRef
+	at  uint32
+	ref seriesRef
+	// index is its place in the write, or negative if that does not spell it out.
+	index   int32
 	labels  labels.Labels
 	samples []series.Sample
 	// owned says that samples is surely not the writer's slice.
@@ -75,16 +83,23 @@ func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
 
 func (t *trial) recycle() {
 	clear(t.kept)
-	*t = trial{kept: t.kept[:0], keys: t.keys}
+	clear(t.continued)
+	*t = trial{kept: t.kept[:0], continued: t.continued[:0], slots: t.slots, keys: t.keys}
 	trials.Put(t)
 }
 
 // addedBeat stands for the index of a series that the owner added.
 const addedBeat = -1
 
-// decide judges the series of a write that have the given indexes, and adds beats for what it keeps.
-func (t *trial) decide(all []series.Series, indexes []int) error {
-	for _, index := range indexes {
+// decide judges one source's part of a write, and adds beats for what it keeps.
+func (t *trial) decide(all []series.Series, g *group) error {
+	if g.continuation != nil {
+		err := t.decideContinued(g.continuation)
+		if err != nil {
+			return err
+		}
+	}
+	for _, index := range g.indexes {
 		err := t.decideSeries(index, &all[index])
 		if err != nil {
 			return err
@@ -140,15 +155,27 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 		return nil
 	}
 
-	samples := s.Samples
-	earlier := found && int(known.slot) < len(t.kept) && t.kept[known.slot].at == at
+	if !found {
+		at = notAdded
+	}
+	return t.decideSamples(index, at, known, s.Labels, s.Samples)
+}
+
+// notAdded stands for the place of a series that the judge lacks.
+const notAdded = math.MaxUint32
+
+// decideSamples needs the series' name only if it is inactive, is a replica's, or has a sample that is not after its latest.
+func (t *trial) decideSamples(index int, at uint32, known *knownSeries, name labels.Labels, samples []series.Sample) error {
+	j, found := t.judge, at != notAdded
+	held := t.keptOf(at)
+	earlier := held != nil
 	var before []series.Sample
 	if earlier {
-		before = t.kept[known.slot].samples
+		before = held.samples
 	}
 	if earlier || !t.plainlyNew(samples, known.latest) {
 		var err error
-		samples, err = t.sift(index, s, known, before)
+		samples, err = t.sift(index, &series.Series{Labels: name, Samples: samples}, known, before)
 		if err != nil || len(samples) == 0 {
 			return err
 		}
@@ -156,14 +183,14 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 	newest := samples[len(samples)-1].T
 	counts := known.active || earlier && t.rules.isRecent(before[len(before)-1].T)
 	if !counts {
-		passed := t.admit(known, s.Labels, newest, !found)
+		passed := t.admit(known, name, newest, !found)
 		if passed != nil {
-			t.refuseForLimit(index, s.Labels, samples, passed)
+			t.refuseForLimit(index, name, samples, passed)
 			return nil
 		}
 	}
 	if earlier {
-		t.kept[known.slot].samples = t.join(known, before, samples)
+		held.join(samples)
 		return nil
 	}
 	if !t.rules.isRecent(newest) {
@@ -173,8 +200,11 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 		at = j.add(*known)
 	}
 	t.hasCopy = t.hasCopy || known.isCopy
-	j.series[at].slot = uint32(len(t.kept))
-	t.kept = append(t.kept, keptSeries{at: at, labels: s.Labels, samples: samples})
+	if len(t.slots) < len(j.series) {
+		t.slots = append(t.slots, make([]uint32, len(j.series)-len(t.slots))...)
+	}
+	t.slots[at] = uint32(len(t.kept))
+	t.kept = append(t.kept, keptSeries{at: at, index: int32(index), labels: name, samples: samples})
 	return nil
 }
 
@@ -239,19 +269,25 @@ func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []s
 	return kept, nil
 }
 
-// join returns two lists of samples as one. It appends in place if it can, or a series that a write has many times
-// over would take quadratic time.
-func (t *trial) join(known *knownSeries, before, more []series.Sample) []series.Sample {
-	k := &t.kept[known.slot]
+// keptOf returns nil unless the trial has kept samples of a series.
+func (t *trial) keptOf(at uint32) *keptSeries {
+	if int64(at) >= int64(len(t.slots)) || int(t.slots[at]) >= len(t.kept) || t.kept[t.slots[at]].at != at {
+		return nil
+	}
+	return &t.kept[t.slots[at]]
+}
+
+// join appends in place if it can, or a series that a write has many times over would take quadratic time.
+func (k *keptSeries) join(more []series.Sample) {
 	if !k.owned {
-		before = slices.Clone(before)
+		k.samples = slices.Clone(k.samples)
 		k.owned = true
 	}
-	all := append(before, more...)
-	if len(more) > 0 && more[0].T < before[len(before)-1].T {
-		slices.SortFunc(all, byTime)
+	inOrder := more[0].T > k.samples[len(k.samples)-1].T
+	k.samples = append(k.samples, more...)
+	if !inOrder {
+		slices.SortFunc(k.samples, byTime)
 	}
-	return all
 }
 
 func byTime(a, b series.Sample) int { return cmp.Compare(a.T, b.T) }
@@ -323,11 +359,7 @@ func (t *trial) update(keepsPast bool) update {
 	for i := range t.kept {
 		t.cells = t.cells[:0]
 		for _, sample := range t.kept[i].samples {
-			c := cell{time: sample.T, float: sample.F}
-			if sample.H != nil {
-				c.histogram = appendHistogram(make([]byte, 0, 128), sample.H)
-			}
-			t.cells = append(t.cells, c)
+			t.cells = append(t.cells, cellOf(sample))
 		}
 		builder.add(t.kept[i].ref, t.cells)
 	}
@@ -361,10 +393,15 @@ func (t *trial) commit(u *update, seq uint64) {
 	for i := range t.kept {
 		k := &t.kept[i]
 		s := &j.series[k.at]
-		latest := k.samples[len(k.samples)-1].T
-		s.latest = max(s.latest, latest)
-		s.places[0] = k.ref + 1
-		if !s.active && t.rules.isRecent(latest) {
+		last := k.samples[len(k.samples)-1]
+		if last.T >= s.latest {
+			s.latest, s.base = last.T, baseOf(last)
+		}
+		s.place = k.ref + 1
+		if int(k.ref) == len(j.byRef) {
+			j.byRef = append(j.byRef, k.at)
+		}
+		if !s.active && t.rules.isRecent(last.T) {
 			j.activate(k.at, k.labels)
 		}
 	}
