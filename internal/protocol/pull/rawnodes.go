@@ -110,8 +110,9 @@ func (n *RawNodes) Evaluate(ctx context.Context, request LogPanesRequest) ([]Res
 	} else {
 		results = n.Room.Gather(ctx, request.Plan, request.Wants, children, LiveFanOut, MergeAt(plan.Engine))
 	}
-	for _, result := range results {
-		tally.Add(Stats{Bytes: result.Bytes()})
+	for i, want := range request.Wants {
+		results[i] = results[i].Spelled(request.Plan, want)
+		tally.Add(Stats{Bytes: results[i].Bytes()})
 	}
 	return results, tally.Stats(), context.Cause(ctx)
 }
