@@ -28,7 +28,9 @@ func (r *request) noteDrawn(took time.Duration) {
 		return
 	}
 	automatic := r.tried[0] != nil && r.tried == r.seen.auto && !r.prepared.Raw
-	if !automatic && (!r.prepared.Raw || r.prepared.Agents) {
+	unplanned := r.prepared.Raw && !r.prepared.Agents
+	tooOld := r.prepared.Short && r.answer.Origin != FromSummary && r.arrival-r.Start-r.Step > PlainHistory
+	if !automatic && !unplanned && !tooOld {
 		return
 	}
 	needs := NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start)
