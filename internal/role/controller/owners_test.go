@@ -189,6 +189,16 @@ func TestAQueryThatTheLargePlanHasSummariesForBuildsNothing(t *testing.T) {
 	})
 }
 
+func TestAnEditDuringARolloutDoesNotPlanItsQueriesAgain(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.holdBack(plan.Large)
+		c.installAs("", many...)
+		require.Equal(c, []string{"x"}, c.queryNames(new(c.installAs("", append(slices.Clone(many[1:]), "x")...))))
+		time.Sleep(3 * time.Second)
+		require.Equal(c, []string{"x"}, c.served(plan.Small))
+	})
+}
+
 func TestAnInstallIsAdmittedOnlyIfItsFoldFits(t *testing.T) {
 	servingMany(t, func(c *cluster) {
 		sized := func(owner string, groups int) admin.PlanRequest {

@@ -182,10 +182,10 @@ func (s *State) FoldUse() planner.Use {
 	return use
 }
 
-// Unfolded returns the queries of an install that the large plan does not serve.
+// Unfolded returns the queries of an install that the large plan's newest generation lacks.
 func (s *State) Unfolded(w *Wanted) []plan.Query {
-	large := s.rollout(plan.Large)
-	return planner.Select(w.Queries, func(i int) bool { return !large.serves(w.Needs[i]) })
+	large := s.Newest(plan.Large)
+	return planner.Select(w.Queries, func(i int) bool { return !large.has(w.Needs[i]) })
 }
 
 // addition is the needs of one owner that the small plan should have, and lacks.
