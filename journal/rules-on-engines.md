@@ -72,6 +72,15 @@ The first test passed with or without the wait, because its senders returned wit
 
 ## What is left
 
-- An engine that dies within about 40 s of the store takes its alerts with it, and they expire after 4 minutes. From then on they have been sent as valid for an hour.
 - A rule that is removed while its engine is down is not resolved, and expires.
 - During a region's outage, rules record sums that lack it, and those points stay.
+
+## An engine that dies with the store
+
+Its alerts expired after 4 minutes, since nobody could read their state. A story in the simulation showed it.
+
+| Option | Against |
+|---|---|
+| Always send alerts as valid for an hour | An alert that always fires would hide the death of all engines for that hour |
+| Poll the other engines' firing alerts | One that was resolved since the last poll fires again |
+| **Tell every engine what Alertmanager is told, each second** | Alerts cross the network once more for each engine. A change in the engine's last second is not known. |

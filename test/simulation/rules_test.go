@@ -271,6 +271,24 @@ func TestAnOutageOfTheStoreGivesOnePage(t *testing.T) {
 	})
 }
 
+func TestAnEngineThatDiesWithTheStoreResolvesNoAlert(t *testing.T) {
+	withRules(t, func(s *ruled) {
+		s.heat.Store("agent-0-0", 2.0)
+		s.heat.Store("agent-0-1", 2.0)
+		time.Sleep(4 * time.Minute)
+		s.heat.Store("agent-0-1", 0.0)
+		time.Sleep(time.Minute)
+		s.crash(s.runner(), s.rng)
+		s.pause(true, s.all("raw")...)
+		time.Sleep(10 * time.Minute)
+		s.requirePages("Hot agent-0-0", "Hot agent-0-1 resolved", "TerraceRawStoreDown")
+
+		s.pause(false, s.all("raw")...)
+		time.Sleep(6 * time.Minute)
+		s.requirePages("Hot agent-0-0", "Hot agent-0-1 resolved", "TerraceRawStoreDown resolved")
+	})
+}
+
 // What a rule writes late must not pass for a backlog of the hosts that it is about.
 func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
 	withRules(t, func(s *ruled) {

@@ -151,5 +151,5 @@ func (a *alerting) send(ctx context.Context, valid time.Duration, wanted func(*r
 			alerts = append(alerts, new(*alert))
 		}
 	})
-	rules.SendAlerts(a.ruler.notifier, a.ruler.settings.ExternalURL.String())(ctx, a.tracker.Query().String(), alerts...)
+	rules.SendAlerts(sender{a.ruler}, a.ruler.settings.ExternalURL.String())(ctx, a.tracker.Query().String(), alerts...)
 }

@@ -57,6 +57,7 @@ func (r *Ruler) watch(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for ctx.Err() == nil {
+		calls.Go(func() { r.tellSent(ctx) })
 		if len(r.definitions()) > 0 {
 			calls.Go(func() { r.probeStore(ctx) })
 			for _, peer := range r.env.Peers() {

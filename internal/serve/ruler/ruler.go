@@ -67,6 +67,7 @@ type Ruler struct {
 	metrics  metrics
 	builtIn  *definition
 	outages  outages
+	mirror   mirror
 	jobs     sync.WaitGroup
 
 	mu sync.Mutex
@@ -98,6 +99,7 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 	r := &Ruler{
 		env: env, settings: settings, notifier: notifier, builtIn: builtIn(),
 		outages: outages{lastOpen: map[string]time.Time{}},
+		mirror:  mirror{byLabels: map[uint64]sentAlert{}},
 		byOwner: map[string][]*definition{}, running: map[string]*group{}, heard: map[string]heard{},
 		metrics: metrics{
 			evaluations: with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_evaluations_total", Help: "Evaluations of rules."}),
@@ -109,6 +111,7 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 	}
 	healthMethod.Handle(env.Server, r.tellHealth)
 	statusMethod.Handle(env.Server, r.tellStatus)
+	mirrorMethod.Handle(env.Server, r.hearSent)
 	return r
 }
 
@@ -238,6 +241,9 @@ func (r *Ruler) advance(ctx context.Context, g *group, v view) {
 	switch {
 	case g.key == builtInKey:
 		g.report(ctx, at, findings(v, &r.outages), waiting)
+		if waiting {
+			r.repeatAbandoned()
+		}
 	case waiting:
 		g.fail(errWaiting)
 	default:
