@@ -102,7 +102,9 @@ func (p *progress) left() time.Duration {
 }
 
 // isUnknown reports whether the request is long, and its batches do not say how long. That is so if it has few sources.
-func (p *progress) isUnknown() bool { return p.projected() == 0 && p.left() >= shortQuery*time.Duration(min(max(p.sources, 1), p.node.workers)) }
+func (p *progress) isUnknown() bool {
+	return p.projected() == 0 && p.left() >= shortQuery*time.Duration(min(max(p.sources, 1), p.node.workers))
+}
 
 // workAhead returns the work of others that the request must wait for.
 //

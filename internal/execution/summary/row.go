@@ -90,6 +90,9 @@ func (b *Builder) AddRow(refs []Ref, i int, values []float64) {
 // addRow returns how many values it took before one that needs all of addRun's care.
 func (a *sums) addRow(groups []Ref, at int, values []float64) int {
 	terms := &a.terms[at]
+	if terms.Negative != 0 {
+		return 0
+	}
 	for n, v := range values {
 		if !isPlain(v) {
 			if table.IsAbsent(v) {
@@ -101,9 +104,7 @@ func (a *sums) addRow(groups []Ref, at int, values []float64) int {
 			v = 1
 		}
 		terms.Fractions = terms.Fractions || isFraction(v)
-		if a.row(int(groups[n]))[at].take(v) {
-			terms.Cancelled = true
-		}
+		a.row(int(groups[n]))[at].takePlain(v)
 	}
 	return len(values)
 }
