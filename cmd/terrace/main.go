@@ -27,6 +27,7 @@ type cli struct {
 	Plan      planCommands     `cmd:"" help:"Check, install and undo plans."`
 	Wait      waitCommand      `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
 	Status    statusCommand    `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
+	Host      hostCommand      `cmd:"" help:"Find a host: when it last reported, and through which agent."`
 	Node      nodeCommands     `cmd:"" help:"Drain an aggregator or an engine, or remove a node."`
 	Backup    backupCommand    `cmd:"" help:"Copy a store, running or not, to a folder or a bucket."`
 	Restore   restoreCommand   `cmd:"" help:"Make a store of a backup."`

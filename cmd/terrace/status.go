@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
@@ -59,10 +62,37 @@ func awaitServing(ctx context.Context, client admin.Client, timeout time.Duratio
 
 func showProgress(ctx context.Context, client admin.Client) {
 	for await.Sleep(ctx, progressEvery) {
-		if _, err := client.Wait(ctx, time.Second); err != nil && ctx.Err() == nil {
-			progress("Waiting: %v", err)
+		_, err := client.Wait(ctx, time.Second)
+		if err == nil {
+			continue
+		}
+		lacking := cmp.Or(describeRollouts(ctx, client), err.Error())
+		if ctx.Err() == nil {
+			progress("Waiting: %s", lacking)
 		}
 	}
+}
+
+// describeRollouts gives the progress of the generations that are being built, and any problems. It is empty if none is known to be.
+func describeRollouts(ctx context.Context, client admin.Client) string {
+	status, err := client.Status(ctx)
+	if err != nil {
+		return ""
+	}
+	var parts []string
+	for _, g := range status.Generations {
+		building := g.State == plan.Staged || g.State == plan.Active && g.ReadySummaries < g.Summaries
+		if building && g.Track != plan.Auto {
+			parts = append(parts, fmt.Sprintf("generation %d has %s", g.Number, g.ReadyText()))
+		}
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	for _, p := range status.Problems {
+		parts = append(parts, p.Message)
+	}
+	return strings.Join(parts, "; ")
 }
 
 type statusCommand struct {

@@ -97,11 +97,16 @@ func TestNothingIsCutOffOnAPhone(t *testing.T) {
 	} {
 		b.visit(page.link)
 		b.expect("td", page.shows)
-		b.screenshot("phone-" + page.name)
-		cut := evaluate[[]string](b, `[...document.querySelectorAll("html, main :not(input, select, .cm-editor *)")]
-			.filter(e => e.scrollWidth > e.clientWidth + 1 && e.clientWidth > 0).map(e => e.outerHTML.slice(0, 100))`)
-		require.Empty(t, cut, page.name)
+		b.requireNothingCutOff(page.name)
 	}
+}
+
+func (b *tab) requireNothingCutOff(page string) {
+	b.t.Helper()
+	b.screenshot("phone-" + page)
+	cut := evaluate[[]string](b, `[...document.querySelectorAll("html, main :not(input, select, .cm-editor *)")]
+		.filter(e => e.scrollWidth > e.clientWidth + 1 && e.clientWidth > 0).map(e => e.outerHTML.slice(0, 100))`)
+	require.Empty(b.t, cut, page)
 }
 
 func TestThousandsOfSeries(t *testing.T) {

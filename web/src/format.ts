@@ -46,6 +46,9 @@ export function duration(ms: number): string {
   return s < 172_800 ? `${Math.round(s / 3600)} h` : `${Math.round(s / 86_400)} d`;
 }
 
+/** How a time lies to the present. */
+export const ago = (at: number, now: number) => `${duration(Math.abs(now - at))} ${at > now ? "ahead" : "ago"}`;
+
 /** A date and time in UTC. */
 export const timestamp = (ms: number) => new Date(ms).toISOString().slice(0, 19).replace("T", " ");
 

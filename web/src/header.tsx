@@ -13,13 +13,18 @@ export const pages = [
   { id: "rollout", name: "Rollout" },
   { id: "fleet", name: "Fleet" },
   { id: "series", name: "Series" },
+  { id: "rules", name: "Rules" },
 ] as const;
 
 const Vitals = ({ status: s }: { status: Status }) => (
   <>
     <a href={href("rollout")}>
       {s.active ? `Generation ${s.active}` : "No active plan"}
-      {s.staged > 0 && <Toned tone="info"> → {s.staged} staged</Toned>}
+      {s.generations
+        .filter((g) => g.state === "staged" && g.track !== "auto")
+        .map((g) => (
+          <Toned tone="info"> → {g.number} staged</Toned>
+        ))}
     </a>
     <a href={href("fleet")} title="How far the worst engine is behind">
       <Toned tone={lagTone(s.lag)}>Lag {duration(s.lag)}</Toned>

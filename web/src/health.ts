@@ -6,4 +6,7 @@ export const lagTone = (ms: number): Tone => (ms >= 60_000 ? "bad" : ms >= 30_00
 export const memoryTone = (used: number, budget: number): Tone =>
   used > budget ? "bad" : used > 0.9 * budget ? "warn" : "info";
 
-export const sourceTone = { summary: "good", mixed: "warn", raw: "plain" } as const satisfies Record<string, Tone>;
+export const sourceTone = { summary: "good", agents: "info", mixed: "warn", raw: "plain" } as const satisfies Record<
+  string,
+  Tone
+>;

@@ -96,17 +96,17 @@ func (t *fallbacks) add(f Fallback) {
 func (e *Answerer) Fallbacks() []Fallback {
 	all := e.fallbacks.byQuery.Values()
 	for i, f := range all {
-		all[i].Unplanned = f.Unplanned && !e.plannedSince(f)
+		all[i].Unplanned = !e.isPlanned(f)
 	}
 	slices.SortStableFunc(all, func(a, b Fallback) int { return cmp.Compare(b.Seconds, a.Seconds) })
 	return all
 }
 
-// plannedSince reports whether a newer plan than the one that f met would have served it.
-func (e *Answerer) plannedSince(f Fallback) bool {
+// isPlanned reports whether a plan that is active now has all the summaries for f.
+func (e *Answerer) isPlanned(f Fallback) bool {
 	return slices.ContainsFunc(e.rollouts().active(), func(p *plan.Plan) bool {
 		if p.Generation == f.generation {
-			return false
+			return !f.Unplanned
 		}
 		b, err := e.generationOf(p).bind(f.Query, f.asked, f.Last.UnixMilli())
 		return err == nil && !b.Raw

@@ -134,6 +134,8 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 	case l.history(c.through).Empty() && l.forgottenBefore+l.summary.Reach > c.through:
 		h.Coverage.Problem = fmt.Sprintf("the raw store has deleted its samples before %s, so a window that reaches back there is read from raw",
 			time.UnixMilli(l.forgottenBefore).UTC().Format(time.RFC3339))
+	case !h.whole && c.completed > 0 && c.asOf < since:
+		h.Coverage.Problem = "no round has ended lately; see terrace status"
 	case !h.whole:
 		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
 	}

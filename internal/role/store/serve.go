@@ -31,6 +31,7 @@ func (n *Node) serveCalls(s wire.HTTPServer) {
 	serve(n, s, storeapi.Headers, at(n, n.sampleLog, headers))
 	serve(n, s, storeapi.Sources, at(n, n.sampleLog, sources))
 	serve(n, s, storeapi.Writers, at(n, n.sampleLog, writers))
+	serve(n, s, storeapi.Find, at(n, n.sampleLog, findSources))
 	serve(n, s, storeapi.LookUp, at(n, n.sampleLog, n.lookUp))
 	serve(n, s, storeapi.Metadata, at(n, n.sampleLog, describeMetrics))
 	serve(n, s, storeapi.SetRetention, at(n, n.sampleLog, setRetention))

@@ -14,10 +14,13 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -67,6 +70,14 @@ func Register(mux *http.ServeMux, c *controlapi.Client) {
 	})
 	mux.HandleFunc("GET "+Prefix+"plan/export", func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, c, ExportMethod, r.URL.Query().Get("owner"))
+	})
+	mux.HandleFunc("GET "+Prefix+"hosts", func(w http.ResponseWriter, r *http.Request) {
+		name := strings.TrimSpace(r.URL.Query().Get("name"))
+		if name == "" || len(name) > plan.MaxSourceBytes || !utf8.ValidString(name) {
+			refuse(w, http.StatusBadRequest, wire.Errorf(wire.Invalid, "give the name of a host or an agent, in at most %d bytes of UTF-8", plan.MaxSourceBytes))
+			return
+		}
+		forward(w, r, c, HostsMethod, name)
 	})
 	mux.HandleFunc("GET "+Prefix+"fleet", func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()

@@ -1,5 +1,5 @@
 // The read-only routes of package admin. Times and durations are milliseconds, and sizes are bytes.
-import { call } from "./http";
+import { get } from "./http";
 import type { Report } from "./report";
 
 export const tiers = ["agent", "aggregator", "engine"] as const;
@@ -13,6 +13,8 @@ export interface Status {
   active: number;
   staged: number;
   generations: Generation[];
+  owners?: Owner[];
+  store: { logs: Log[] | null };
   tiers: TierStatus[];
   nodes: ClusterNode[];
   shards: number;
@@ -21,8 +23,61 @@ export interface Status {
   problems: { code: string; message: string; remedy: string }[];
 }
 
+export interface Owner {
+  name: string;
+  install?: { time: number };
+  /** Active generations have had all the queries of that install. */
+  active: boolean;
+  /** A later install that the raw store has lost. */
+  lost?: { time: number };
+  queries: number;
+}
+
+export interface Gap {
+  ID: string;
+  Cause: string;
+  Detail: string;
+  /** From is negative if the samples may be of any age. */
+  From: number;
+  To: number;
+}
+
+export interface Log {
+  /** Negative for the catalog's. */
+  log: number;
+  /** No owner answers, and the rest is what one last said. */
+  down?: boolean;
+  owner: { ID: string };
+  gaps: Gap[] | null;
+  sources: number;
+  series: number;
+  block_bytes: number;
+}
+
+export interface Host {
+  source: string;
+  state: "reporting" | "late" | "silent" | "unknown";
+  last_sample?: number;
+  shard: number;
+  region: string;
+  agents: { id: string; url: string; wrote: number; late?: boolean }[];
+  aggregator?: string;
+}
+
+export interface Hosts {
+  time: number;
+  hosts: Host[];
+  total: number;
+  partial?: boolean;
+}
+
+/** The plans beside the large one. */
+export type Track = "small" | "auto";
+
 export interface Generation {
   number: number;
+  track?: Track;
+  owner?: string;
   state: "staged" | "active" | "retired" | "aborted" | "void";
   reason: string;
   installed: number;
@@ -97,43 +152,58 @@ export interface Planned {
   report: Report;
 }
 
-export interface Plans {
-  active?: Planned;
-  staged?: Planned;
+export interface Plan extends Planned {
+  track?: Track;
+  state: "active" | "staged";
 }
+
+/** The generations in use, those of the large plan first. */
+export type Plans = Plan[];
 
 export interface Fallback {
   query: string;
   reason: string;
   last: string;
-  /** The active plan lacks a summary for it. */
+  /** The active plans lack a summary for it. */
   unplanned: boolean;
   count: number;
   failed: number;
   seconds: number;
 }
 
-/** Bounds a call, so that a hung engine shows as an error and not as a healthy page. */
-const patience = 15_000;
-
-const get = <Reply>(route: string, signal: AbortSignal) =>
-  call<Reply>(`api/terrace/v1/${route}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]) });
+const read = <Reply>(route: string, signal: AbortSignal) => get<Reply>(`api/terrace/v1/${route}`, signal);
 
 /** Fails if the catalog is unknown. Its zeros would pass for an empty and healthy cluster. */
 export async function getStatus(signal: AbortSignal): Promise<Status> {
-  const status = await get<Status>("status", signal);
+  const status = await read<Status>("status", signal);
   if (status.catalog_unknown) throw new Error(status.problems.map((p) => `${p.message}. ${p.remedy}`).join(" "));
   return status;
 }
 
-export const getPlans = (signal: AbortSignal) => get<Plans>("plan", signal);
+export async function getPlans(signal: AbortSignal): Promise<Plans> {
+  const reply = await read<{ active?: Planned; staged?: Planned; others?: Plan[] }>("plan", signal);
+  const large = (["active", "staged"] as const).flatMap((state) => (reply[state] ? { ...reply[state], state } : []));
+  return [...large, ...(reply.others ?? [])];
+}
 
-export const getFallbacks = async (signal: AbortSignal) => (await get<Fallback[] | null>("fallbacks", signal)) ?? [];
+export const isInUse = (g: Generation) => g.state === "staged" || g.state === "active";
+
+/** Text that changes whenever the generations in use do. */
+export const rolloutKey = (status?: Status) =>
+  status?.generations
+    .filter(isInUse)
+    .map((g) => `${g.number} ${g.state}`)
+    .join();
+
+export const getHosts = (name: string, signal: AbortSignal) =>
+  read<Hosts>(`hosts?${new URLSearchParams({ name })}`, signal);
+
+export const getFallbacks = async (signal: AbortSignal) => (await read<Fallback[] | null>("fallbacks", signal)) ?? [];
 
 /** Returns every shard. One page holds those of about 60,000 agents. */
 export async function getFleet(signal: AbortSignal): Promise<Fleet> {
   const limit = 500;
-  const page = (offset: number) => get<Fleet>(`fleet?limit=${limit}&offset=${offset}`, signal);
+  const page = (offset: number) => read<Fleet>(`fleet?limit=${limit}&offset=${offset}`, signal);
   const fleet = await page(0);
   for (let offset = limit; offset < fleet.total; offset += limit) fleet.shards.push(...(await page(offset)).shards);
   // The order may change between pages, which can repeat a shard.

@@ -7,6 +7,9 @@ let skew = 0;
 /** The engine's time, so that a laptop with a wrong clock asks for the right range and shows the right lag. */
 export const now = (): number => Date.now() + skew;
 
+/** The engine's clock is known only to within a few seconds. */
+export const clockSlack = 5000;
+
 function readClock(response: Response): void {
   const ahead = Date.parse(response.headers.get("Date") ?? "") - Date.now();
   // The header has whole seconds, so a small difference means nothing.
@@ -19,8 +22,7 @@ interface Refusal {
 }
 
 const noController =
-  "No controller answers. Queries, and writes from known sources, go on. " +
-  "Bring back a majority of the controllers: see TerraceNoController in the runbook.";
+  "No controller answers. Queries and writes go on. " + "Start one: see TerraceNoController in the runbook.";
 
 async function explain(response: Response): Promise<Error> {
   if (response.status === 401)
@@ -50,3 +52,9 @@ export async function call<Reply>(path: string, init: RequestInit): Promise<Repl
   if (!response.ok) throw await explain(response);
   return (await response.json()) as Reply;
 }
+
+/** Bounds a read, so that a hung engine shows as an error and not as a healthy page. */
+const patience = 15_000;
+
+export const get = <Reply>(path: string, signal: AbortSignal) =>
+  call<Reply>(path, { signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]) });

@@ -35,6 +35,7 @@ interface Reply {
     evaluated_at: number;
     as_of: number;
     sources_behind: number;
+    sources_silent?: number;
     reason?: string;
   };
 }

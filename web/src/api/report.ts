@@ -17,7 +17,7 @@ export interface QueryReport {
   /** The least step that form is planned for. */
   step?: number;
   origin?: string;
-  served: Source;
+  served: Source | "agents";
   reason?: string;
   notes?: string[];
   bound: number;

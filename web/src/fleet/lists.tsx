@@ -26,10 +26,17 @@ export function LateAgents({ shards }: { shards: Shard[] }) {
     () => shards.flatMap((shard) => (shard.late_agents ?? []).map((name) => ({ name, shard }))),
     [shards],
   );
-  const [matches, filter] = useFilter(late, (a) => `${a.name} ${a.shard.served_by}`, "Find a late agent", "agent");
+  const [matches, filter, typed] = useFilter(
+    late,
+    (a) => `${a.name} ${a.shard.served_by}`,
+    "Find a late agent",
+    "agent",
+  );
   const unreported = shards.filter((s) => s.unreported).length;
   const none =
-    unreported > 0 ? `Unknown: no aggregator reports on ${plural(unreported, "shard")}.` : "No agent is reported late.";
+    unreported > 0
+      ? `Unknown for ${plural(unreported, "shard")}, whose aggregator or log does not answer.`
+      : "No agent is reported late.";
   const tools = late.length > 0 && (
     <>
       <span class="muted">
@@ -40,7 +47,13 @@ export function LateAgents({ shards }: { shards: Shard[] }) {
   );
   return (
     <Section title="Late agents" tools={tools}>
-      <Table columns={lateColumns} rows={matches} pageSize={pageSize} empty={late.length > 0 ? undefined : none} />
+      <Table
+        columns={lateColumns}
+        rows={matches}
+        chosenBy={typed}
+        pageSize={pageSize}
+        empty={late.length > 0 ? undefined : none}
+      />
     </Section>
   );
 }
@@ -70,7 +83,7 @@ export function Shards({ shards }: { shards: Shard[] }) {
     () => shards.toSorted((a, b) => severity(b) - severity(a) || b.late - a.late || a.shard - b.shard),
     [shards],
   );
-  const [matches, filter] = useFilter(
+  const [matches, filter, typed] = useFilter(
     worstFirst,
     (s) => `${s.shard} ${s.region} ${s.served_by ?? "unreported"}`,
     "Filter shards",
@@ -78,7 +91,7 @@ export function Shards({ shards }: { shards: Shard[] }) {
   );
   return (
     <Section title="Shards, worst first" tools={filter}>
-      <Table columns={shardColumns} rows={matches} pageSize={pageSize} />
+      <Table columns={shardColumns} rows={matches} chosenBy={typed} pageSize={pageSize} />
     </Section>
   );
 }
@@ -114,10 +127,15 @@ const nodeColumns: Column<ClusterNode>[] = [
 
 export function Nodes({ nodes }: { nodes: ClusterNode[] }) {
   const worstFirst = nodes.toSorted((a, b) => stateOf(a).localeCompare(stateOf(b)) || b.tier.localeCompare(a.tier));
-  const [matches, filter] = useFilter(worstFirst, (n) => `${n.id} ${n.tier} ${stateOf(n)}`, "Filter nodes", "node");
+  const [matches, filter, typed] = useFilter(
+    worstFirst,
+    (n) => `${n.id} ${n.tier} ${stateOf(n)}`,
+    "Filter nodes",
+    "node",
+  );
   return (
     <Section title="Aggregators and engines" tools={filter}>
-      <Table columns={nodeColumns} rows={matches} pageSize={pageSize} />
+      <Table columns={nodeColumns} rows={matches} chosenBy={typed} pageSize={pageSize} />
     </Section>
   );
 }

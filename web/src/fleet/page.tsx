@@ -5,8 +5,10 @@ import { useLoad, type Loaded } from "../load";
 import { href, type Params } from "../route";
 import { Empty, Fact, Live, Notice, Toned } from "../ui/parts";
 import { Problems } from "../ui/problems";
+import { FindHost } from "./host";
 import { LateAgents, Nodes, Shards } from "./lists";
 import { Regions } from "./regions";
+import { StoreLogs } from "./store";
 import { Lag, Late, regionName, ShardLag, Shared } from "./tally";
 
 const Totals = ({ status: s }: { status: Status }) => (
@@ -21,7 +23,7 @@ const Totals = ({ status: s }: { status: Status }) => (
       <Fact name="Late agents" hint="Agents that a stand-in answers for">
         <Late of={s.fleet} />
       </Fact>
-      <Fact name="Shared sources" hint="Sources with several writers, which a stand-in evaluates too">
+      <Fact name="Shared sources" hint="Sources that a stand-in evaluates although no agent is late">
         <Shared of={s.fleet} />
       </Fact>
       <Fact name="Worst shard lag" hint="The longest time since a shard's last complete round">
@@ -50,17 +52,19 @@ function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; pa
         </Empty>
       ) : (
         <>
+          <FindHost />
           <Regions fleet={fleet} params={params} />
           {region && (
             <Notice tone="info" title={`Below: only ${region}.`}>
               <a href={href("fleet", { ...params, region: "" })}>Show all regions</a>
             </Notice>
           )}
-          <LateAgents shards={shards} />
-          <Shards shards={shards} />
+          <LateAgents key={`late ${region}`} shards={shards} />
+          <Shards key={`shards ${region}`} shards={shards} />
         </>
       )}
-      {status && <Nodes nodes={within(status.nodes, region)} />}
+      {status && <Nodes key={region} nodes={within(status.nodes, region)} />}
+      {status && <StoreLogs logs={status.store.logs ?? []} />}
     </>
   );
 }

@@ -8,6 +8,7 @@ import { regionName, tallyColumns } from "./tally";
 
 export function condition(s: Shard): [Tone, string] {
   if (!s.served_by) return ["bad", "no aggregator reports on it"];
+  if (s.unreported) return ["bad", "its log does not answer"];
   const tone = lagTone(s.lag) === "bad" ? "bad" : s.late > 0 || lagTone(s.lag) === "warn" ? "warn" : "good";
   return [tone, `${plural(s.late, "late agent")}, lag ${duration(s.lag)}`];
 }

@@ -57,8 +57,8 @@ const nextStep = {
 };
 
 /** The queries that a next plan would help most. */
-export function Fallbacks() {
-  const fallbacks = useLoad(async (signal) => byQuery(await getFallbacks(signal)), [], 15_000);
+export function Fallbacks({ rollout }: { rollout?: string }) {
+  const fallbacks = useLoad(async (signal) => byQuery(await getFallbacks(signal)), [rollout], 15_000);
   const [kind, setKind] = useChoice("raw", kinds);
   const having = (wanted: string) => (fallbacks.data ?? []).filter((f) => f.unplanned === (wanted === "unplanned"));
   const options = kinds.map((k) => [k, `${k} ${count(having(k).length)}`] as const);
@@ -77,6 +77,7 @@ export function Fallbacks() {
             <Table
               columns={columns}
               rows={rows}
+              chosenBy={kind}
               pageSize={10}
               empty={`No ${kind} query has had to fall back on the raw store.`}
             />

@@ -1,5 +1,5 @@
 import { useMemo } from "preact/hooks";
-import { tiers, type Plans, type Status } from "../api/admin";
+import { rolloutKey, tiers, type Plans, type Status } from "../api/admin";
 import type { Report } from "../api/report";
 import { count } from "../format";
 import type { Loaded } from "../load";
@@ -11,14 +11,14 @@ import { Budgets } from "./budgets";
 import { Fallbacks } from "./fallbacks";
 import { Placement } from "./placement";
 
-const servings = ["all", "summary", "mixed", "raw"] as const;
+const servings = ["all", "summary", "agents", "mixed", "raw"] as const;
 
 function Queries({ report }: { report: Report }) {
   const [served, setServed] = useChoice("served", servings);
   const having = (kind: string) => (report.queries ?? []).filter((q) => kind === "all" || q.served === kind);
   const queries = useMemo(() => having(served), [report, served]);
-  const [matches, filter] = useFilter(queries, (q) => `${q.name} ${q.expr} ${q.origin ?? ""}`, "Filter queries");
-  const [shown, pager] = usePage(matches, 10);
+  const [matches, filter, typed] = useFilter(queries, (q) => `${q.name} ${q.expr} ${q.origin ?? ""}`, "Filter queries");
+  const [shown, pager] = usePage(matches, 10, `${served} ${typed}`);
   const kinds = servings.map((kind) => [kind, `${kind} ${count(having(kind).length)}`] as const);
   const tools = (
     <>
@@ -43,16 +43,16 @@ function Queries({ report }: { report: Report }) {
 }
 
 function Generation({ plans, params, status }: { plans: Plans; params: Params; status?: Status }) {
-  const states = (["active", "staged"] as const).filter((state) => plans[state]);
-  const state = states.find((s) => s === params.generation) ?? states[0];
-  const planned = state && plans[state];
+  const planned = plans.find((p) => [String(p.generation), p.state].includes(params.generation ?? "")) ?? plans[0];
   if (!planned) return <NoPlan />;
-  const options = states.map((s) => [s, `Generation ${plans[s]?.generation}, ${s}`] as const);
+  const options = plans.map(
+    (p) => [String(p.generation), `Generation ${p.generation}, ${p.state}${p.track ? ` (${p.track})` : ""}`] as const,
+  );
   const picker = (
     <Choice
       label="Generation"
       options={options}
-      value={state}
+      value={String(planned.generation)}
       onChange={(generation) => go("plan", { ...params, generation })}
     />
   );
@@ -61,7 +61,7 @@ function Generation({ plans, params, status }: { plans: Plans; params: Params; s
       <Section title="Memory on the fullest node" tools={picker}>
         <Budgets planned={planned.report.tiers ?? []} live={status?.tiers ?? []} />
       </Section>
-      <Queries report={planned.report} />
+      <Queries key={planned.generation} report={planned.report} />
     </>
   );
 }
@@ -79,6 +79,6 @@ export const PlanPage = ({
     <Live of={plans}>
       {(p) => <Generation plans={p} params={params} status={status.error ? undefined : status.data} />}
     </Live>
-    <Fallbacks />
+    <Fallbacks rollout={rolloutKey(status.data)} />
   </>
 );

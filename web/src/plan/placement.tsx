@@ -1,8 +1,9 @@
 import type { Operator, QueryReport, SummaryReport } from "../api/report";
 import { bytes, percentUp, plural } from "../format";
 import { sourceTone } from "../health";
+import { WhyRaw } from "../query/advice";
 import { linkTo } from "../query/planned";
-import { Badge, Notice } from "../ui/parts";
+import { Badge } from "../ui/parts";
 
 const Step = ({ operator: o }: { operator: Operator }) => (
   <li class="operator" aria-label={`On each ${o.tier}`}>
@@ -45,11 +46,7 @@ export function Placement({ query: q, summaries }: { query: QueryReport; summari
         <span class="muted origin">{q.origin}</span>
       </header>
       <code>{q.expr}</code>
-      {q.reason && (
-        <Notice tone="info" title={q.served === "raw" ? "Why raw:" : "Why partly raw:"}>
-          {q.reason}
-        </Notice>
-      )}
+      {q.reason && <WhyRaw served={q.served} reason={q.reason} expr={q.expr} />}
       {[...new Set(operators.map((o) => o.summary))].map((n) => {
         const summary = summaries[n];
         return summary && <Pipeline summary={summary} operators={operators.filter((o) => o.summary === n)} />;

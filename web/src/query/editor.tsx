@@ -35,6 +35,9 @@ interface Props {
   onRun: () => void;
 }
 
+/** What the editor held when its page was left, and the expression that the URL had then. */
+let left: { text: string; expr: string } | undefined;
+
 export function Editor(props: Props) {
   const host = useRef<HTMLDivElement>(null);
   const view = useRef<EditorView | null>(null);
@@ -75,13 +78,18 @@ export function Editor(props: Props) {
         ]),
       ],
     });
-    return () => view.current?.destroy();
+    return () => {
+      left = { text: view.current?.state.doc.toString() ?? "", expr: latest.current.expr };
+      view.current?.destroy();
+    };
   }, []);
 
   useLayoutEffect(() => {
     const doc = view.current?.state.doc;
-    if (doc && doc.toString() !== props.expr) {
-      view.current?.dispatch({ changes: { from: 0, to: doc.length, insert: props.expr } });
+    const text = left?.expr === props.expr ? left.text : props.expr;
+    left = undefined;
+    if (doc && doc.toString() !== text) {
+      view.current?.dispatch({ changes: { from: 0, to: doc.length, insert: text } });
     }
   }, [props.expr]);
 

@@ -26,7 +26,7 @@ export function Graph({ series, steps, lastStep, bound, onZoom }: Props) {
   const times = useMemo(() => timesOf(steps), [steps]);
   const lines = useMemo(() => linesOf(series, steps, lastStep), [series, steps, lastStep]);
   const histograms = useMemo(() => series.filter((s) => s.histograms).length, [series]);
-  const [matches, filter] = useFilter(lines, (line) => line.name, "Filter series");
+  const [matches, filter, typed] = useFilter(lines, (line) => line.name, "Filter series");
   const [cap, setCap] = useChoice("draw", caps);
   const [alone, setAlone] = useParam("alone");
   const [cursor, setCursor] = useState<Cursor>();
@@ -99,7 +99,7 @@ export function Graph({ series, steps, lastStep, bound, onZoom }: Props) {
           </>
         )}
       </p>
-      <Table columns={columns} rows={matches} pageSize={10} empty="No series to draw." />
+      <Table columns={columns} rows={matches} chosenBy={typed} pageSize={10} empty="No series to draw." />
     </Section>
   );
 }

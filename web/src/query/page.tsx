@@ -1,11 +1,12 @@
-import { useRef, useState } from "preact/hooks";
-import type { Plans } from "../api/admin";
-import { now } from "../api/http";
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { Plans, Status } from "../api/admin";
+import { clockSlack, now } from "../api/http";
 import { ask, type Answer } from "../api/query";
 import { clock, duration, timestamp } from "../format";
 import { useLoad, type Loaded } from "../load";
 import { go, href, type Params } from "../route";
 import { Empty, Live, Notice } from "../ui/parts";
+import { stoppagesOf, StoppedWrites } from "../ui/problems";
 import { Controls, defaultRange, fillFields, refreshes } from "./controls";
 import { Editor } from "./editor";
 import { Graph } from "./graph";
@@ -38,9 +39,6 @@ async function answerTo(params: Params, signal: AbortSignal): Promise<Answer> {
   );
 }
 
-/** The engine's clock is known only to within a few seconds. */
-const clockSlack = 5000;
-
 function Future({ answer }: { answer: Answer }) {
   const ahead = (answer.steps?.end ?? answer.terrace.evaluated_at * 1000) - answer.asked;
   return ahead <= clockSlack ? null : (
@@ -50,7 +48,27 @@ function Future({ answer }: { answer: Answer }) {
   );
 }
 
-function Result({ params, runs, onChange }: { params: Params; runs: number; onChange: (change: Params) => void }) {
+function NoSeries({ answer: { terrace, warnings }, outage }: { answer: Answer; outage: boolean }) {
+  const lacksData = outage || terrace.sources_behind || terrace.sources_silent || warnings?.length;
+  return (
+    <Empty title="No series">
+      The query is valid, and nothing matched.{" "}
+      {lacksData ? "The notices above may be why." : "Check its labels, or try another time."}
+    </Empty>
+  );
+}
+
+interface ResultProps {
+  params: Params;
+  runs: number;
+  /** Whether some writes have stopped. */
+  outage: boolean;
+  onChange: (change: Params) => void;
+  /** Takes the result off the page. That hangs up, which ends the query. */
+  onCancel: () => void;
+}
+
+function Result({ params, runs, outage, onChange, onCancel }: ResultProps) {
   const { refresh } = params;
   const every = refresh && Object.hasOwn(refreshes, refresh) ? parseDuration(refresh) : 0;
   const loaded = useLoad((signal) => answerTo(params, signal), [href("query", params), runs], every);
@@ -62,7 +80,12 @@ function Result({ params, runs, onChange }: { params: Params; runs: number; onCh
         {error}
       </Notice>
     );
-  if (error || !answer) return <Empty title="Running…" />;
+  const cancel = (
+    <button type="button" name="cancel" onClick={onCancel}>
+      Cancel
+    </button>
+  );
+  if (error || !answer) return <Empty title="Running…">{cancel}</Empty>;
 
   const { data, steps, terrace } = answer;
   const zoom = (start: number, end: number) => {
@@ -74,16 +97,14 @@ function Result({ params, runs, onChange }: { params: Params; runs: number; onCh
     <>
       {overdue && (
         <Notice tone="warn" title={`Not updated since ${clock(answer.asked)} UTC.`}>
-          The engine has not answered the latest request yet.
+          The engine has not answered the latest request yet. {cancel}
         </Notice>
       )}
       <div class={current ? "stack" : "stack stale"} aria-busy={!current}>
         {unless("now", params.end) && <Future answer={answer} />}
-        <Provenance answer={answer} current={!overdue} />
+        <Provenance answer={answer} expr={params.expr ?? ""} current={!overdue} />
         {data.result.length === 0 ? (
-          <Empty title="No series">
-            The query is valid, and nothing matched. Check its labels, or try another time.
-          </Empty>
+          <NoSeries answer={answer} outage={outage} />
         ) : steps && data.resultType === "matrix" ? (
           <Graph
             series={data.result}
@@ -100,10 +121,14 @@ function Result({ params, runs, onChange }: { params: Params; runs: number; onCh
   );
 }
 
-export function QueryPage({ params, plans }: { params: Params; plans: Loaded<Plans> }) {
+export function QueryPage({ params, plans, status }: { params: Params; plans: Loaded<Plans>; status: Loaded<Status> }) {
   const draft = useRef("");
   const [runs, setRuns] = useState(0);
   const settings = settingsOf(params);
+  // A cancel lasts until something else is asked, or the same again.
+  const [cancelled, setCancelled] = useState("");
+  const asking = `${runs} ${href("query", settings)}`;
+  useEffect(() => setCancelled((was) => (was === asking ? was : "")), [asking]);
   // Every control asks what the editor and the fields show, so that the answer is always to the text above it.
   const run = (change: Params = {}) => {
     const expr = draft.current.trim();
@@ -122,8 +147,18 @@ export function QueryPage({ params, plans }: { params: Params; plans: Loaded<Pla
         {params.expr && <a href={href("query", { ...settings, expr: "" })}>Planned queries</a>}
       </div>
       <Controls params={params} onChange={run} />
-      {params.expr ? (
-        <Result key={params.expr} params={settings} runs={runs} onChange={run} />
+      <StoppedWrites status={status} />
+      {cancelled === asking ? (
+        <Empty title="Cancelled">Run asks again.</Empty>
+      ) : params.expr ? (
+        <Result
+          key={params.expr}
+          params={settings}
+          runs={runs}
+          outage={stoppagesOf(status).length > 0}
+          onChange={run}
+          onCancel={() => setCancelled(asking)}
+        />
       ) : (
         <Live of={plans}>{(p) => <PlannedQueries plans={p} params={settings} />}</Live>
       )}

@@ -13,14 +13,26 @@ const runnable = (query: QueryReport) => query.form ?? query.expr;
 export const linkTo = (query: QueryReport, params: Params = {}) =>
   href("query", { ...params, expr: runnable(query), step: stepToPin(query.step) });
 
-const rank = { summary: 0, mixed: 1, raw: 2 };
+const rank = { summary: 0, agents: 1, mixed: 2, raw: 3 };
+
+/** An edit in the small plan takes the place of the large plan's query of that name. */
+function queriesOf(plans: Plans): QueryReport[] {
+  const active = plans.filter((p) => p.state === "active");
+  const edited = new Set(active.find((p) => p.track === "small")?.report.queries?.map((q) => q.name));
+  return (active.length > 0 ? active : plans).flatMap((p) =>
+    (p.report.queries ?? []).filter((q) => p.track || !edited.has(q.name)),
+  );
+}
 
 /** The installed queries, as starting points, with those that summaries serve first. Each link keeps the range in params. */
 export function PlannedQueries({ plans, params }: { plans: Plans; params: Params }) {
-  const queries = [...((plans.active ?? plans.staged)?.report.queries ?? [])].sort(
-    (a, b) => rank[a.served] - rank[b.served],
+  const queries = queriesOf(plans).sort((a, b) => rank[a.served] - rank[b.served]);
+  const [matches, filter, typed] = useFilter(
+    queries,
+    (q) => `${q.name} ${q.expr}`,
+    "Filter planned queries",
+    "planned",
   );
-  const [matches, filter] = useFilter(queries, (q) => `${q.name} ${q.expr}`, "Filter planned queries", "planned");
   const columns: Column<QueryReport>[] = [
     {
       name: "Name",
@@ -32,7 +44,7 @@ export function PlannedQueries({ plans, params }: { plans: Plans; params: Params
   ];
   return (
     <Section title="Planned queries" tools={queries.length > 0 && filter}>
-      {queries.length > 0 ? <Table columns={columns} rows={matches} pageSize={15} /> : <NoPlan />}
+      {queries.length > 0 ? <Table columns={columns} rows={matches} chosenBy={typed} pageSize={15} /> : <NoPlan />}
     </Section>
   );
 }

@@ -40,7 +40,7 @@ function rowsOf(data: Data): Row[] {
 /** The answer to an instant query, one row for each value. */
 export function Values({ data, bound }: { data: Data; bound: Bound }) {
   const rows = useMemo(() => rowsOf(data), [data]);
-  const [matches, filter] = useFilter(rows, (row) => row.name, "Filter series");
+  const [matches, filter, typed] = useFilter(rows, (row) => row.name, "Filter series");
   const columns: Column<Row>[] = [
     { name: "Series", kind: "wide", key: (row) => row.name, cell: (row) => <code>{row.name}</code> },
   ];
@@ -57,7 +57,7 @@ export function Values({ data, bound }: { data: Data; bound: Bound }) {
   );
   return (
     <Section title="Table" tools={tools}>
-      <Table columns={columns} rows={matches} pageSize={50} />
+      <Table columns={columns} rows={matches} chosenBy={typed} pageSize={50} />
     </Section>
   );
 }

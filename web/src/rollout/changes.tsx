@@ -70,7 +70,7 @@ export function Changes({ staged, active }: { staged: Report; active?: Planned }
   const [kind, setKind] = useChoice("change", choices);
   const having = (wanted: string) => all.filter((c) => wanted === "all" || c.kind === wanted);
   const chosen = useMemo(() => having(kind), [all, kind]);
-  const [matches, filter] = useFilter(chosen, (c) => `${c.queries.join(" ")} ${c.text}`, "Filter changes");
+  const [matches, filter, typed] = useFilter(chosen, (c) => `${c.queries.join(" ")} ${c.text}`, "Filter changes");
   if (!staged.difference) return null;
   const { generation, same } = staged.difference;
   const options = choices.map((c) => [c, `${c} ${count(having(c).length)}`] as const);
@@ -82,7 +82,13 @@ export function Changes({ staged, active }: { staged: Report; active?: Planned }
         <span class="muted">{count(same)} unchanged</span>
         {filter}
       </header>
-      <Table columns={columns} rows={matches} pageSize={10} empty={all.length > 0 ? undefined : "They are the same."} />
+      <Table
+        columns={columns}
+        rows={matches}
+        chosenBy={`${kind} ${typed}`}
+        pageSize={10}
+        empty={all.length > 0 ? undefined : "They are the same."}
+      />
     </>
   );
 }

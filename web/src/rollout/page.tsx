@@ -1,24 +1,35 @@
-import type { Generation, Plans, Status } from "../api/admin";
+import { isInUse, type Generation, type Plans, type Status } from "../api/admin";
 import { clock, count, duration, percentDown, plural, timestamp } from "../format";
 import { href } from "../route";
 import { Badge, Bar, Fact, NoPlan, Section } from "../ui/parts";
 import { Problems } from "../ui/problems";
 import { numberColumn, Table, type Column } from "../ui/table";
 import { Changes } from "./changes";
+import { Owners } from "./owners";
 
 const stateTone = { active: "good", staged: "info", retired: "plain", aborted: "warn", void: "warn" } as const;
 
 const State = ({ of }: { of: Generation }) => <Badge tone={stateTone[of.state]}>{of.state}</Badge>;
 
+const contents = {
+  large: "The large plan, with all that was installed when it was made.",
+  small: "The small plan, with the edits since the large one was made.",
+  auto: "The automatic plan, with graphs that are drawn again and again.",
+};
+
+const cause = (g: Generation) => (g.owner && g.owner !== "default" ? `${g.owner}: ${g.reason}` : g.reason);
+
 function InUse({ generation: g, time, plans }: { generation: Generation; time: number; plans?: Plans }) {
   const tone = (done: boolean) => (done ? "good" : g.state === "staged" ? "info" : "warn");
+  const staged = plans?.find((p) => g.state === "staged" && p.generation === g.number);
+  const active = plans?.find((p) => p.state === "active" && p.track === g.track);
   const tools = (
     <>
       <State of={g} />
       <span class="muted">
-        {g.state === "staged" ? "Builds its history, and answers nothing until it is ready." : "Answers queries."}
+        {contents[g.track ?? "large"]} {g.state === "staged" && "It answers nothing until its history is built."}
       </span>
-      <a href={href("plan", { generation: g.state })}>See its plan</a>
+      <a href={href("plan", { generation: String(g.number) })}>See its plan</a>
     </>
   );
   return (
@@ -35,7 +46,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
             {percentDown(g.progress)}
           </span>
         </Fact>
-        <Fact name="Cause">{g.reason}</Fact>
+        <Fact name="Cause">{cause(g)}</Fact>
       </dl>
       <div class="tiers gauges">
         {g.readiness?.map(({ tier, ready, total }) => (
@@ -45,9 +56,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
           </div>
         ))}
       </div>
-      {g.state === "staged" && plans?.staged?.generation === g.number && (
-        <Changes staged={plans.staged.report} active={plans.active} />
-      )}
+      {staged && <Changes staged={staged.report} active={active} />}
     </Section>
   );
 }
@@ -55,16 +64,17 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
 const history: Column<Generation>[] = [
   numberColumn("Generation", (g) => g.number, String),
   { name: "State", cell: (g) => <State of={g} /> },
+  { name: "Plan", cell: (g) => g.track ?? "large" },
   { name: "Installed", cell: (g) => timestamp(g.installed) },
   { name: "Active after", kind: "number", cell: (g) => (g.activated ? duration(g.activated - g.installed) : "–") },
   numberColumn("Queries", (g) => g.queries, count),
   numberColumn("Summaries", (g) => g.summaries, count),
-  { name: "Cause", kind: "wide", cell: (g) => g.reason },
+  { name: "Cause", kind: "wide", cell: cause },
 ];
 
 export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }) {
   const generations = status.generations.toReversed();
-  const inUse = generations.filter((g) => g.state === "staged" || g.state === "active");
+  const inUse = generations.filter(isInUse);
   const source = (
     <span class="muted">
       From {status.leader} at {clock(status.time)}
@@ -77,6 +87,7 @@ export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }
       {inUse.map((g) => (
         <InUse key={g.number} generation={g} time={status.time} plans={plans} />
       ))}
+      <Owners status={status} />
       <Section title="Recent generations" tools={source}>
         <Table columns={history} rows={generations} empty="None yet." />
       </Section>

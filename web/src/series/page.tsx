@@ -29,7 +29,7 @@ async function getSeries(order: string, signal: AbortSignal): Promise<TSDBStatus
 
 const signed = (n: number) => (n > 0 ? `+${count(n)}` : count(n));
 
-const Ranking = ({ of, unit = "Series", rows }: { of: string; unit?: string; rows: Count[] }) => (
+const Ranking = ({ of, unit = "Series", rows, order }: { of: string; unit?: string; order: string; rows: Count[] }) => (
   <Section title={`${of}s`}>
     <Table<Count>
       columns={[
@@ -38,6 +38,7 @@ const Ranking = ({ of, unit = "Series", rows }: { of: string; unit?: string; row
         numberColumn("Growth", (row) => row.growth, signed),
       ]}
       rows={rows}
+      chosenBy={order}
       pageSize={10}
       empty={`No ${of.toLowerCase()} has recent series.`}
     />
@@ -66,10 +67,10 @@ export function SeriesPage() {
               </Fact>
             </dl>
           </Section>
-          <Ranking of="Metric" rows={s.seriesCountByMetricName} />
-          <Ranking of="Label" unit="Values" rows={s.labelValueCountByLabelName} />
-          <Ranking of="Source" rows={s.seriesCountBySource} />
-          <Ranking of="Team" rows={s.seriesCountByTeam} />
+          <Ranking of="Metric" order={order} rows={s.seriesCountByMetricName} />
+          <Ranking of="Label" unit="Values" order={order} rows={s.labelValueCountByLabelName} />
+          <Ranking of="Source" order={order} rows={s.seriesCountBySource} />
+          <Ranking of="Team" order={order} rows={s.seriesCountByTeam} />
         </>
       )}
     </Live>

@@ -1,7 +1,7 @@
 import { useMemo } from "preact/hooks";
 import { useParam } from "../route";
 
-/** Returns the rows whose text has every word typed, and the box to type them in. The URL keeps the words in param. */
+/** Returns the rows whose text has every word typed, the box to type them in, and the words, which the URL keeps in param. */
 export function useFilter<Row>(rows: readonly Row[], text: (row: Row) => string, label: string, param = "filter") {
   const [typed, setTyped] = useParam(param);
   const matches = useMemo(() => {
@@ -21,5 +21,5 @@ export function useFilter<Row>(rows: readonly Row[], text: (row: Row) => string,
       onInput={(event) => setTyped(event.currentTarget.value)}
     />
   );
-  return [matches, box] as const;
+  return [matches, box, typed] as const;
 }

@@ -1,9 +1,13 @@
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { count } from "../format";
 
-/** Returns one page of rows and its controls, so that the document stays small however long a list is. */
-export function usePage<Row>(rows: readonly Row[], size: number) {
+/**
+ * Returns one page of rows and its controls, so that the document stays small however long a list is.
+ * chosenBy stands for the filters and the order. A change of that leads to the first page, which a refresh of the rows does not.
+ */
+export function usePage<Row>(rows: readonly Row[], size: number, chosenBy: string) {
   const [wanted, setWanted] = useState(0);
+  useLayoutEffect(() => setWanted(0), [chosenBy]);
   const last = Math.max(0, Math.ceil(rows.length / size) - 1);
   const page = Math.min(wanted, last);
   const shown = rows.slice(page * size, (page + 1) * size);

@@ -1,4 +1,6 @@
 import type { Status } from "../api/admin";
+import type { Loaded } from "../load";
+import { href } from "../route";
 import { Notice, Section } from "./parts";
 
 export const Problems = ({ status }: { status: Status }) =>
@@ -11,3 +13,20 @@ export const Problems = ({ status }: { status: Status }) =>
       ))}
     </Section>
   );
+
+/** By the code of a problem. */
+const stoppages: Record<string, string> = {
+  raw_store: "Writes have stopped:",
+  agent_down: "Some hosts have stopped writing:",
+};
+
+export const stoppagesOf = (status: Loaded<Status>) =>
+  status.error ? [] : (status.data?.problems.filter((p) => stoppages[p.code]) ?? []);
+
+/** The problems that keep new samples out of every answer. */
+export const StoppedWrites = ({ status }: { status: Loaded<Status> }) =>
+  stoppagesOf(status).map((p) => (
+    <Notice tone="bad" title={stoppages[p.code] ?? ""}>
+      {p.message}. <a href={href("fleet")}>Fleet</a> has the remedy.
+    </Notice>
+  ));

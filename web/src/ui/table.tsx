@@ -35,17 +35,19 @@ interface Props<Row> {
   columns: readonly Column<Row>[];
   /** In the order to show until a column is chosen. */
   rows: readonly Row[];
+  /** The filters that chose the rows, as text. */
+  chosenBy?: string;
   pageSize?: number;
   empty?: string;
 }
 
-export function Table<Row>({ columns, rows, pageSize = 20, empty = "Nothing matches." }: Props<Row>) {
+export function Table<Row>({ columns, rows, chosenBy, pageSize = 20, empty = "Nothing matches." }: Props<Row>) {
   const [order, setOrder] = useState({ by: "", sign: 1 });
   const sorted = useMemo(() => {
     const key = columns.find((c) => c.name === order.by)?.key;
     return key ? rows.toSorted((a, b) => order.sign * compare(key(a), key(b))) : rows;
   }, [rows, order]);
-  const [shown, pager] = usePage(sorted, pageSize);
+  const [shown, pager] = usePage(sorted, pageSize, `${order.by} ${order.sign} ${chosenBy}`);
   const [first] = rows;
   if (first === undefined) return <p class="none">{empty}</p>;
 
