@@ -22,7 +22,11 @@ func (c *controller) export(ctx context.Context, name string) (admin.Exported, e
 		return nil, storeError(err)
 	}
 	if name == plan.AutoOwner {
-		return admin.Exported{{Owner: name, Owned: controlapi.Owned{Queries: autoQueries(state)}}}, nil
+		queries := slices.Clone(autoQueries(state))
+		for i := range queries {
+			queries[i].Copies = nil // Once a user installs them, they may share summaries.
+		}
+		return admin.Exported{{Owner: name, Owned: controlapi.Owned{Queries: queries}}}, nil
 	}
 	exported := admin.Exported{}
 	for _, o := range state.Catalog().Owners {
