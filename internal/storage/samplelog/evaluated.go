@@ -32,12 +32,14 @@ func (s *Snapshot) sourceNames() (names []plan.Source) {
 	return names
 }
 
-// Read returns the series of some sources, or with nil those of all.
+// Read returns the series of some sources, or with nil those of all. Some may have no samples.
 func (s *Snapshot) Read(sources []plan.Source) storage.Queryable {
+	c := *s
+	c.showsEmpty = true
 	if sources == nil {
-		return s
+		return &c
 	}
-	return s.Only(sources...)
+	return c.Only(sources...)
 }
 
 // ChangedSince returns all that a read may show differently since the oldest of some positions. It fails unless the log contains them all.

@@ -75,7 +75,7 @@ func (q sampleQuerier) Select(ctx context.Context, sorted bool, hints *storage.S
 	if len(s.parts) > 0 || len(sets) == 0 {
 		sets = append(sets, sampleSet{newTailSet(s)})
 	}
-	return &finalSet[storage.Series]{set: storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), selection: s}
+	return &finalSet[storage.Series]{set: storage.NewMergeSeriesSet(sets, 0, joinSeries), selection: s}
 }
 
 type chunkQuerier struct {

@@ -14,6 +14,8 @@ type search struct {
 	span     pane.Span
 	// needed has the labels that a series must have to pass.
 	needed []string
+	// findsEmpty lets it also find series that only have samples near the span.
+	findsEmpty bool
 
 	part *part
 	// verdicts has one for each pair of its dictionary, so that a matcher sees each value once.
@@ -165,7 +167,7 @@ func (s *search) hasSample(ref seriesRef) bool {
 		if data == nil {
 			continue
 		}
-		if segment.span().Intersect(s.span) == segment.span() {
+		if s.findsEmpty || segment.span().Intersect(s.span) == segment.span() {
 			return true
 		}
 		var err error

@@ -60,6 +60,7 @@ func (q *querier) selectTail(ctx context.Context, sorted bool, hints *storage.Se
 	}
 	sorted = sorted || len(s.selectors) > 0
 	finder := newSearch(matchers, s.span)
+	finder.findsEmpty = q.snapshot.showsEmpty && (hints == nil || hints.Func != "series")
 	// A sum of histograms with unlike zero buckets depends on their order, which must not change from one read to the next.
 	byName := func(a, b *source) int { return cmp.Compare(a.name, b.name) }
 	for _, src := range slices.SortedFunc(q.snapshot.candidates(matchers...), byName) {

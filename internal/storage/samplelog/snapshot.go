@@ -27,6 +27,8 @@ type Snapshot struct {
 	// only has the sorted sources that it is confined to, if confined.
 	only     []plan.Source
 	confined bool
+	// showsEmpty lets a read of samples return series that have none in its span, which spares decoding each twice.
+	showsEmpty bool
 }
 
 // Snapshot returns one that reflects every write that any owner acknowledged before the call.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -58,7 +57,11 @@ func (t *tailSet) Next() bool {
 	t.current.labels = t.cursors[0].labels
 	t.current.matches = [2]match{t.take()}
 	if len(t.cursors) > 0 && labels.Equal(t.cursors[0].labels, t.current.labels) {
-		t.current.matches[1] = t.take()
+		m := &t.current.matches
+		m[1] = t.take()
+		if m[1].part.period < m[0].part.period {
+			m[0], m[1] = m[1], m[0]
+		}
 	}
 	return true
 }
@@ -156,21 +159,6 @@ func (t tailSeries) decode(b *buffers) (err error) {
 }
 
 type sampleSeries struct{ tailSeries }
-
-type sampleIterator struct {
-	series.Iterator
-	buffers
-}
-
-func (s sampleSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	it, ok := reuse.(*sampleIterator)
-	if !ok {
-		it = &sampleIterator{}
-	}
-	err := s.decode(&it.buffers)
-	it.Reset(it.samples, err)
-	return it
-}
 
 type chunkSeries struct{ tailSeries }
 
