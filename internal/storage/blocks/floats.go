@@ -83,38 +83,45 @@ func appendXOR(out *series.Floats, chunk []byte, from, to int64) bool {
 			at++
 			continue
 		}
-		at += 2
+		control := uint(2)
 		if next>>62 == 3 {
 			leading := uint(next >> 57 & 31)
 			width = uint(next>>51-1)&63 + 1 // 0 stands for 64
 			if leading+width > 64 {
 				return false
 			}
-			trailing = 64 - leading - width
-			at += 11
+			control, trailing = 13, 64-leading-width
 		}
-		value ^= readBits(data, at, width) << (trailing & 63)
-		at += width
+		change := next << (control & 63) >> ((64 - width) & 63)
+		if control+width >= peeked {
+			change = readBits(data, at+control, width)
+		}
+		value ^= change << (trailing & 63)
+		at += control + width
 	}
 	out.T, out.V = t[:n], v[:n]
 	return !head.Bad && at <= 8*uint(len(data))
 }
 
-// peek returns at least 57 bits from a place on, at the top of its result. Past the end they are zeros.
-func peek(data []byte, at uint) uint64 {
-	rest := data[min(at/8, uint(len(data))):]
-	if len(rest) < 8 {
-		var last [8]byte
-		copy(last[:], rest)
-		rest = last[:]
+// peeked is the fewest bits that peek returns.
+const peeked = 57
+
+// peek returns the bits from a place on, at the top of its result. Past the end they are zeros.
+func peek(data []byte, at uint) (word uint64) {
+	start := at / 8
+	if start+8 <= uint(len(data)) {
+		return binary.BigEndian.Uint64(data[start:start+8]) << (at % 8)
 	}
-	return binary.BigEndian.Uint64(rest) << (at % 8)
+	for i := start; i < uint(len(data)); i++ {
+		word |= uint64(data[i]) << (56 - 8*(i-start))
+	}
+	return word << (at % 8)
 }
 
 // readBits returns 1 to 64 bits.
 func readBits(data []byte, at, count uint) uint64 {
 	word := peek(data, at)
-	if count > 57 {
+	if count > peeked {
 		word |= peek(data, at+32) >> 32
 	}
 	return word >> ((64 - count) & 63)

@@ -123,6 +123,10 @@ func sampleBytes(s series.Sample) int64 {
 // more than maxBytes, and stops there.
 func (r *Run) Drain(it chunkenc.Iterator, span pane.Span, maxBytes int64) (whole bool, err error) {
 	r.Reset()
+	drained := r.drainFloats(it, span, maxBytes)
+	if drained {
+		return true, nil
+	}
 	for kind := it.Seek(span.From); kind != chunkenc.ValNone && maxBytes >= 0; kind = it.Next() {
 		var s series.Sample
 		if kind == chunkenc.ValFloat {
