@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 )
 
 const (
@@ -14,14 +15,15 @@ const (
 	AutoOwner = "auto"
 )
 
-var ownerName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN_.@:/ -]{0,127}$`)
+// ownerName has no count, which would copy its classes so many times: 3 MiB in every process.
+var ownerName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN_.@:/ -]*$`)
 
 // CheckOwner fails unless users may install under a name.
 func CheckOwner(name string) error {
 	if name == AutoOwner {
 		return fmt.Errorf("the owner %q is the controller's own; choose another name", name)
 	}
-	if !ownerName.MatchString(name) {
+	if !ownerName.MatchString(name) || utf8.RuneCountInString(name) > 128 {
 		return fmt.Errorf("%.150q is not an owner's name; use up to 128 letters, digits, spaces and _ . @ : / -, starting with a letter or a digit", name)
 	}
 	return nil

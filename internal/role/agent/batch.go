@@ -63,7 +63,13 @@ func (t tally) spans() pane.Spans { return coarsen(pane.Set(t.times...), maxSpan
 
 // tallyBySource returns the source of each series, and the tally of each source.
 func tallyBySource(sourceLabels plan.SourceLabels, all []series.Series) ([]plan.Source, map[plan.Source]tally) {
-	sources, tallies := make([]plan.Source, len(all)), map[plan.Source]tally{}
+	sources := make([]plan.Source, len(all))
+	return sources, tallyEach(sourceLabels, all, func(i int, source plan.Source) { sources[i] = source })
+}
+
+// tallyEach is tallyBySource for a caller that needs no list.
+func tallyEach(sourceLabels plan.SourceLabels, all []series.Series, visit func(int, plan.Source)) map[plan.Source]tally {
+	tallies := map[plan.Source]tally{}
 	// Series of one source mostly come together, so the current one stays out of the map, and its name is made once.
 	var source plan.Source
 	var current tally
@@ -75,13 +81,13 @@ func tallyBySource(sourceLabels plan.SourceLabels, all []series.Series) ([]plan.
 			source = sourceLabels.Of(s.Labels)
 			current = tallies[source]
 		}
-		sources[i] = source
+		visit(i, source)
 		current.add(s.Samples)
 	}
 	if len(all) > 0 {
 		tallies[source] = current
 	}
-	return sources, tallies
+	return tallies
 }
 
 func sameSource(sourceLabels plan.SourceLabels, a, b labels.Labels) bool {

@@ -15,7 +15,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -98,20 +97,12 @@ func (a *Agent) wipeSamples(cause error) (Samples, error) {
 	return a.opts.Disk.OpenSamples(a.layout.SourceLabels)
 }
 
-func (a *Agent) replay(record walRecord) error {
-	var kept []series.Series
-	for _, body := range record.Series {
-		part, err := remotewrite.Decode(body)
-		if err != nil {
-			return nil //nolint:nilerr // It counts as lost, like a torn one.
-		}
-		kept = append(kept, part...)
-	}
+func (a *Agent) replay(kept []series.Series, receipts []header.Receipt) error {
 	if a.hasOtherSourceLabels() {
 		_, err := a.addSamples(kept)
 		return err
 	}
-	return a.addWritten(kept, record.Receipts, func(header.Receipt) bool { return false })
+	return a.addWritten(kept, receipts, func(header.Receipt) bool { return false })
 }
 
 func (a *Agent) hasOtherSourceLabels() bool {

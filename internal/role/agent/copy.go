@@ -25,8 +25,11 @@ func (a *Agent) room() int64 { return a.opts.Account.Usage().Ceiling / roomShare
 // Those that find no room in memory are left to the raw store. confirms is called for each receipt, under mu.
 // The caller holds changing.
 func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) error {
-	kept = slices.DeleteFunc(slices.Concat(kept, replica.Beats(kept)), isEmpty)
-	sources, tallies := tallyBySource(a.layout.SourceLabels, kept)
+	kept = append(slices.Clip(kept), replica.Beats(kept)...)
+	if slices.ContainsFunc(kept, isEmpty) {
+		kept = slices.DeleteFunc(slices.Clone(kept), isEmpty)
+	}
+	tallies := tallyEach(a.layout.SourceLabels, kept, func(int, plan.Source) {})
 
 	held := make(map[plan.Source]*holding, len(receipts))
 	a.mu.Lock()
@@ -45,13 +48,7 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	}
 	a.mu.Unlock()
 
-	batch := kept[:0]
-	for i, s := range kept {
-		if held[sources[i]] != nil {
-			batch = append(batch, s)
-		}
-	}
-	leftOut, err := a.addSamples(batch)
+	leftOut, err := a.addSamples(a.ofHeld(kept, tallies, held))
 	if err != nil {
 		return err
 	}
@@ -68,10 +65,28 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	return nil
 }
 
+// ofHeld returns the series whose sources are held.
+func (a *Agent) ofHeld(all []series.Series, tallies map[plan.Source]tally, held map[plan.Source]*holding) []series.Series {
+	for source, t := range tallies {
+		if t.samples > 0 && held[source] == nil {
+			return slices.DeleteFunc(slices.Clone(all), func(s series.Series) bool { return held[a.layout.SourceLabels.Of(s.Labels)] == nil })
+		}
+	}
+	return all
+}
+
 // addSamples adds to the sample store, and returns the series that it has no memory for. The caller holds changing.
 func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series, _ error) {
+	owned := false
 	for i := range batch {
-		batch[i].Samples = asRead(batch[i].Samples)
+		read, changed := asRead(batch[i].Samples)
+		if !changed {
+			continue
+		}
+		if !owned {
+			batch, owned = slices.Clone(batch), true
+		}
+		batch[i].Samples = read
 	}
 	err := a.local.use(func(store Samples) error {
 		room := a.room()
@@ -100,11 +115,10 @@ func (a *Agent) warnOfCrowding(samples int) {
 	})
 }
 
-// asRead returns samples as a read of the raw store shows them. It does not change those given.
+// asRead returns samples as a read of the raw store shows them. If that differs from those given, they are a copy.
 //
 // A histogram has no empty buckets there, and of its reset hint only whether it is a gauge.
-func asRead(samples []series.Sample) []series.Sample {
-	owned := false
+func asRead(samples []series.Sample) (_ []series.Sample, owned bool) {
 	for i, s := range samples {
 		if s.H == nil {
 			continue
@@ -123,5 +137,5 @@ func asRead(samples []series.Sample) []series.Sample {
 		_ = native.Normalize(h) // The store has taken it.
 		samples[i].H = h
 	}
-	return samples
+	return samples, owned
 }

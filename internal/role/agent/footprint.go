@@ -18,7 +18,7 @@ const (
 	// An agent at rest collects once it has made restGarbage, between requests. During one, the collection
 	// would find its buffers live, and tax its every write of a pointer. It is left restRoom to get there.
 	restGarbage, restRoom = 2 << 20, 4 << 20
-	// An agent that allocates burstBytes within a settleInterval is doing more than keeping up.
+	// An agent that allocates burstBytes within a settleInterval, and as much as it holds, is doing more than keeping up.
 	settleInterval = 10 * time.Second
 	burstBytes     = 12 << 20
 	// besidesBudget is how far past its budget garbage may take an agent.
@@ -70,7 +70,7 @@ func followLoad(ctx context.Context, budget, ceiling int64) {
 	var before heap
 	for wasBusy := true; await.Sleep(ctx, settleInterval); {
 		now := readHeap()
-		busy := now.allocated-before.allocated >= burstBytes
+		busy := now.allocated-before.allocated >= max(burstBytes, before.live)
 		switch {
 		case busy:
 			setProcessors(2)

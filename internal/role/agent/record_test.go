@@ -16,8 +16,8 @@ var somePosition = objectlog.Position{RecordID: objectlog.RecordID{Seq: 7, Nonce
 
 func sampleLog(t testing.TB) ([]walRecord, []byte) {
 	records := []walRecord{
-		{Series: [][]byte{[]byte("body")}, Receipts: []header.Receipt{{Source: "host=a", Position: somePosition}}},
-		{Series: [][]byte{[]byte("more")}, Receipts: []header.Receipt{{Source: "host=b", Previous: somePosition}}},
+		{Series: []byte("body"), Receipts: []header.Receipt{{Source: "host=a", Position: somePosition}}},
+		{Series: []byte("more"), Receipts: []header.Receipt{{Source: "host=b", Previous: somePosition}}},
 	}
 	file := []byte(fileHeader)
 	for _, r := range records {

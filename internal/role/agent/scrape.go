@@ -108,10 +108,12 @@ func (a *Agent) newestScraped(ctx context.Context, scraped []series.Series) ([]i
 // withOwnSource names the source of scraped series. Every host may have a target called localhost:9100,
 // so only the first source label names another source here. A series without it is the agent's own.
 func (a *Agent) withOwnSource(scraped []series.Series) []series.Series {
-	scraped = slices.Clone(scraped)
-	own, builder := a.scrapedSource(), labels.NewBuilder(labels.EmptyLabels())
+	own, builder, owned := a.scrapedSource(), labels.NewBuilder(labels.EmptyLabels()), false
 	for i, s := range scraped {
 		if !isEmpty(s) && s.Labels.Get(own.Name) == "" {
+			if !owned {
+				scraped, owned = slices.Clone(scraped), true
+			}
 			builder.Reset(s.Labels)
 			scraped[i].Labels = builder.Set(own.Name, own.Value).Labels()
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -22,8 +23,10 @@ const (
 
 // walRecord is a write that the raw store has taken.
 type walRecord struct {
-	// Series are bodies of Remote Write 1.0 requests. They have every sample that the receipts' records kept.
-	Series   [][]byte         `cbor:"1,keyasint"`
+	// Series is the body of a Remote Write 1.0 request, and Values has the series that walSeries has numbered.
+	// Together they have every sample that the receipts' records kept.
+	Series   []byte           `cbor:"1,keyasint"`
+	Values   []byte           `cbor:"3,keyasint"`
 	Receipts []header.Receipt `cbor:"2,keyasint"`
 }
 
@@ -40,8 +43,9 @@ type wal struct {
 }
 
 type walFile struct {
-	name string
-	size atomic.Int64
+	name   string
+	series walSeries
+	size   atomic.Int64
 	// failed is set once a sync has failed. Linux then takes the pages for clean, so a second sync would prove nothing.
 	failed atomic.Bool
 
@@ -55,22 +59,20 @@ func newWAL(disk Disk) *wal { return &wal{disk: disk} }
 func walName(number uint64) string { return fmt.Sprintf("%s%016x", walPrefix, number) }
 
 // append adds a record, which is durable once sync has returned nil.
-func (w *wal) append(record walRecord) (sync func() error, err error) {
+func (w *wal) append(kept []series.Series, receipts []header.Receipt) (sync func() error, err error) {
 	var data []byte
 	starts := w.open == nil || w.open.size.Load() >= walFileBytes || w.open.failed.Load()
 	if starts {
 		data = []byte(fileHeader)
-	}
-	data, err = appendFrame(data, record)
-	if err != nil {
-		return nil, err
-	}
-	if starts {
 		w.open = &walFile{name: walName(w.next), syncing: await.NewGate(1)}
 		w.next++
 	}
-	file := w.open
-	err = w.disk.Append(file.name, data)
+	file, record := w.open, walRecord{Receipts: receipts}
+	file.series.encode(&record, kept)
+	data, err = appendFrame(data, record)
+	if err == nil {
+		err = w.disk.Append(file.name, data)
+	}
 	if err != nil {
 		w.open = nil
 		if starts {
@@ -128,7 +130,7 @@ func (w *wal) numbers() (numbers []uint64, _ error) {
 
 // replay visits the whole records of the files from a number on, oldest first. Later appends go to a new file.
 // A record that is lost breaks the chain of its sources' receipts, so its samples are fetched.
-func (w *wal) replay(from uint64, visit func(walRecord) error) error {
+func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) error) error {
 	numbers, err := w.numbers()
 	if err != nil {
 		return err
@@ -142,8 +144,13 @@ func (w *wal) replay(from uint64, visit func(walRecord) error) error {
 		}
 		file, _ := w.disk.Read(walName(number))
 		records, _ := readFrames[walRecord](file)
+		var numbered walSeries
 		for _, record := range records {
-			err := visit(record)
+			kept, err := numbered.decode(record)
+			if err != nil {
+				break // It counts as torn.
+			}
+			err = visit(kept, record.Receipts)
 			if err != nil {
 				return err
 			}

@@ -136,13 +136,12 @@ func (a *Agent) keep(sent []series.Series, reply appended) error {
 		return nil
 	}
 	kept := without(sent, reply.Refusals)
-	record := walRecord{Series: [][]byte{remotewrite.Encode(kept)}, Receipts: reply.Receipts}
 
 	a.changing.MustEnter()
 	err := a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirms(reply, receipt) })
 	var sync func() error
 	if err == nil {
-		sync, err = a.wal.append(record)
+		sync, err = a.wal.append(kept, reply.Receipts)
 	}
 	due := a.wal.isLarge()
 	a.changing.Leave()

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
+	"unique"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -24,12 +26,16 @@ const (
 	reportRoom = 16
 	// sampleBytes is about what a float sample adds to a write besides its labels.
 	sampleBytes = 32
+	// A sample within these is far within the receiver's limits.
+	routineAge, routineHistogramBytes = time.Minute, 32 << 10
 )
 
 // collector is the storage that scrape loops append to. It makes each scrape one write.
 type collector struct {
 	order *order
-	put   func(lane, []series.Series)
+	put   func(lane, []series.Series, shortcut)
+	// process is that of the spool.
+	process int
 	// limits has the size of the largest write.
 	limits  remotewrite.Limits
 	account *memory.Account
@@ -43,6 +49,7 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	if a.lane = laneOf(ctx, name); !isChosen(ctx, name) {
 		a.reserved = name
 	}
+	a.naming = unique.Make(naming{a.source, a.reserved, a.external.String()})
 	return a
 }
 
@@ -55,6 +62,7 @@ type appender struct {
 	reserved string
 	external labels.Labels
 	builder  *labels.Builder
+	naming   unique.Handle[naming]
 
 	scraped []scraped
 	bytes   int
@@ -62,21 +70,60 @@ type appender struct {
 	charged memory.Share
 }
 
-type scraped struct {
-	series.Series
-	key uint64
+// naming is all that the labels of a series depend on, besides those that its loop gives.
+type naming struct {
+	source             labels.Label
+	reserved, external string
 }
 
-func (a *appender) Append(_ storage.SeriesRef, all labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
+// name is the labels of a series. It is immutable.
+type name struct {
+	naming unique.Handle[naming]
+	// given are from the loop, and sent are those in the spool. Stored have the source too. They are empty unless the receiver is known to take the series as it is.
+	given, sent, stored labels.Labels
+	key                 uint64
+	// bytes is about what a float of the series adds to a write.
+	bytes int
+}
+
+type scraped struct {
+	*name
+	// seen is nil for a new series, and metadata unless that is due.
+	seen     *seen
+	metadata *metadata.Metadata
+	sample   series.Sample
+}
+
+var buffers = sync.Pool{New: func() any { return new([]scraped) }}
+
+// find returns the name of a series, and what the order has of it. Ref is the key that the loop last got for it, or 0.
+func (a *appender) find(ref storage.SeriesRef, given labels.Labels) (*name, *seen, seen) {
+	now := a.began.UnixMilli()
+	entry, known := a.order.look(uint64(ref), now)
+	if n := known.name; n != nil && n.naming == a.naming && labels.Equal(n.given, given) {
+		return n, entry, known
+	}
 	// Two loops may give one exported series different labels, as across a reload. Those are two series, each with its own order.
-	all = a.label(all)
-	key := orderKey(all, a.source)
-	ref := storage.SeriesRef(key | 1) // A loop tracks staleness by reference, and only for one that is not zero.
-	back, known := a.order.goesBack(key, t, a.began)
-	if back {
+	sent := a.label(given)
+	n := &name{naming: a.naming, given: given, sent: sent, key: orderKey(sent, a.source), bytes: int(sent.ByteSize()) + 4*sent.Len() + sampleBytes}
+	entry, known = a.order.look(n.key, now)
+	if entry != nil && a.limits.TakesAsIs(sent) {
+		n.stored = sent
+		if !sent.Has(a.source.Name) {
+			a.builder.Reset(sent)
+			n.stored = a.builder.Set(a.source.Name, a.source.Value).Labels()
+		}
+	}
+	return n, entry, known
+}
+
+func (a *appender) Append(ref storage.SeriesRef, given labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
+	name, entry, known := a.find(ref, given)
+	all, ref := name.sent, storage.SeriesRef(name.key)
+	if t < known.newest {
 		return 0, storage.ErrOutOfOrderSample // The loop counts it, logs it and goes on.
 	}
-	if !known && value.IsStaleNaN(v) {
+	if known.newest < 0 && value.IsStaleNaN(v) {
 		return ref, nil // It ends a series of a scrape that failed, of which nothing was stored.
 	}
 	sample := series.Sample{T: t, F: v}
@@ -96,7 +143,7 @@ func (a *appender) Append(_ storage.SeriesRef, all labels.Labels, _, t int64, v 
 		a.bytes += sample.H.Size()
 	}
 	// The loop then fails the scrape, as it does at a sample_limit: it ends the target's series, and sets up to 0.
-	a.bytes += int(all.ByteSize()) + 4*all.Len() + sampleBytes
+	a.bytes += name.bytes
 	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(all) {
 		return 0, fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
 	}
@@ -107,19 +154,29 @@ func (a *appender) Append(_ storage.SeriesRef, all labels.Labels, _, t int64, v 
 	if err := a.charged.Cover(int64(3*a.bytes + scrapedBytes*len(a.scraped))); err != nil && !isReport(all) && !value.IsStaleNaN(v) {
 		return 0, err
 	}
-	a.scraped = append(a.scraped, scraped{series.Series{Labels: all, Samples: []series.Sample{sample}, Metadata: opts.Metadata}, key})
+	next := scraped{name: name, seen: entry, sample: sample}
+	if known.isDueDescription(a.began.UnixMilli()) {
+		next.metadata = new(opts.Metadata)
+	}
+	if a.scraped == nil {
+		a.scraped = *buffers.Get().(*[]scraped)
+	}
+	a.scraped = append(a.scraped, next)
 	return ref, nil
 }
 
 func (a *appender) Rollback() error {
-	a.scraped, a.bytes = nil, 0
 	a.release()
 	return nil
 }
 
 func (a *appender) release() {
+	if a.scraped != nil {
+		clear(a.scraped)
+		buffers.Put(new(a.scraped[:0]))
+	}
 	a.charged.Hold.Close()
-	a.charged = memory.Share{}
+	a.scraped, a.bytes, a.charged = nil, 0, memory.Share{}
 }
 
 // Commit checks the order again. A page may have a series twice, and the loop of a target that was removed
@@ -128,21 +185,46 @@ func (a *appender) Commit() error {
 	defer a.release()
 	a.order.mu.Lock()
 	defer a.order.mu.Unlock()
-	batch := make([]series.Series, 0, len(a.scraped))
-	for _, s := range a.scraped {
-		taken, describe := a.order.advance(s.key, s.Samples[0].T, a.began)
-		if !taken {
+	defer a.order.sweep(a.began)
+	batch, samples := make([]series.Series, 0, len(a.scraped)), make([]series.Sample, len(a.scraped))
+	taken, routine := a.scraped[:0], 4*a.bytes < a.limits.DecodedBytes
+	for i, s := range a.scraped {
+		if s.seen == nil {
+			s.seen = a.order.visit(s.key, a.began)
+		} else {
+			s.seen.name = s.name
+		}
+		if s.sample.T <= s.seen.newest {
 			continue
 		}
-		if !describe {
-			s.Metadata = metadata.Metadata{}
+		s.seen.newest, samples[i] = s.sample.T, s.sample
+		batch, taken = append(batch, series.Series{Labels: s.sent, Samples: samples[i : i+1 : i+1]}), append(taken, s)
+		if s.metadata != nil {
+			batch[len(batch)-1].Metadata, s.seen.described = *s.metadata, a.began.UnixMilli()
 		}
-		batch = append(batch, s.Series)
+		routine = routine && a.isRoutine(s) && s.sample.T == batch[0].Samples[0].T // So no series comes twice.
 	}
-	if a.scraped = nil; len(batch) > 0 {
-		a.put(a.lane, batch)
+	if len(batch) == 0 {
+		return nil
 	}
+	var direct shortcut
+	if routine {
+		direct = shortcut{source: a.source, labels: func(i int) labels.Labels { return taken[i].stored }}
+	}
+	a.put(a.lane, batch, direct)
 	return nil
+}
+
+// isRoutine reports whether neither the receiver nor order.ahead would change or refuse a sample. The caller holds order.mu.
+func (a *appender) isRoutine(s scraped) bool {
+	age := a.began.UnixMilli() - s.sample.T
+	switch {
+	case s.stored.IsEmpty() || s.metadata != nil && !s.metadata.IsEmpty():
+		return false
+	case s.sample.H != nil && (s.sample.Stale() || s.sample.H.Size() > routineHistogramBytes):
+		return false
+	}
+	return age >= 0 && age < routineAge.Milliseconds() && s.seen.process >= a.process && s.sample.T > s.seen.stored
 }
 
 // isReport reports whether a loop writes a series even when the scrape fails.

@@ -17,7 +17,7 @@ const (
 	// describeEvery is how often a series carries its metadata.
 	describeEvery = 10 * time.Minute
 	// forgetAfter frees the series that are no longer scraped.
-	forgetAfter = time.Hour
+	forgetAfter, forgetNameAfter = time.Hour, 2 * time.Minute
 )
 
 // order has the newest time of each scraped series. The raw store takes samples in any order, so after a clock is set back,
@@ -33,7 +33,7 @@ type order struct {
 
 	mu sync.Mutex
 	// series is keyed by orderKey.
-	series map[uint64]seen
+	series map[uint64]*seen
 	swept  time.Time
 }
 
@@ -46,10 +46,12 @@ type seen struct {
 	process int
 	// passed is the time of its newest sample that has been checked, and may still be waiting.
 	passed int64
+	// name is set while a loop keeps giving the series. It spares the next scrape the work on labels.
+	name *name
 }
 
 func newOrder(source func() labels.Label) *order {
-	return &order{source: source, series: map[uint64]seen{}, swept: time.Now()}
+	return &order{source: source, series: map[uint64]*seen{}, swept: time.Now()}
 }
 
 // orderKey names a series as it is stored. It is the same whether the configuration gives it the agent's own source or leaves that to the agent.
@@ -57,46 +59,57 @@ func orderKey(series labels.Labels, source labels.Label) uint64 {
 	if series.Get(source.Name) == source.Value {
 		series = labels.NewBuilder(series).Del(source.Name).Labels()
 	}
-	return series.Hash()
+	return series.Hash() | 1 // A loop tracks staleness by reference, and only for one that is not zero.
 }
 
-// visit returns what is known of a series that is being scraped. The caller holds mu.
-func (o *order) visit(key uint64, now time.Time) seen {
-	s, known := o.series[key]
-	// A time so far ahead came from a clock that has since been set right, and the raw store refused its sample.
-	if !known || s.newest > now.Add(remotewrite.DefaultFuture).UnixMilli() {
-		s.newest = -1
+// visit returns what is known of a series that is being scraped, and starts to keep that if need be. The caller holds mu.
+func (o *order) visit(key uint64, now time.Time) *seen {
+	s := o.series[key]
+	if s == nil {
+		s = &seen{newest: -1}
+		o.series[key] = s
 	}
-	s.scraped = now.UnixMilli()
+	s.touch(now.UnixMilli())
 	return s
 }
 
-// goesBack reports whether a sample is older than its series' newest, and whether the series has one.
-func (o *order) goesBack(key uint64, t int64, now time.Time) (back, known bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	s := o.visit(key, now)
-	if t < s.newest {
-		o.series[key] = s
+func (s *seen) touch(now int64) {
+	// A time so far ahead came from a clock that has since been set right, and the raw store refused its sample.
+	if s.newest > now+remotewrite.DefaultFuture.Milliseconds() {
+		s.newest = -1
 	}
-	return t < s.newest, s.newest >= 0
+	s.scraped = now
 }
 
-// advance takes a sample if it is its series' newest, and says whether it should carry metadata. The caller holds mu.
-func (o *order) advance(key uint64, t int64, now time.Time) (taken, describe bool) {
-	s := o.visit(key, now)
-	if taken = t > s.newest; taken {
-		s.newest = t
-		if describe = now.UnixMilli()-s.described >= describeEvery.Milliseconds(); describe {
-			s.described = now.UnixMilli()
+// look returns what is known of a series that is being scraped, or nil, and a copy of that.
+func (o *order) look(key uint64, now int64) (*seen, seen) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s := o.series[key]
+	if s == nil {
+		return nil, seen{newest: -1}
+	}
+	s.touch(now)
+	return s, *s
+}
+
+func (s *seen) isDueDescription(now int64) bool {
+	return now-s.described >= describeEvery.Milliseconds()
+}
+
+// sweep frees what is kept of series that are no longer scraped. The caller holds mu.
+func (o *order) sweep(now time.Time) {
+	if now.Sub(o.swept) < forgetNameAfter {
+		return
+	}
+	o.swept = now
+	maps.DeleteFunc(o.series, func(_ uint64, s *seen) bool {
+		idle := time.Duration(now.UnixMilli()-s.scraped) * time.Millisecond
+		if idle > forgetNameAfter {
+			s.name = nil
 		}
-	}
-	o.series[key] = s
-	if now.Sub(o.swept) > forgetAfter/4 {
-		o.swept = now
-		maps.DeleteFunc(o.series, func(_ uint64, s seen) bool { return s.scraped < now.Add(-forgetAfter).UnixMilli() })
-	}
-	return taken, describe
+		return idle > forgetAfter
+	})
 }
 
 // pass notes the samples of a scrape that waits, so that later processes' are checked against them too.
@@ -110,7 +123,6 @@ func (o *order) pass(series []series.Series) {
 			key := orderKey(one.Labels, source)
 			s := o.visit(key, now)
 			s.passed = max(s.passed, one.Samples[n-1].T)
-			o.series[key] = s
 		}
 	}
 }
@@ -124,7 +136,7 @@ func (o *order) ahead(ctx context.Context, process int, all []series.Series, loo
 	o.mu.Lock()
 	for i, s := range all {
 		// A later process's scrapes may have overtaken these in another lane. What they stored must not count.
-		if known := o.series[orderKey(s.Labels, source)]; known.process >= process {
+		if known := o.series[orderKey(s.Labels, source)]; known != nil && known.process >= process {
 			stored[i] = known.stored
 		} else if len(s.Samples) > 0 {
 			unknown, places = append(unknown, s), append(places, i)
@@ -149,7 +161,6 @@ func (o *order) ahead(ctx context.Context, process int, all []series.Series, loo
 				stored[i] = max(stored[i], s.passed)
 			}
 			s.stored, s.process = stored[i], process
-			o.series[key] = s
 		}
 		o.mu.Unlock()
 	}

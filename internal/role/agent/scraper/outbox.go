@@ -3,16 +3,19 @@ package scraper
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -40,6 +43,8 @@ type outbox struct {
 	// rejected counts writes, and behind samples.
 	rejected, behind prometheus.Counter
 	arrived          await.Signal
+	// newest is the last scrape, until it is sent, if it needs no decoding and no checks.
+	newest atomic.Pointer[decoded]
 
 	// The rest belongs to run. alone is the place before which scrapes are sent one at a time.
 	alone uint64
@@ -106,9 +111,48 @@ func (o *outbox) write(ctx context.Context, all []series.Series) ([]series.Refus
 	return refusals, nil
 }
 
-func (o *outbox) put(in lane, series []series.Series) {
-	o.spool.put(in, remotewrite.Encode(series))
+// shortcut has the stored labels of a scrape that is known to pass all checks. The zero value is for any other.
+type shortcut struct {
+	source labels.Label
+	labels func(series int) labels.Labels
+}
+
+// decoded is a scrape as Options.Write takes it.
+type decoded struct {
+	number uint64
+	source labels.Label
+	series []series.Series
+}
+
+// put takes the series over.
+func (o *outbox) put(in lane, all []series.Series, direct shortcut) {
+	number := o.spool.put(in, remotewrite.Encode(all))
+	if direct.labels != nil {
+		for i := range all {
+			all[i].Labels = direct.labels(i)
+		}
+		o.newest.Store(&decoded{number, direct.source, all})
+	}
 	o.arrived.Send()
+}
+
+// sendScrapes is send, by a shortcut if the body is just the newest scrape.
+func (o *outbox) sendScrapes(ctx context.Context, body []byte, scrapes []spooled) *response {
+	newest := o.newest.Swap(nil)
+	if newest == nil || len(scrapes) > 1 || newest.number != scrapes[0].number || newest.source != o.opts.Source() {
+		return o.send(ctx, body)
+	}
+	answer := &response{status: http.StatusNoContent}
+	refusals, err := o.opts.Write(ctx, newest.series)
+	switch {
+	case err != nil: // The next attempt goes through the receiver, which tells the causes apart.
+		answer.status = http.StatusServiceUnavailable
+		answer.WriteString(err.Error())
+	case len(refusals) > 0:
+		answer.status = http.StatusBadRequest
+		fmt.Fprintf(answer, "%d series were refused, such as %s: %s", len(refusals), newest.series[refusals[0].Series].Labels, refusals[0].Cause)
+	}
+	return answer
 }
 
 func (o *outbox) run(ctx context.Context) {
@@ -134,7 +178,7 @@ func (o *outbox) run(ctx context.Context) {
 			continue
 		}
 		o.first = sent[0]
-		answer := o.send(ctx, body)
+		answer := o.sendScrapes(ctx, body, sent)
 		if answer.status >= http.StatusBadRequest && ctx.Err() == nil {
 			refusals.Do(func() { o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String()) })
 		}

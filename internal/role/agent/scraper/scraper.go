@@ -93,7 +93,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 		return nil, err
 	}
 	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
-	s.collector = &collector{order: order, put: s.outbox.put, limits: opts.Limits, account: opts.Account}
+	s.collector = &collector{order: order, put: s.outbox.put, process: s.outbox.spool.process, limits: opts.Limits, account: opts.Account}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err

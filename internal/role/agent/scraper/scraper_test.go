@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -240,16 +241,45 @@ func TestTimestampsThatGoBackAreDropped(t *testing.T) {
 }
 
 func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
-	o, now := newOrder(ownSource), time.Now()
+	taken, now := 0, time.Now()
+	c := &collector{order: newOrder(ownSource), put: func(lane, []series.Series, shortcut) { taken++ }}
+	scrape := func(clock time.Time, at int64) error {
+		a := c.AppenderV2(t.Context()).(*appender)
+		a.began = clock
+		_, err := a.Append(0, labels.FromStrings("__name__", "up"), 0, at, 1, nil, nil, storage.AppendV2Options{})
+		return errors.Join(err, a.Commit())
+	}
 	ahead := now.Add(2 * time.Hour)
-	taken, _ := o.advance(1, ahead.UnixMilli(), ahead)
-	require.True(t, taken)
-	back, _ := o.goesBack(1, now.UnixMilli(), now)
-	require.False(t, back)
-	taken, _ = o.advance(1, now.UnixMilli(), now)
-	require.True(t, taken)
-	back, _ = o.goesBack(1, now.UnixMilli()-1, now)
-	require.True(t, back)
+	require.NoError(t, scrape(ahead, ahead.UnixMilli()))
+	require.NoError(t, scrape(now, now.UnixMilli()))
+	require.Equal(t, 2, taken)
+	require.ErrorIs(t, scrape(now, now.UnixMilli()-1), storage.ErrOutOfOrderSample)
+}
+
+// Only a scrape that skips the receiver has its source already.
+func TestOnlyScrapesThatWouldPassSkipTheReceiver(t *testing.T) {
+	for name, bad := range map[string]func() string{
+		"nothing wrong":    func() string { return "" },
+		"a reserved label": func() string { return `bad{` + series.ReservedPrefix + `x="1"} 1` },
+		"a long label":     func() string { return `bad{x="` + strings.Repeat("x", 70<<10) + `"} 1` },
+		"a time far ahead": func() string { return fmt.Sprint("bad 1 ", time.Now().Add(time.Hour).UnixMilli()) },
+		"a time long past": func() string { return fmt.Sprint("bad 1 ", time.Now().Add(-100*time.Hour).UnixMilli()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, func(scrape int64) string { return fmt.Sprint("n ", scrape, "\n", bad()) })
+			var skipped atomic.Bool
+			b.refuse = func(all []series.Series) ([]series.Refusal, error) {
+				for _, s := range all {
+					assert.NotEqual(t, "bad", s.Labels.Get("__name__"))
+					skipped.CompareAndSwap(false, s.Labels.Has("host"))
+				}
+				return nil, nil
+			}
+			b.start(t.TempDir())
+			b.await(func() bool { return len(b.values(counter)) >= 8 && (skipped.Load() || bad() != "") })
+			require.IsIncreasing(t, b.values(counter))
+		})
+	}
 }
 
 func TestScrapesThatALaterProcessOvertookAreKept(t *testing.T) {

@@ -128,8 +128,8 @@ func spoolPrefix(body []byte) []byte {
 
 var prefixBytes = len(spoolPrefix(nil))
 
-// put adds a scrape.
-func (s *spool) put(in lane, body []byte) {
+// put adds a scrape, and returns its number.
+func (s *spool) put(in lane, body []byte) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	scrape := spooled{number: s.next, lane: in, process: s.process, size: inBlocks(int64(prefixBytes + len(body))), body: body}
@@ -143,6 +143,7 @@ func (s *spool) put(in lane, body []byte) {
 		s.drop(slices.IndexFunc(s.waiting, func(w spooled) bool { return w.body != nil }), err)
 	}
 	s.waiting = append(s.waiting, scrape)
+	return scrape.number
 }
 
 // write moves a scrape from memory to its file. The caller holds mu.
