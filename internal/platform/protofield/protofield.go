@@ -3,6 +3,7 @@
 package protofield
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"unsafe"
@@ -125,6 +126,13 @@ func AddLabel(builder *labels.ScratchBuilder, message []byte) error {
 
 // Sample decodes a float sample of either version of Remote Write.
 func Sample(message []byte) (t int64, v float64, err error) {
+	// Most are the value and then the time.
+	if len(message) > 10 && message[0] == 1<<3|1 && message[9] == 2<<3 {
+		time, n := protowire.ConsumeVarint(message[10:])
+		if n == len(message)-10 {
+			return int64(time), math.Float64frombits(binary.LittleEndian.Uint64(message[1:])), nil
+		}
+	}
 	r := Read(message)
 	for r.Next() {
 		switch {

@@ -90,10 +90,17 @@ type decoder struct {
 	pairs     []labels.Label
 	builder   labels.ScratchBuilder
 	relabeled *labels.Builder
+	// seen is nil unless this decoder holds its lock.
+	seen *seenLabels
 }
 
 func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool) (*batch, error) {
 	d := &decoder{version: v, limits: limits, hold: hold, described: map[string]int{}, builder: protofield.NewLabels()}
+	locked := limits.seen.tryLock()
+	if locked {
+		d.seen = limits.seen
+		defer d.seen.mu.Unlock()
+	}
 	err := d.measure(message)
 	if err == nil {
 		err = d.decodeAll(message)
@@ -192,6 +199,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	var invalid []problem
 	d.pairs = d.pairs[:0]
 	first := len(d.slab)
+	recalled, message := d.recallSent(message)
 	fields := protofield.Read(message)
 	for fields.Next() {
 		switch n := fields.Number; {
@@ -237,13 +245,16 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 		cause = "it has a label name without a value"
 	}
 	if cause == "" {
-		s.Labels, cause = d.labels()
+		s.Labels, cause = d.labelsOnce(recalled)
 	}
 	if cause == "" && len(d.limits.relabeling) > 0 {
 		cause = d.relabel(&s)
 		if cause == "" && s.Labels.IsEmpty() {
 			return nil
 		}
+	}
+	if len(invalid) > 0 && len(d.pairs) == 0 {
+		s.Labels.Range(func(l labels.Label) { d.pairs = append(d.pairs, l) })
 	}
 	for _, p := range invalid {
 		p.series = describe(d.pairs)

@@ -46,6 +46,8 @@ type Limits struct {
 	forwarded bool
 	// relabeling is applied to each valid series.
 	relabeling []*relabel.Config
+	// seen is that of the receiver, or nil.
+	seen *seenLabels
 }
 
 func (l Limits) withDefaults() Limits {
