@@ -65,6 +65,11 @@ func units(f, scale float64) int64 {
 
 // appendCell encodes c, which follows a cell whose float was previous.
 func appendCell(out []byte, c cell, previous float64, skip int) []byte {
+	// This shortcut gives the same bytes as the rest, for a change from one whole number to another.
+	n, before := int64(c.float), int64(previous)
+	if skip < longSkip && c.histogram == nil && n > 0 && n != before && uint64(n|before) < 1<<53 && float64(n) == c.float && float64(before) == previous {
+		return binary.AppendVarint(append(out, byte(skip)<<codeWidth|codeDecimal), n-before)
+	}
 	first := len(out)
 	out = append(out, byte(min(skip, longSkip))<<codeWidth)
 	if skip >= longSkip {
@@ -123,31 +128,63 @@ type cellReader struct {
 
 // read moves past the cells up to one time, and appends those of them from another on.
 func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
-	r := varint.Reader{Rest: cr.data}
-	for len(r.Rest) > 0 {
-		times, previous := cr.times, cr.previous
-		first := r.Rest[0]
-		r.Rest = r.Rest[1:]
-		skip := int(first >> codeWidth)
-		if skip == longSkip {
-			skip += r.UpTo(len(times))
+	// The loop keeps its place in numbers, since each store of a slice would cost a write barrier.
+	data, times, previous := cr.data, cr.times, cr.previous
+	at, next, passed := 0, 0, 0
+	for at < len(data) {
+		var c cell
+		skip, size := int(data[at]>>codeWidth), 0
+		c.float, size = readCommon(data[at:], previous)
+		if size == 0 {
+			c, skip, size = readCell(data[at:], previous, len(times)-next)
 		}
-
-		c := readValue(&r, first, previous)
-		if r.Bad || skip >= len(times) {
+		if size == 0 || next+skip >= len(times) {
 			return out, errMalformed
 		}
-		c.time = times[skip]
+		c.time = times[next+skip]
 		if c.time > to {
-			cr.passed = skip
+			passed = skip
 			break
 		}
-		*cr = cellReader{data: r.Rest, times: times[skip+1:], previous: c.float}
+		at, next, previous = at+size, next+skip+1, c.float
 		if c.time >= from {
 			out = append(out, c)
 		}
 	}
+	*cr = cellReader{data: data[at:], times: times[next:], previous: previous, passed: passed}
 	return out, nil
+}
+
+// readCommon is a shortcut for readCell: a short skip, and no change or a small whole one. For any other cell its size is 0.
+func readCommon(data []byte, previous float64) (_ float64, size int) {
+	code := data[0] & (1<<codeWidth - 1)
+	switch {
+	case data[0]>>codeWidth == longSkip:
+		return 0, 0
+	case code == codeUnchanged:
+		return previous, 1
+	case code != codeDecimal || len(data) < 2:
+		return 0, 0
+	case data[1] < 0x80:
+		return float64(units(previous, 1) + varint.Unzigzag(uint64(data[1]))), 2
+	case len(data) > 2 && data[2] < 0x80:
+		return float64(units(previous, 1) + varint.Unzigzag(uint64(data[1]&0x7f)|uint64(data[2])<<7)), 3
+	}
+	return 0, 0
+}
+
+// readCell reads the first cell of some, but for its time. Its size is 0 if it is malformed.
+func readCell(data []byte, previous float64, timesLeft int) (_ cell, skip, size int) {
+	r := varint.Reader{Rest: data[1:]}
+	skip = int(data[0] >> codeWidth)
+	if skip == longSkip {
+		skip += r.UpTo(timesLeft)
+	}
+	c := readValue(&r, data[0], previous)
+	if r.Bad {
+		return cell{}, 0, 0
+	}
+	return c, skip, len(data) - len(r.Rest)
 }
 
 // readValue reads the rest of a cell that begins with a byte. It leaves the time 0.
@@ -197,13 +234,22 @@ func (m *cellMerger) next(span pane.Span) (_ []cell, err error) {
 		}
 	}
 	m.cells = m.cells[:0]
+	rising := true
 	for i := range m.readers {
+		first := len(m.cells)
 		m.cells, err = m.readers[i].read(m.cells, span.From, end)
 		if err != nil {
 			return nil, err
 		}
+		rising = rising && (first == 0 || first == len(m.cells) || m.cells[first-1].time < m.cells[first].time)
 	}
-	m.readers = slices.DeleteFunc(m.readers, func(r cellReader) bool { return len(r.data) == 0 || end == span.To })
+	if end == span.To {
+		m.readers = m.readers[:0]
+	}
+	m.readers = slices.DeleteFunc(m.readers, func(r cellReader) bool { return len(r.data) == 0 })
+	if rising {
+		return m.cells, nil
+	}
 	sortCells(m.cells)
 	return slices.CompactFunc(m.cells, func(a, b cell) bool { return a.time == b.time }), nil
 }

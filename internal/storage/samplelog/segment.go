@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -61,7 +62,11 @@ func (s *segment) find(ref seriesRef) []byte {
 	if ref-run.first >= run.count {
 		return nil
 	}
-	index := run.index + ref - run.first
+	return s.cellsAt(run.index + ref - run.first)
+}
+
+// cellsAt returns the encoded cells of the series with an index.
+func (s *segment) cellsAt(index uint32) []byte {
 	if index == 0 {
 		return s.data[:s.ends[0]]
 	}
@@ -141,27 +146,29 @@ func mergeSegments(segments []*segment) (*segment, error) {
 	if len(segments) == 1 {
 		return segments[0], nil
 	}
+	if len(segments) > mergedAtOnce {
+		return mergeInSteps(segments)
+	}
 	var times []int64
 	dataBytes := 0
 	for _, s := range segments {
 		times = append(times, s.times...)
 		dataBytes += len(s.data)
 	}
-	holders := holdersOf(segments)
-	distinct := 0
-	for i, h := range holders {
-		if i == 0 || h.ref != holders[i-1].ref {
-			distinct++
-		}
+	runs, distinct := unionOfRuns(segments)
+	cursors := make([]runCursor, len(segments))
+	for i, s := range segments {
+		cursors[i].runs = s.runs
 	}
 
 	builder := newSegmentBuilder(times, distinct, dataBytes)
 	var merger cellMerger
-	for len(holders) > 0 {
-		ref := holders[0].ref
-		for len(holders) > 0 && holders[0].ref == ref {
-			merger.add(segments[holders[0].segment], ref)
-			holders = holders[1:]
+	for _, ref := range (&segment{runs: runs}).refs() {
+		for i, s := range segments {
+			index, found := cursors[i].seek(ref)
+			if found {
+				merger.readers = append(merger.readers, cellReader{data: s.cellsAt(index), times: s.times})
+			}
 		}
 		builder.add(ref, nil)
 		for !merger.done() {
@@ -175,32 +182,54 @@ func mergeSegments(segments []*segment) (*segment, error) {
 	return builder.finish(), nil
 }
 
-// holder says that a segment has a series.
-type holder struct {
-	ref     seriesRef
-	segment uint32
+// mergedAtOnce bounds the segments that are each asked for every series.
+const mergedAtOnce = 32
+
+func mergeInSteps(segments []*segment) (*segment, error) {
+	var fewer []*segment
+	for some := range slices.Chunk(segments, mergedAtOnce) {
+		merged, err := mergeSegments(some)
+		if err != nil {
+			return nil, err
+		}
+		fewer = append(fewer, merged)
+	}
+	return mergeSegments(fewer)
 }
 
-// holdersOf lists the series of each segment, by series and then by segment. It is a merge sort, as each list is sorted.
-func holdersOf(segments []*segment) []holder {
-	if len(segments) == 1 {
-		holders := make([]holder, len(segments[0].ends))
-		for i, ref := range segments[0].refs() {
-			holders[i].ref = ref
-		}
-		return holders
+// unionOfRuns returns the series that any of some segments has, and their number.
+func unionOfRuns(segments []*segment) (union []refRun, series int) {
+	var all []refRun
+	for _, s := range segments {
+		all = append(all, s.runs...)
 	}
-	half := len(segments) / 2
-	left, right := holdersOf(segments[:half]), holdersOf(segments[half:])
-	merged := make([]holder, 0, len(left)+len(right))
-	for _, h := range right {
-		for len(left) > 0 && left[0].ref <= h.ref {
-			merged = append(merged, left[0])
-			left = left[1:]
+	slices.SortFunc(all, func(a, b refRun) int { return cmp.Compare(a.first, b.first) })
+	next := seriesRef(0)
+	for _, run := range all {
+		first, end := max(run.first, next), run.first+run.count
+		if first < end {
+			union = append(union, refRun{first: first, count: end - first, index: uint32(series)})
+			series += int(end - first)
+			next = end
 		}
-		merged = append(merged, holder{h.ref, h.segment + uint32(half)})
 	}
-	return append(merged, left...)
+	return union, series
+}
+
+// runCursor finds the indexes of rising references.
+type runCursor struct {
+	runs []refRun
+	at   int
+}
+
+func (c *runCursor) seek(ref seriesRef) (index uint32, found bool) {
+	for ; c.at < len(c.runs); c.at++ {
+		run := c.runs[c.at]
+		if ref < run.first+run.count {
+			return run.index + ref - run.first, ref >= run.first
+		}
+	}
+	return 0, false
 }
 
 func appendSegment(out []byte, s *segment) []byte {

@@ -39,6 +39,8 @@ type trial struct {
 	refusals []series.Refusal
 	// slots says for each of the judge's series where kept has it, if that entry names it in turn. So it is never cleared.
 	slots []uint32
+	// order has the reference of each of kept, above its place there. Those sort faster than kept itself.
+	order []uint64
 	// continued has the samples of a Continuation, and continuedRefusals index its series.
 	continued         []series.Sample
 	continuedRefusals []series.Refusal
@@ -84,7 +86,7 @@ func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
 func (t *trial) recycle() {
 	clear(t.kept)
 	clear(t.continued)
-	*t = trial{kept: t.kept[:0], continued: t.continued[:0], slots: t.slots, keys: t.keys}
+	*t = trial{kept: t.kept[:0], continued: t.continued[:0], slots: t.slots, order: t.order[:0], keys: t.keys}
 	trials.Put(t)
 }
 
@@ -336,7 +338,6 @@ func (t *trial) update(keepsPast bool) update {
 	}
 	var defined definitionWriter
 	var times []int64
-	sorted := true
 	for i := range t.kept {
 		k := &t.kept[i]
 		var known bool
@@ -345,29 +346,29 @@ func (t *trial) update(keepsPast bool) update {
 			k.ref = seriesRef(j.defined + defined.count)
 			defined.add(k.labels)
 		}
-		sorted = sorted && (i == 0 || t.kept[i-1].ref < k.ref)
+		t.order = append(t.order, uint64(k.ref)<<32|uint64(i))
 		times = appendTimes(times, k.samples)
 		if !j.series[k.at].isBeat {
 			t.added += len(k.samples)
 		}
 	}
-	if !sorted {
-		slices.SortFunc(t.kept, func(a, b keptSeries) int { return cmp.Compare(a.ref, b.ref) })
-	}
+	slices.Sort(t.order)
+	inOrder := func(index uint32) *keptSeries { return &t.kept[uint32(t.order[index])] }
 
 	builder := newSegmentBuilder(times, len(t.kept), 8*t.added)
-	for i := range t.kept {
+	for i := range uint32(len(t.kept)) {
+		k := inOrder(i)
 		t.cells = t.cells[:0]
-		for _, sample := range t.kept[i].samples {
+		for _, sample := range k.samples {
 			t.cells = append(t.cells, cellOf(sample))
 		}
-		builder.add(t.kept[i].ref, t.cells)
+		builder.add(k.ref, t.cells)
 	}
 	u.addition = addition{period: j.period, known: j.defined, defined: defined.definitions, segment: builder.finish()}
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
-	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return j.series[t.kept[index].at].traits() })
+	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return j.series[inOrder(index).at].traits() })
 	return u
 }
 
