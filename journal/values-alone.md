@@ -1,0 +1,30 @@
+# Sending values alone
+
+## The problem
+
+Decoding Remote Write was 57% of a raw node's time: each write built and checked the labels of 1,500 series that the owner knew. The same labels were most of the 145 kB that a host sent each minute.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A session that holds the last batch, as in the prototype | 18 kB, but one new pod or a second shard of the sender breaks it, and the store keeps every label a second time: about 8 GB for the fleet. |
+| References, with whole values | Not built. A counter takes 4 or 5 bytes, which alone passes 25 kB. |
+| A cache of decoded labels on the store | Not built. It saves no bytes. |
+| **References into the period's dictionary, with each value coded against the series' newest sample** | 2.4 bytes a sample. The judge keeps 12 more bytes for a series. |
+
+The chosen one has no session to fall out of step. A continuation states the time of the sample that it follows, and a series has one value at a time, so a match proves the base.
+Anything else is answered as stale, and sent again with labels. A series that is in flight is spelled out, so lost replies and retries need no rule.
+The cost is that each host spells everything out once after a cut or a takeover, and two writers that alternate on one series make two calls a write.
+
+A first version grew the judge's series from 48 bytes to 56, and a test of a full log showed the smaller tail. Two fields that only a trial or a cut needs moved out, so it is 48 again, plus 4 in an index.
+It also failed for a write with over 8,192 known sources, the longest list that a call may have.
+
+## What each further change gained
+
+Processor time by profile, old and new side by side on an overloaded Xeon.
+
+| Change | Gain |
+|---|---|
+| An agent knows labels that it has checked by a hash of their bytes, and reads a sample's usual layout directly | Receiving 1,500 series: 1.43 to 1.55 ms became 0.75 to 0.85 for version 1.0, and 1.49 to 1.82 became 1.20 to 1.37 for 2.0. 46 allocations for 1,546. |
+| Merging segments by runs, and cells read without storing slices | 0.64 of the time of merging, and 0.87 of a cut's |
