@@ -56,7 +56,7 @@ func newSite(t *testing.T, agents int) *site {
 `, s.address)
 	for region := range roundTrips {
 		text += fmt.Sprintf("- {name: \"mid%d-{1..%d}\", region: r%[1]d, run: {aggregator: 2}}\n", region, agents/2000)
-		text += fmt.Sprintf("- {name: \"web%d-{1..10}\", region: r%[1]d, run: {agent: %d}}\n", region, agents/40)
+		text += fmt.Sprintf("- {name: \"web%d-{1..%d}\", region: r%[1]d, run: {agent: 500}}\n", region, agents/2000)
 	}
 	path := cluster.File(t, "fleet.yaml", text)
 	began := time.Now()
