@@ -31,19 +31,25 @@ func (e Edit) String() string {
 	return fmt.Sprintf("an edit of %s was admitted in %.1fs, and served in %.1fs: %s", e.Owner, e.Admitted.Seconds(), e.Served.Seconds(), e.Expr)
 }
 
-// Edit has one owner after another add a panel, at even intervals for a duration. No edit waits for an earlier one,
-// unless all owners are in the middle of one. The first answer from summaries to each new panel goes into the log.
+// Edit has one team after another add a panel, at even intervals for a duration. No edit waits for an earlier one,
+// unless all teams are in the middle of one. The first answer from summaries to each new panel goes into the log.
 func (c Company) Edit(ctx context.Context, seed uint64, every, duration time.Duration, log *load.Log) []Edit {
 	random := rand.New(rand.NewPCG(seed, 1))
-	idle := make(chan int, c.Owners)
+	idle := make(chan int, c.Model.Company)
 	for _, rank := range random.Perm(c.Owners) {
 		idle <- rank
+	}
+	for _, other := range random.Perm(c.Model.Company - c.Owners) {
+		idle <- c.Owners + other
 	}
 	var editing sync.WaitGroup
 	edits, begun := make([]Edit, (duration+every-1)/every), 0
 	for going := true; going; going = begun < len(edits) && await.Sleep(ctx, every) {
 		edit, rank := &edits[begun], <-idle
 		team := c.Model.Team(rank)
+		if rank >= c.Owners {
+			team.Exprs = nil
+		}
 		team.Exprs = append(team.Exprs, newPanel(team, rank, begun%2 == 0, random))
 		begun++
 		editing.Go(func() {

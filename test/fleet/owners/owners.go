@@ -31,7 +31,7 @@ const (
 // Company is the teams of a model, and the cluster that they use.
 type Company struct {
 	Model fleet.Model
-	// Owners is how many teams, from the first on, install and edit under their own names.
+	// Owners is how many teams, from the first on, install their dashboards under their own names. Any other owns only the panel that it adds.
 	Owners int
 	// Terrace is the binary, and Certs the admin's folder, if the cluster has one.
 	Terrace, Certs string
@@ -73,47 +73,37 @@ func (c Company) install(ctx context.Context, folder string) error {
 	return err
 }
 
-// Write writes every team's dashboard and the service dashboard, and returns their folder.
-func (c Company) Write() (folder string, err error) {
-	for rank := range c.Model.Company {
+// Write writes the service dashboard and those of the teams from a rank on, into a folder of that name.
+func (c Company) Write(name string, from int) (folder string, err error) {
+	for rank := from; rank < c.Model.Company; rank++ {
 		team := c.Model.Team(rank)
-		_, err = c.save(Platform, team.Name+".json", team.Dashboard())
+		_, err = c.save(name, team.Name+".json", team.Dashboard())
 		if err != nil {
 			return "", err
 		}
 	}
-	return c.save(Platform, "service.json", fleet.ServiceDashboard())
+	return c.save(name, "service.json", fleet.ServiceDashboard())
 }
 
-// InstallAll has Platform install every dashboard. The company moves in as a whole, so that there is one rollout.
+// InstallAll returns once every dashboard is admitted.
 func (c Company) InstallAll(ctx context.Context) error {
-	folder, err := c.Write()
+	folder, err := c.Write(Platform, c.Owners)
 	if err != nil {
 		return err
 	}
-	return c.install(ctx, folder)
-}
-
-// HandOver follows that rollout. The owners install their own dashboards, and Platform gives those up.
-func (c Company) HandOver(ctx context.Context) error {
-	folder, err := c.Write()
+	err = c.install(ctx, folder)
 	if err != nil {
 		return err
 	}
-	teams, running := errgroup.WithContext(ctx)
+	teams, ctx := errgroup.WithContext(ctx)
 	teams.SetLimit(installers)
 	for rank := range c.Owners {
 		teams.Go(func() error {
 			team := c.Model.Team(rank)
-			name := team.Name + ".json"
-			return errors.Join(c.Install(running, team.Name, name, team.Dashboard()), os.Remove(filepath.Join(folder, name)))
+			return c.Install(ctx, team.Name, team.Name+".json", team.Dashboard())
 		})
 	}
-	err = teams.Wait()
-	if err != nil {
-		return err
-	}
-	return c.install(ctx, folder)
+	return teams.Wait()
 }
 
 // AwaitSummaries sends a request at intervals, until it is answered from summaries. It returns that answer.

@@ -84,25 +84,19 @@ func (m *Machine) installTeams(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		m.found(reported(admitted, "%v", m.elapsed()))
+		m.found(reported(admitted, "%v, with %d teams as owners", m.elapsed(), m.Owners))
 	}
 	err := m.awaitPlan(ctx)
 	if err != nil {
 		return err
 	}
 	m.found(reported("All are served", "%v", m.elapsed()))
-	began := time.Now()
-	err = m.company().HandOver(ctx)
-	if err != nil {
-		return err
-	}
-	m.found(reported(fmt.Sprintf("%d teams become owners", m.Owners), "%.1fs", time.Since(began).Seconds()))
 	return nil
 }
 
 // checkTeams times the planning of all teams' dashboards at once, with the measuring of the fleet.
 func (m *Machine) checkTeams(ctx context.Context) error {
-	folder, err := m.company().Write()
+	folder, err := m.company().Write("all", 0)
 	if err != nil {
 		return err
 	}

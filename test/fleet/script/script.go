@@ -49,7 +49,7 @@ func defaults() Settings {
 	model := fleet.DefaultModel()
 	model.Company = 500
 	return Settings{
-		Model: model, Owners: 12, History: 24*time.Hour + 30*time.Minute, Thin: true, Ramp: 3 * time.Minute,
+		Model: model, History: 24*time.Hour + 30*time.Minute, Thin: true, Ramp: 3 * time.Minute,
 		Rate: 50, Climb: []float64{500, 1000, 2500, 5000, 7500, 10_000, 15_000}, Long: 310 * time.Second, Short: 2 * time.Minute,
 		Absent: 5000, Audit: 0.01, Keep: 1, Skew: 100 * time.Millisecond,
 	}
@@ -94,8 +94,8 @@ func ReadKit(dir string) (*Kit, error) {
 }
 
 func (s Settings) validate() error {
-	if s.Model.Company < 1 || s.Owners < 1 || s.History <= 0 || s.Rate <= 0 || s.Long <= 0 || s.Keep <= 0 || s.Audit <= 0 || s.Absent < 1 {
-		return errors.New("company, owners, history, rate, long, keep, audit and absent must be above 0")
+	if s.Model.Company < 1 || s.Owners < 0 || s.History <= 0 || s.Rate <= 0 || s.Long <= 0 || s.Keep <= 0 || s.Audit <= 0 || s.Absent < 1 {
+		return errors.New("company, history, rate, long, keep, audit and absent must be above 0, and owners not below it")
 	}
 	if s.Short < 45*time.Second {
 		return errors.New("short must be at least 45s, so that every host scrapes during a fault")

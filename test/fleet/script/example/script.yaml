@@ -1,4 +1,5 @@
 model: {seed: 1, series: 500, services: 8, company: 8}
+owners: 4
 history: 2h
 ramp: 10s
 rate: 10
