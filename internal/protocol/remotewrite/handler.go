@@ -56,7 +56,7 @@ type Receiver struct {
 // vmagent repeats for ever.
 func Handler(write func(context.Context, []series.Series) ([]series.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
-	limits.seen = new(seenLabels)
+	limits.seen = &seenLabels{maxBytes: limits.SeenBytes}
 	r := &Receiver{
 		write: write, limits: limits, inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{

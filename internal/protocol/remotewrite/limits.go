@@ -39,6 +39,8 @@ type Limits struct {
 	Labels, LabelBytes int
 	// InFlightBytes bounds the decoded requests that are written at once: 128 MiB. Others wait, and a larger one runs alone.
 	InFlightBytes int
+	// SeenBytes bounds the labels that are kept from one request for the next: 4 MiB.
+	SeenBytes int
 
 	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.
 	verbatim bool
@@ -56,7 +58,7 @@ func (l Limits) withDefaults() Limits {
 		BodyBytes: cmp.Or(l.BodyBytes, defaultBodyBytes), DecodedBytes: cmp.Or(l.DecodedBytes, 128<<20),
 		Series: cmp.Or(l.Series, 500_000), Samples: cmp.Or(l.Samples, 5_000_000),
 		Labels: cmp.Or(l.Labels, 256), LabelBytes: cmp.Or(l.LabelBytes, 64<<10),
-		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20),
+		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20), SeenBytes: cmp.Or(l.SeenBytes, 4<<20),
 	}
 }
 

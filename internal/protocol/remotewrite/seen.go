@@ -13,6 +13,9 @@ import (
 // seenLabels has the valid labels of recent requests, by 128 bits of a hash of how they were sent. A sender repeats its
 // series, and checking and building their labels is most of decoding. journal/values-alone.md has the figures.
 type seenLabels struct {
+	// It takes no more labels past maxBytes.
+	maxBytes int
+
 	// mu is held for a whole request. One that finds it taken does without.
 	mu      sync.Mutex
 	byKey   map[labelsKey]checkedLabels
@@ -37,9 +40,9 @@ type checkedLabels struct {
 }
 
 const (
-	// It takes no more labels past maxSeenBytes, and starts again after seenFor, since series end.
-	maxSeenBytes, seenEntryBytes = 4 << 20, 64
-	seenFor                      = 10 * time.Minute
+	seenEntryBytes = 64
+	// It starts again after seenFor, since series end.
+	seenFor = 10 * time.Minute
 )
 
 // tryLock reports whether the caller now holds mu.
@@ -56,7 +59,7 @@ func (s *seenLabels) tryLock() bool {
 }
 
 func (s *seenLabels) add(key labelsKey, checked checkedLabels) {
-	if s.bytes < maxSeenBytes {
+	if s.bytes < s.maxBytes {
 		s.bytes += seenEntryBytes + checked.size
 		s.byKey[key] = checked
 	}

@@ -37,7 +37,7 @@ func FuzzEarlierRequestsChangeNoLaterOne(f *testing.F) {
 		}
 		limits := Limits{}.withDefaults()
 		want := outcome(later, limits)
-		limits.seen = new(seenLabels)
+		limits.seen = &seenLabels{maxBytes: 1 << 20}
 		outcome(earlier, limits)
 		require.Equal(t, want, outcome(later, limits))
 		require.Equal(t, want, outcome(later, limits))

@@ -27,7 +27,7 @@ const (
 	// defaultPatience outlasts a takeover, even if its wait has doubled once.
 	defaultPatience = 30 * time.Second
 	// What a client remembers of its writes may take 1/senderShare of its node's ceiling, up to maxSenderBytes.
-	senderShare, maxSenderBytes = 32, 64 << 20
+	senderShare, maxSenderBytes = 128, 64 << 20
 	// The pause between two attempts doubles from the first to the longest.
 	firstPause, longestPause = 10 * time.Millisecond, time.Second
 )

@@ -92,6 +92,19 @@ func TestASendersMemoryIsBoundedAndGoesToLiveSources(t *testing.T) {
 	})
 }
 
+func TestASenderForgetsSeriesThatHaveEnded(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		sender, start := NewSender(64<<20), now()-2*hour
+		for round := range 100 {
+			at := start + int64(round)*minute
+			scrape := append(numbered(500*round, 500*round+500, at, alike("host", "h")), floats(`up{host="h"}`, 1, at))
+			continued, _ := sendBy(w.ctx, sender, w.Log, scrape...)
+			require.Equal(w.t, min(round, 1), continued)
+			require.Less(w.t, sender.bytes.Load(), int64(10_000*sentSeriesBytes))
+		}
+	})
+}
+
 func FuzzContinuation(f *testing.F) {
 	at := now()
 	var valid runWriter

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type sentSource struct {
 	// bytes is its part of the Sender's, until it is dropped.
 	bytes   int64
 	dropped bool
+	// survivors is about how many series were live when that was last looked at.
+	survivors int
 }
 
 type sentSeries struct {
@@ -56,6 +59,8 @@ const (
 	sentSourceBytes, sentSeriesBytes = 256, 56
 	// A Sender forgets a source that it has not written for once to twice this long.
 	forgetSentAfter = 10 * time.Minute
+	// Whenever a source has doubled to leastThinned series or more, those that are endedAfter behind its newest go.
+	leastThinned, endedAfter = 4096, 5 * time.Minute
 )
 
 func (s *sentSource) find(key seriesKey) (uint32, bool) {
@@ -165,8 +170,7 @@ func (s *Sending) End(outcome Outcome, refs []uint32) {
 		if found {
 			source.series[at] = sent
 		} else if s.sender.grow(source, sentSeriesBytes) {
-			source.series = append(source.series, sent)
-			source.byKey.push(func(at uint32) uint64 { return source.series[at].key[0] })
+			source.add(sent)
 		}
 	}
 }
@@ -207,20 +211,52 @@ func (s *Sender) editionOf(outcome Outcome) *sentSource {
 	defer s.mu.Unlock()
 	s.sweep()
 	source := s.sources[outcome.Source]
+	var live []sentSeries
 	if source != nil && source.edition == outcome.Edition {
 		source.used = true
-		return source
+		var thinned bool
+		live, thinned = source.thinned()
+		if !thinned {
+			return source
+		}
 	}
+	// Writes in flight keep the old one, since they know its series by their places.
 	if source != nil {
 		s.drop(source)
 		delete(s.sources, outcome.Source)
 	}
-	source = &sentSource{edition: outcome.Edition, used: true}
-	if !s.grow(source, sentSourceBytes+int64(len(outcome.Source))) {
+	source = &sentSource{edition: outcome.Edition, used: true, survivors: len(live)}
+	if !s.grow(source, int64(sentSourceBytes+len(outcome.Source)+sentSeriesBytes*len(live))) {
 		return nil
+	}
+	for _, sent := range live {
+		source.add(sent)
 	}
 	s.sources[outcome.Source] = source
 	return source
+}
+
+func (s *sentSource) add(sent sentSeries) {
+	s.series = append(s.series, sent)
+	s.byKey.push(func(at uint32) uint64 { return s.series[at].key[0] })
+}
+
+// thinned returns the series that have not ended, if it is time to look and they are under half of all.
+func (s *sentSource) thinned() (live []sentSeries, worthIt bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.series) < max(leastThinned, 2*s.survivors) {
+		return nil, false
+	}
+	newest := storableTimes.From
+	for _, sent := range s.series {
+		if sent.time != inFlight {
+			newest = max(newest, sent.time)
+		}
+	}
+	live = slices.DeleteFunc(slices.Clone(s.series), func(sent sentSeries) bool { return sent.time < newest-endedAfter.Milliseconds() })
+	s.survivors = len(s.series) * 3 / 4
+	return live, 2*len(live) < len(s.series)
 }
 
 func (s *Sender) sweep() {
