@@ -34,21 +34,37 @@ type shape struct {
 // past is one active series of a memo.
 type past struct {
 	place samples.Place
-	// shape is nil unless all falls of the series lie inside every window.
+	// shape is nil unless the series has a float inside every window, and is for a rate.
 	shape *shape
 	// first and last are the outermost floats after the edge.
 	first, last float64
-	// falls are the floats that the series fell from. They are a part of pastIndex.falls.
+	// Its falls are this part of pastIndex.falls.
 	fallsFrom, fallsTo int32
 	number             int32
 	wild               bool
+}
+
+// fall is a float that is less than the one before. It has its index, and that other float.
+type fall struct {
+	at   int32
+	from float64
+}
+
+// appendFalls appends those of some floats, whose indexes count from base.
+func appendFalls(falls []fall, floats []float64, base int) []fall {
+	for i := 1; i < len(floats); i++ {
+		if floats[i] < floats[i-1] {
+			falls = append(falls, fall{int32(base + i), floats[i-1]})
+		}
+	}
+	return falls
 }
 
 // pastIndex lets the lines of a sheet find their pasts in any order.
 type pastIndex struct {
 	of    *memo
 	all   []past
-	falls []float64
+	falls []fall
 	bytes int64
 }
 
@@ -65,7 +81,7 @@ func newPastIndex(m *memo, p *pipeline) pastIndex {
 		}
 		index.all = append(index.all, one)
 	}
-	index.bytes += int64(len(index.all))*int64(unsafe.Sizeof(past{})) + 8*int64(cap(index.falls))
+	index.bytes += int64(len(index.all))*int64(unsafe.Sizeof(past{})) + 16*int64(cap(index.falls))
 	return index
 }
 
@@ -76,14 +92,8 @@ func (index *pastIndex) describe(one *past, run *samples.Run, counter bool, shap
 		return
 	}
 	one.first, one.last, one.fallsFrom = run.V[edge], run.V[len(run.V)-1], int32(len(index.falls))
-	for i := 1; i < len(run.V) && counter; i++ {
-		if run.V[i] >= run.V[i-1] {
-			continue
-		}
-		if i <= edge {
-			return
-		}
-		index.falls = append(index.falls, run.V[i-1])
+	if counter {
+		index.falls = appendFalls(index.falls, run.V, 0)
 	}
 	one.fallsTo = int32(len(index.falls))
 	hash := hashTimes(run.T)
@@ -128,14 +138,14 @@ func (w *rows) pastAt(i int) *past {
 	return &w.pasts.all[w.pastOf[i]]
 }
 
-// extrapolate is compute for a rate, increase or delta, by the beats of the line's cohort. It is not done if a counter has fallen lately.
+// extrapolate is compute for a rate, increase or delta, by the beats of the line's cohort.
 func (w *rows) extrapolate(i int, l *line, past *past) (present, done bool) {
 	t := w.task
 	e, key := t.pipeline.extrapolation, cohortKey{times: l.times}
 	if past != nil {
 		key.past = past.shape
 	}
-	if e.per == 0 || e.counter && l.fell >= t.span.From || past != nil && past.shape == nil {
+	if e.per == 0 || past != nil && past.shape == nil {
 		return false, false
 	}
 	if w.last == nil || w.last.cohortKey != key {
@@ -146,15 +156,20 @@ func (w *rows) extrapolate(i int, l *line, past *past) (present, done bool) {
 		return false, c.usable
 	}
 	fresh, before := l.values[c.fresh:], 0
-	var falls []float64
-	switch {
-	case past != nil:
-		if e.counter && fresh[0] < past.last {
-			return false, false
-		}
-		falls, before = w.pasts.falls[past.fallsFrom:past.fallsTo], len(key.past.t)
-	case t.recall != nil && t.recall.hasEnded(l.key):
+	if past != nil {
+		before = len(key.past.t)
+	} else if t.recall != nil && t.recall.hasEnded(l.key) {
 		return false, false
+	}
+	w.falls = w.falls[:0]
+	if past != nil && e.counter {
+		w.falls = append(w.falls, w.pasts.falls[past.fallsFrom:past.fallsTo]...)
+		if fresh[0] < past.last {
+			w.falls = append(w.falls, fall{int32(before), past.last})
+		}
+	}
+	if e.counter && l.fell >= t.span.From {
+		w.falls = appendFalls(w.falls, fresh, before)
 	}
 	for n := range c.beats {
 		b := &c.beats[n]
@@ -168,8 +183,10 @@ func (w *rows) extrapolate(i int, l *line, past *past) (present, done bool) {
 			first = t.recall.active.Float(past.place, lo)
 		}
 		change := fresh[int(b.hi)-1-before] - first
-		for _, fall := range falls {
-			change += fall
+		for _, fall := range w.falls {
+			if b.lo < fall.at && fall.at < b.hi {
+				change += fall.from
+			}
 		}
 		present = w.set(int(b.at), i, change*b.of(first, change, e)) || present
 	}

@@ -63,6 +63,8 @@ type rows struct {
 	pending int
 	cohorts map[cohortKey]*cohort
 	last    *cohort
+	// falls are those of one line.
+	falls []fall
 }
 
 // takeSheet evaluates every series of a sheet for a task, and feeds them on.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,7 +34,8 @@ type walRecord struct {
 // wal is the write-ahead log. It has the writes since the last checkpoint, so that an agent which is killed can still
 // mend a store that is lost then. Its caller holds Agent.changing, but for the syncs.
 type wal struct {
-	disk Disk
+	disk       Disk
+	seriesRoom int64
 	// next is the number of the next file.
 	next uint64
 	// open is the file to append to. It is nil at first and after a failure, so that no record follows a torn one.
@@ -54,7 +56,10 @@ type walFile struct {
 	synced  int64
 }
 
-func newWAL(disk Disk) *wal { return &wal{disk: disk} }
+// newWAL takes a ceiling of 0 for none.
+func newWAL(disk Disk, ceiling int64) *wal {
+	return &wal{disk: disk, seriesRoom: min(cmp.Or(ceiling/walSeriesShare, walSeriesBytes), walSeriesBytes)}
+}
 
 func walName(number uint64) string { return fmt.Sprintf("%s%016x", walPrefix, number) }
 
@@ -64,7 +69,7 @@ func (w *wal) append(kept []series.Series, receipts []header.Receipt) (sync func
 	starts := w.open == nil || w.open.size.Load() >= walFileBytes || w.open.failed.Load()
 	if starts {
 		data = []byte(fileHeader)
-		w.open = &walFile{name: walName(w.next), syncing: await.NewGate(1)}
+		w.open = &walFile{name: walName(w.next), series: walSeries{room: w.seriesRoom}, syncing: await.NewGate(1)}
 		w.next++
 	}
 	file, record := w.open, walRecord{Receipts: receipts}

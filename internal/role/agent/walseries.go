@@ -12,15 +12,16 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
-// A writer remembers series until they take walSeriesBytes, at numberBytes each besides their labels.
-const walSeriesBytes, numberBytes = 4 << 20, 48
+// A writer remembers series until they take walSeriesBytes, or a part in walSeriesShare of the memory ceiling.
+// Each takes numberBytes besides its labels.
+const walSeriesBytes, walSeriesShare, numberBytes = 4 << 20, 256, 48
 
 // walSeries numbers the series of floats that one file of the write-ahead log has spelled out, so that its later records need only their values.
 type walSeries struct {
 	labels []labels.Labels
 	// Only a writer has the rest. Of two series with one hash, the second is spelled out each time.
 	byHash map[uint64]uint32
-	bytes  uint64
+	room   int64
 }
 
 func isNumbered(s series.Series) bool {
@@ -51,7 +52,7 @@ func (w *walSeries) encode(record *walRecord, all []series.Series) {
 	}
 	record.Series = remotewrite.Encode(spelled)
 	for _, s := range spelled {
-		if isNumbered(s) && w.bytes < walSeriesBytes {
+		if isNumbered(s) && w.room > 0 {
 			w.remember(s.Labels)
 		}
 	}
@@ -71,7 +72,7 @@ func (w *walSeries) remember(ls labels.Labels) {
 	}
 	w.byHash[ls.Hash()] = uint32(len(w.labels))
 	w.labels = append(w.labels, ls)
-	w.bytes += numberBytes + ls.ByteSize()
+	w.room -= numberBytes + int64(ls.ByteSize())
 }
 
 // decode returns the samples of the file's next record. After an error, no later one can be read.

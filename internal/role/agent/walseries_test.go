@@ -37,8 +37,8 @@ func TestARecordsSeriesAreReadBackByTheirNumbers(t *testing.T) {
 		}
 		return lines
 	}
-	for _, taken := range []uint64{0, walSeriesBytes - 10*numberBytes} {
-		r, writer, reader := rand.New(rand.NewPCG(1, taken)), walSeries{bytes: taken}, walSeries{}
+	for _, room := range []int64{walSeriesBytes, 10 * numberBytes} {
+		r, writer, reader := rand.New(rand.NewPCG(1, 1)), walSeries{room: room}, walSeries{}
 		numbered := 0
 		for range 100 {
 			var record walRecord
@@ -54,7 +54,7 @@ func TestARecordsSeriesAreReadBackByTheirNumbers(t *testing.T) {
 }
 
 func FuzzWALValues(f *testing.F) {
-	var writer walSeries
+	writer := walSeries{room: walSeriesBytes}
 	var first, second walRecord
 	written := randomWrite(rand.New(rand.NewPCG(1, 1)))
 	writer.encode(&first, written)

@@ -14,6 +14,8 @@ const (
 	headScrapes  = 24
 	minHeadBytes = 3 << 20
 	maxHeadBytes = 16 << 20
+	// The keys of series may take up to maxKeyRoom of it besides, and at most a part in keyShare of the room for series.
+	maxKeyRoom, keyShare = 12 << 20, 20
 	// smallSegment is a size that is always worth rewriting, so that a usual host has one segment a partition.
 	smallSegment = 2 << 20
 	// flushedPointBytes guesses what a point of the head adds to a segment.
@@ -25,7 +27,8 @@ const (
 )
 
 func (s *Store) headIsFull() bool {
-	return s.head.isFull(max(minHeadBytes, headScrapes*pointBytes*s.head.series.repeated))
+	limit := max(minHeadBytes, 64*s.tails.len(), headScrapes*pointBytes*s.head.series.repeated)
+	return s.head.isFull(limit, s.keyRoom.Load())
 }
 
 // flush moves the head into segments, without syncing them. It changes nothing if it fails.
@@ -52,7 +55,7 @@ func (s *Store) flush() error {
 	segments := slices.DeleteFunc(slices.Concat(s.segments, written), func(s *segment) bool { return slices.Contains(replaced, s) })
 	slices.SortStableFunc(segments, func(a, b *segment) int { return cmp.Compare(a.partition(), b.partition()) })
 	s.mu.Lock()
-	s.segments, s.head = segments, s.head.next()
+	s.segments, s.head = segments, s.head.next(s.keyRoom.Load())
 	s.mu.Unlock()
 	discard(replaced)
 	s.tails.forget()

@@ -61,8 +61,8 @@ func newHead() *head {
 	}
 }
 
-// next returns the head to follow h.
-func (h *head) next() *head {
+// next returns the head to follow h. It has the same series if nearly all keep coming, and they fit in keyRoom.
+func (h *head) next(keyRoom int64) *head {
 	var idle int64
 	for _, s := range h.series.all {
 		if !s.repeated || h.newestOf(s) == 0 {
@@ -70,20 +70,20 @@ func (h *head) next() *head {
 		}
 	}
 	next := newHead()
-	if idle <= h.series.bytes/8 && h.series.bytes <= maxHeadBytes*3/4 {
+	if idle <= h.series.bytes/8 && h.series.bytes <= keyRoom {
 		next.series, next.bytes, next.newest = h.series, h.series.bytes, make([]uint32, len(h.series.all))
 	}
 	return next
 }
 
 // isFull reports whether the head holds so many bytes that a flush would free. That leaves out the keys of series that keep
-// coming, and of those that have not had the time to. The store's writer calls it.
-func (h *head) isFull(limit int64) bool {
+// coming, and of those that have not had the time to, as far as they fit in keyRoom. The store's writer calls it.
+func (h *head) isFull(limit, keyRoom int64) bool {
 	freed := h.sampleBytes
 	if h.span.From < h.span.To && h.span.To-h.span.From > Patience {
 		freed += h.series.unproven
 	}
-	return freed >= limit || h.bytes >= maxHeadBytes
+	return freed >= limit || h.bytes >= min(limit+keyRoom, maxHeadBytes)
 }
 
 // add returns the times from the batch's oldest sample to its newest.
@@ -162,6 +162,17 @@ func (h *head) state() (points uint32, bytes int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.points, h.bytes
+}
+
+// withPrefix returns the series whose keys start with prefix and that may have samples in span, in key order.
+func (h *head) withPrefix(prefix []byte, span pane.Span) []*headSeries {
+	h.mu.Lock()
+	span = span.Intersect(h.span)
+	h.mu.Unlock()
+	if span.Empty() {
+		return nil
+	}
+	return h.series.withPrefix(prefix)
 }
 
 // samples returns in buf the samples in span that s has among the first so many points, oldest first.

@@ -8,8 +8,10 @@ import (
 )
 
 // Crowded returns the indexes of those of a batch's series that the store does not know, and cannot remember within so many bytes.
+// The head then sizes itself to that room too.
 func (s *Store) Crowded(batch []series.Series, room int64) []int {
 	const forgetEvery = 10 * time.Second
+	s.keyRoom.Store(min(room/keyShare, maxKeyRoom))
 	crowded := s.tails.crowded(batch, room)
 	// The store goes by its samples' times, which stand still while all senders are refused.
 	if now := time.Now().UnixMilli(); len(crowded) > 0 && now-s.tails.forgot.Load() > forgetEvery.Milliseconds() {

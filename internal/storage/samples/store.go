@@ -40,9 +40,10 @@ var (
 // Store is a storage.Queryable over one agent's samples. It is safe for concurrent use, and reads never
 // wait for the disk writes of others. Locks are taken in the order of the fields.
 type Store struct {
-	dir    string
-	tails  *Tails
-	damage atomic.Pointer[error]
+	dir     string
+	tails   *Tails
+	damage  atomic.Pointer[error]
+	keyRoom atomic.Int64
 
 	// syncing is held throughout a Sync.
 	syncing sync.Mutex
@@ -76,6 +77,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 		return nil, err
 	}
 	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note, copiesEnd: m.CopiesEnd}
+	s.keyRoom.Store(maxKeyRoom)
 	s.tails = NewTails(sourceLabels)
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())

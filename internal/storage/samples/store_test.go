@@ -345,6 +345,22 @@ func TestChurnLeavesMemoryFlat(t *testing.T) {
 	require.Less(t, churn(t, s, 300), int64(5<<20))
 }
 
+func TestKeysAloneFillTheHeadOnlyWhereMemoryIsShort(t *testing.T) {
+	for room, flushes := range map[int64]bool{256 << 20: false, 18 << 20: true} {
+		s := open(t, t.TempDir())
+		for scrape := range int64(4) {
+			var batch []series.Series
+			for pod := range 50_000 {
+				batch = append(batch, one(pod, start+scrape*30_000, 1))
+			}
+			require.Empty(t, s.Crowded(batch, room))
+			require.NoError(t, s.Add(batch))
+		}
+		_, disk := s.Bytes()
+		require.Equal(t, flushes, disk > 0)
+	}
+}
+
 func FuzzDecodeChunk(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 0))
 	for kind := range 8 {
