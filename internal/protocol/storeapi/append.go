@@ -104,7 +104,7 @@ func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) erro
 		}
 		sendings = append(sendings, begin(source, w.Series, p.bySource[source]))
 	}
-	for len(sendings) > 0 {
+	for len(sendings) > 0 || len(p.onlyMetadata) > 0 {
 		request, spelled := newAppendRequest(w, log, sendings, p.onlyMetadata)
 		reply, err := call(ctx, c, Append, log, request)
 		if err != nil {

@@ -110,3 +110,20 @@ func TestAWriteMayHaveMoreKnownSourcesThanARequestCanList(t *testing.T) {
 		}
 	})
 }
+
+func TestMetadataIsStoredAloneAndWhenThatOfAKnownSeriesChanges(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		a := w.agent("agent")
+		for _, help := range []string{"alone", "with a sample", "with the next"} {
+			sent := point("h", now(), 1)
+			sent.Metadata.Type, sent.Metadata.Help = "gauge", help
+			if help == "alone" {
+				sent.Samples = nil
+			}
+			a.write(sent)
+			stored, err := w.admin().Metadata(t.Context(), "m")
+			require.NoError(t, err)
+			require.Contains(t, stored["m"], sent.Metadata)
+		}
+	})
+}
