@@ -71,6 +71,18 @@ func (b *Block) Slice(span pane.Span) *Block {
 	return &view
 }
 
+// Detached returns a copy of a slice that does not keep the other panes of its block alive.
+func (b *Block) Detached() *Block {
+	own := *b
+	own.Times, own.panes = slices.Clone(b.Times), slices.Clone(b.panes)
+	for i, p := range own.panes {
+		if len(p.values) < slabValues {
+			own.panes[i].values = slices.Clone(p.values)
+		}
+	}
+	return &own
+}
+
 // Check returns an error unless b holds panes of s.
 func (b *Block) Check(s *plan.Summary) error {
 	if b == nil {

@@ -75,7 +75,12 @@ func (k Known) Bytes() (n int64) {
 }
 
 // Patch codes b against k.
-func (k Known) Patch(b *Block) ([]byte, error) { return b.appendTo(nil, &patcher{Known: k}) }
+func (k Known) Patch(b *Block) ([]byte, error) { return k.AppendPatch(nil, b) }
+
+// AppendPatch appends what Patch returns.
+func (k Known) AppendPatch(out []byte, b *Block) ([]byte, error) {
+	return b.appendTo(out, &patcher{Known: k})
+}
 
 // Apply returns the block of a patch that was coded against panes with the digest of k.
 func (k Known) Apply(patch []byte) (*Block, error) {

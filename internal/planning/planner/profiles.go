@@ -17,7 +17,7 @@ import (
 const (
 	// mostProfiles is how many are told apart. As many again are for metrics that no agent is known to have.
 	mostProfiles = 1024
-	// A metric of more than widespread profiles is taken to be on all agents.
+	// A metric of more than widespread profiles, or of over half of them, is taken to be on all agents.
 	widespread = 128
 )
 
@@ -34,9 +34,9 @@ func (m Measured) WithProfiles(reported []plan.Profile) Measured {
 		return m // That agent may have any metric, and so is the worst.
 	}
 	profiles := distinctProfiles(reported)
-	m.presences = map[pane.Metric]presence{}
+	m.presences, m.profiles = map[pane.Metric]presence{}, min(len(profiles), mostProfiles)
 	for i, profile := range profiles {
-		number := i * min(len(profiles), mostProfiles) / len(profiles) // Neighbours are the most alike.
+		number := i * m.profiles / len(profiles) // Neighbours are the most alike.
 		for _, metric := range profile.Metrics {
 			p := m.presences[metric]
 			p.agents += float64(len(profile.Agents))
@@ -81,7 +81,7 @@ func (m Measured) presenceOf(metrics []string) (all presence) {
 	}
 	slices.Sort(all.profiles)
 	all.profiles = slices.Compact(all.profiles)
-	if len(all.profiles) > widespread {
+	if len(all.profiles) > min(widespread, m.profiles/2) {
 		all.profiles = nil
 	}
 	return all

@@ -84,9 +84,18 @@ func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 	} else {
 		culprits = r.blame(s, all, short)
 	}
-	if r.Refusal.Changes = remedies(s, culprits, running); len(r.Refusal.Changes) > 0 {
-		r.Reason += " It would fit if you " + strings.Join(r.Refusal.Changes, ", or ") + "."
+	huge := len(s.demands) > hugeDemands
+	if huge {
+		r.Refusal.Changes = likeliestRemedy(s, r.Refusal, culprits, running)
 	} else {
+		r.Refusal.Changes = remedies(s, culprits, running)
+	}
+	switch {
+	case len(r.Refusal.Changes) > 0:
+		r.Reason += " It would fit if you " + strings.Join(r.Refusal.Changes, ", or ") + "."
+	case huge:
+		r.Reason += " Raise that budget, or check fewer queries at a time to see which changes to them would fit."
+	default:
 		r.Reason += " No one change makes it fit: install fewer queries."
 	}
 }

@@ -93,21 +93,7 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 		}
 		return fitsWhole(queries)
 	}
-	const named = 5
-	var names []string
-	rest := slices.Clone(s.queries)
-	for i, q := range culprits {
-		if rest[q].Skipped = "it is left out"; i < named {
-			names = append(names, fmt.Sprintf("%q", s.queries[q].Name))
-		}
-	}
-	whom := "query " + names[0]
-	if len(names) > 1 {
-		whom = "queries " + strings.Join(names, ", ")
-	}
-	if len(culprits) > named {
-		whom += fmt.Sprintf(" and the %d others that read that summary", len(culprits)-named)
-	}
+	rest, whom := leftOut(s, culprits)
 	// If the plan does not fit without those queries, no change to them alone can help.
 	alone := fits(rest)
 	for _, ladder := range ladders() {
@@ -146,6 +132,46 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 		changes = append(changes, "remove "+whom)
 	}
 	return changes
+}
+
+// leftOut returns the queries without the culprits, and what a message calls those.
+func leftOut(s *search, culprits []int) ([]plan.Query, string) {
+	const named = 5
+	var names []string
+	rest := slices.Clone(s.queries)
+	for i, q := range culprits {
+		if rest[q].Skipped = "it is left out"; i < named {
+			names = append(names, fmt.Sprintf("%q", s.queries[q].Name))
+		}
+	}
+	whom := "query " + names[0]
+	if len(names) > 1 {
+		whom = "queries " + strings.Join(names, ", ")
+	}
+	if len(culprits) > named {
+		whom += fmt.Sprintf(" and the %d others that read that summary", len(culprits)-named)
+	}
+	return rest, whom
+}
+
+// hugeDemands is the size from which a plan is made only once more for its refusal. More tries would outlast the call.
+const hugeDemands = 20_000
+
+// likeliestRemedy tries one change: to remove the culprits if they alone take what is lacking, and otherwise larger budgets.
+func likeliestRemedy(s *search, f *Refusal, culprits []int, running *plan.Plan) []string {
+	if f.QueryBytes < f.Needed-f.Free {
+		text, fits := largerBudgets(s, running)
+		if !fits {
+			return nil
+		}
+		return []string{text}
+	}
+	rest, whom := leftOut(s, culprits)
+	_, _, fits := newProblem(rest, s.topology, s.measured).place(running)
+	if !fits {
+		return nil
+	}
+	return []string{"remove " + whom}
 }
 
 // only returns the queries with all but some left out.

@@ -2,6 +2,7 @@ package pull
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -18,7 +19,13 @@ func TestABadBlockFailsOnlyItsOwnResult(t *testing.T) {
 	data, err := good.Blocks[0].MarshalBinary()
 	require.NoError(t, err)
 	failed := Result{Err: wire.Errorf(wire.TooLarge, "too large"), Took: 7}
-	body, err := cbor.Marshal(map[string][]any{"Results": {good, map[string][][]byte{"Blocks": {data, data[:len(data)-1]}}, failed}})
+	sent := [][]byte{data, data, data[:len(data)-1]}
+	list, err := ResultList{good, {Blocks: append(good.Blocks, good.Blocks...)}, failed}.appendTo(nil, func(_ int, _ *summary.Block, out []byte) ([]byte, error) {
+		out, sent = append(out, sent[0]...), sent[1:]
+		return out, nil
+	})
+	require.NoError(t, err)
+	body, err := cbor.Marshal(map[string][]byte{"Results": list})
 	require.NoError(t, err)
 
 	var reply PanesReply
@@ -47,4 +54,30 @@ func TestAPanicInAMergeFailsOnlyItsOwnWant(t *testing.T) {
 	})
 	require.ErrorContains(t, results[0].Err, "internal error")
 	require.Nil(t, results[1].Err)
+}
+
+func TestABlankResultTakesOneByte(t *testing.T) {
+	sent := ResultList(Blank(slices.Repeat(want(testPlan(1), 10, 30), 1000)))
+	data, err := sent.MarshalBinary()
+	require.NoError(t, err)
+	require.Less(t, len(data), 1020)
+	var read ResultList
+	require.NoError(t, read.UnmarshalBinary(data))
+	require.Equal(t, sent, read)
+}
+
+func FuzzResultList(f *testing.F) {
+	p := testPlan(1)
+	blank := Blank(want(p, 10, 30))[0]
+	data, _ := ResultList{blank, blank.Spelled(p, want(p, 10, 30)[0]), blank, {Err: wire.Errorf(wire.Busy, "busy")}, {Took: 5, Samples: 7}}.MarshalBinary()
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var read, again ResultList
+		if read.UnmarshalBinary(data) == nil {
+			data, err := read.MarshalBinary()
+			require.NoError(t, err)
+			require.NoError(t, again.UnmarshalBinary(data))
+			require.Len(t, again, len(read))
+		}
+	})
 }

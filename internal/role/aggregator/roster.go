@@ -274,6 +274,15 @@ func (r *roster) covered() pane.Changes {
 	return pane.OfAll(fromWindowStart(pane.Span{From: r.cut.Time, To: r.cut.Time})).Merge(changes...)
 }
 
+// firstSample returns the time of the shard's oldest sample, or that of its cut if it has none before.
+func (r *roster) firstSample() int64 {
+	first := r.cut.Time
+	for _, c := range r.contributors {
+		first = min(first, c.span.From)
+	}
+	return first
+}
+
 func fromWindowStart(span pane.Span) pane.Span {
 	return pane.Span{From: pane.Grid{window}.Floor(span.From-1) + 1, To: span.To}
 }
