@@ -40,7 +40,7 @@ func TestEachPaneIsDealtOnceAndABundleStaysTogether(t *testing.T) {
 		p, mergers, from := planOfSizes(bundles, sizes), 1+rng.IntN(40), rng.Int64N(1e12)
 		wants := wantsOf(p, pane.Span{From: from, To: from + 60_000 + rng.Int64N(1e7)}, rng.IntN(2) == 0)
 		times, mergerOf := make([][]int64, len(wants)), map[[2]int64]int{}
-		for _, portion := range deal(p, wants, mergers, true) {
+		for _, portion := range new(dealer).deal(p, wants, mergers, true) {
 			require.Less(t, portion.way, mergers)
 			times[portion.of] = append(times[portion.of], portion.Times(p)...)
 			for _, at := range portion.Times(p) {
@@ -60,7 +60,7 @@ func TestEachPaneIsDealtOnceAndABundleStaysTogether(t *testing.T) {
 func TestALargeSummaryHasManyMergersAndSmallOnesShareOne(t *testing.T) {
 	p := planOfSizes([]int{0, 0, 0, 0}, []int64{100 << 20, 1 << 10, 1 << 10, 1 << 10})
 	mergers := [2]map[int]bool{{}, {}}
-	for _, portion := range deal(p, wantsOf(p, pane.Span{From: 1, To: 3_600_000}, false), 8, true) {
+	for _, portion := range new(dealer).deal(p, wantsOf(p, pane.Span{From: 1, To: 3_600_000}, false), 8, true) {
 		mergers[min(portion.of, 1)][portion.way] = true
 	}
 	require.Len(t, mergers[0], 8)

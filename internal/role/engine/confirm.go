@@ -15,6 +15,8 @@ const (
 	keepConfirming = 5 * time.Minute
 	// confirmAfter separates that round from the landing. One that begins in the same millisecond confirms nothing.
 	confirmAfter = 50 * time.Millisecond
+	// gatherWholeFor is added to that for each ledger of a rollout, so that one round confirms many.
+	gatherWholeFor = 250 * time.Microsecond
 	// keepReplaced is how old a pane may be whose forerunner is kept until the next round. A repair of
 	// history would otherwise hold a second copy of the day.
 	keepReplaced = 15 * time.Minute
@@ -60,14 +62,14 @@ func (l *lane) confirmSoon(f *flight) {
 }
 
 // confirmIfWhole has a round follow the landing that first completes a summary. The caller holds the lock.
-func (c *collector) confirmIfWhole(l *ledger) {
+func (c *collector) confirmIfWhole(g *generation, l *ledger) {
 	if l.confirmation.wasWhole {
 		return
 	}
 	held, _ := c.holdingOf(l)
 	if held.whole {
 		landed := c.clock.now().UnixMilli()
-		time.AfterFunc(confirmAfter, func() { c.demandRound(landed) })
+		time.AfterFunc(confirmAfter+time.Duration(len(g.ledgers))*gatherWholeFor, func() { c.demandRound(landed) })
 	}
 }
 
