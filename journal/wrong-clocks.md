@@ -32,3 +32,9 @@ when nothing had happened. Now it also wants samples that agree, so an agent who
 Controllers [now hold](bug-clock-ahead-beside-cortex.md) a step against the clocks of most machines of their ring. If those are as far ahead for longer than the hold, as a ring of one on the same machine is,
 they and agents can still stop until that time comes. `TestPositionsComeBackAfterAllClocksWereFarAhead` shows it for the controller.
 The cure would be a new marker series, which for an agent is a new member name.
+
+## A slow reply passed for a slow clock
+
+One simulated seed in 670 gave an `as_of` 1.8 s before its request. The engine's wall clock had been stepped back, and in one round its only other voice was a controller whose reply had been held up.
+Replies of the store and of aggregators vote only if they come within a second, but a controller's had no such rule. Two voices thus said "earlier", and the clock moved by the lesser.
+A controller now votes by its last prompt reply. `TestASlowReplyDoesNotTellTheTime` shows it.

@@ -112,7 +112,7 @@ func (p *progress) isUnknown() bool {
 // the request that is expected to end first. Those of unknown length go in order, and are each taken for the longest of them.
 func (p *progress) workAhead() (ahead time.Duration) {
 	own, ownUnknown := p.left(), p.isUnknown()
-	var unknown, longest time.Duration
+	unknown, longest := 0, time.Duration(0)
 	for _, other := range p.node.admitted[:slices.Index(p.node.admitted, p)] {
 		if ownUnknown && other.isUnknown() {
 			unknown, longest = unknown+1, max(longest, other.left())
@@ -120,7 +120,7 @@ func (p *progress) workAhead() (ahead time.Duration) {
 			ahead += min(other.left(), own)
 		}
 	}
-	return ahead + unknown*min(longest, longestWait)
+	return ahead + time.Duration(unknown)*min(longest, longestWait)
 }
 
 // review returns when the request is expected to end, or why it must not go on.

@@ -62,11 +62,12 @@ func (f *Follower) poll(ctx context.Context, report controlapi.NodeReport) error
 
 func (f *Follower) report(ctx context.Context, report controlapi.NodeReport) error {
 	report.Highest = f.State().Highest
+	sent := time.Now()
 	reply, err := ask(ctx, f, controlapi.Report, report)
 	if err != nil {
 		return err
 	}
-	f.noteClock(reply.Clock)
+	f.noteClock(reply.Clock, sent)
 	return nil
 }
 

@@ -90,10 +90,10 @@ func (c *collector) round(ctx context.Context) error {
 	return nil
 }
 
-// controllerOpinion returns what a controller's clock makes of this engine's, or nothing if none has answered.
+// controllerOpinion returns what a controller's clock makes of this engine's, or nothing if none has answered promptly.
 func (c *collector) controllerOpinion() []time.Duration {
 	before := c.clock.now()
-	theirs, ok := c.follower.Clock()
+	theirs, ok := c.follower.PromptClock()
 	if !ok {
 		return nil
 	}

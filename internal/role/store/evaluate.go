@@ -15,6 +15,7 @@ import (
 
 // serveQueries registers the methods by which engines have queries evaluated here.
 func (n *Node) serveQueries(s wire.HTTPServer) {
+	n.metrics.calls.WithLabelValues("panes", string(wire.Busy)) // An alert must see its first rise.
 	queries := evaluator{pushdown.NewNode(runtime.GOMAXPROCS(0))}
 	serve(n, s, pull.LogPanes, at(n, n.sampleLog, queries.panes))
 	serve(n, s, pull.LogChanges, at(n, n.sampleLog, changes))
