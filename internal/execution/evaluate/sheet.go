@@ -39,7 +39,7 @@ type line struct {
 	// times are those of values. The series of one scrape share them.
 	times  *timeline
 	values []float64
-	// fell is the time of the last float that is less than the one before it, or math.MinInt64.
+	// No float after the time fell is less than the one before it.
 	fell int64
 	// wild and others are those of a samples.Run.
 	wild   bool
@@ -165,8 +165,8 @@ func (u *update) apply(l *line, more *samples.Run) {
 	l.values = append(l.values, more.V...)
 
 	unchecked := len(kept)
-	if l.fell > u.kept.To || l.wild {
-		l.fell, l.wild, unchecked = math.MinInt64, false, 0
+	if l.wild {
+		l.wild, unchecked = false, 0
 	}
 	for i := unchecked; i < len(l.values); i++ {
 		if i > 0 && l.values[i] < l.values[i-1] {

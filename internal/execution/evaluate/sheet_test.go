@@ -28,6 +28,9 @@ func scrapedTarget(r *rand.Rand, pod int, replicaName string) (all []written.Ser
 	interval, jitter := []int64{10_000, 15_000, 47_000}[r.IntN(3)], []int64{1, 1, 900}[r.IntN(3)]
 	trouble := []float64{0, 0.0005, 0.01}[pod%3]
 	from, to := start+r.Int64N(2)*r.Int64N(150*minute)/interval*interval, start+3*hour-r.Int64N(2)*r.Int64N(90*minute)
+	if replicaName != "" {
+		from, to = start, start+3*hour
+	}
 	for i, name := range []string{"c", "c", "c", "c", "c", "c", "g", "g", "h", "wild", "wild"} {
 		host := []string{"a", "a", "a", "a", "b"}[pod%5]
 		ls := labels.FromStrings("__name__", name, "host", host, "le", fmt.Sprint(i%3), "pod", fmt.Sprint(pod), "route", fmt.Sprint(i/3), replica.Label, replicaName)
@@ -69,7 +72,8 @@ func sheetSummaries() (all []*plan.Summary) {
 	inputs := []string{
 		`g`, `g > 50`, `-g`, `c / 0`, `histogram_sum(h)`, `wild`, `c offset 7m`, `rate(c{le!="1"}[5m] offset 10m) * 8`, `rate(c[1h]) > bool 0.5`,
 		`irate(c[2m])`, `changes(g[3m])`, `max_over_time(g[5m])`, `max_over_time(g[1h])`, `avg_over_time(g[2m])`, `quantile_over_time(0.9, g[4m])`,
-		`rate(h[5m])`, `rate(h[1h])`, `rate(wild[5m])`, `min_over_time(wild[2m])`, `max_over_time(rate(c[1m])[5m:1m])`, `rate(c[5m]) / rate(c[1m])`,
+		`rate(h[5m])`, `rate(h[1h])`, `rate(wild[5m])`, `min_over_time(wild[2m])`, `avg_over_time(wild[2m])`, `max_over_time(wild[1h])`,
+		`max_over_time(rate(c[1m])[5m:1m])`, `rate(c[5m]) / rate(c[1m])`,
 	}
 	for _, window := range []string{"[15s]", "[1m]", "[5m]", "[20m]", "[2h]", "[70m] offset 90s"} {
 		inputs = append(inputs, "rate(c"+window+")", "increase(c"+window+")", "delta(g"+window+")")
@@ -116,7 +120,9 @@ func TestSheetsChangeNoBitOfAnyPane(t *testing.T) {
 				case 4:
 					late := written.Sample{T: (now - r.Int64N(1+r.Int64N(20*minute))) / 5000 * 5000, F: 3}
 					batch = append(batch, written.Series{Labels: all[r.IntN(110)].Labels, Samples: []written.Sample{late}})
-				case 5:
+				case 5: // A series that may have ended comes back.
+					batch = append(batch, written.Series{Labels: all[11*r.IntN(10)].Labels, Samples: []written.Sample{{T: now - 40_001, F: 1}, {T: now - 30_001, F: 2}}})
+				case 6:
 					require.NoError(t, store.Sync(nil))
 				}
 				require.NoError(t, store.Add(batch))

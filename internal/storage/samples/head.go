@@ -126,7 +126,7 @@ func (h *head) add(batch []series.Series) (span pane.Span) {
 // append adds a sample to the series whose entry of h.newest is given.
 func (h *head) append(newest *uint32, sample series.Sample) {
 	p, unordered := point{value: math.Float64bits(sample.F), previous: *newest &^ isUnordered}, *newest&isUnordered
-	if p.previous != 0 && sample.T <= h.times[h.point(p.previous).time&^isHistogram] {
+	if p.previous != 0 && sample.T < h.times[h.point(p.previous).time&^isHistogram] {
 		unordered = isUnordered
 	}
 	if len(h.times) == 0 || h.times[len(h.times)-1] != sample.T {
@@ -189,6 +189,7 @@ func (h *head) samples(buf []series.Sample, s *headSeries, points uint32, span p
 		}
 		switch {
 		case number > points || !span.Has(t):
+		case len(buf) > 0 && buf[len(buf)-1].T == t: // A later point has replaced it.
 		case p.time&isHistogram != 0:
 			buf = append(buf, series.Sample{T: t, H: readHistogram(&varint.Reader{Rest: h.histograms[p.value]}, new(histogram.FloatHistogram))})
 		default:
