@@ -111,7 +111,11 @@ func (r *request) choices() ([]choice, error) {
 func rank(all []choice, target float64) []choice {
 	// A plan with no other targets does not list its queries. So this one may be installed there, with the default.
 	usual := func(c choice) bool { return c.reach() != reachesNothing && c.bound.Target <= fragment.DefaultTarget }
-	if target < 0 && slices.ContainsFunc(all, usual) {
+	// A looser target then holds only for requests that reach further than that plan does.
+	usualAndFurthest := func(c choice) bool {
+		return usual(c) && !slices.ContainsFunc(all, func(other choice) bool { return other.reach() > c.reach() })
+	}
+	if target < 0 && slices.ContainsFunc(all, usual) || target > fragment.DefaultTarget && slices.ContainsFunc(all, usualAndFurthest) {
 		target = fragment.DefaultTarget
 	}
 	all = slices.DeleteFunc(all, func(c choice) bool { return target >= 0 && c.bound.Target > target })

@@ -32,6 +32,8 @@ func TestWhatOnePlanSaysOfAQueryHoldsInTheOthers(t *testing.T) {
 		"a longer history":         {plan.Query{Expr: sum}, plan.Query{Expr: sum, History: 2 * day}, other, sum, 2 * day, []uint64{2, 1}},
 		"a tighter target":         {plan.Query{Expr: median}, plan.Query{Expr: median, Error: new(0.001)}, other, median, 0, []uint64{2}},
 		"another's looser target":  {plan.Query{Expr: "quantile(0.9, a)", Error: new(0.1)}, plan.Query{Expr: median}, other, median, 0, []uint64{2}},
+		"its own looser target":    {plan.Query{Expr: median, Error: new(0.1)}, plan.Query{Expr: median}, other, median, 0, []uint64{2}},
+		"a looser, longer history": {plan.Query{Expr: median, Error: new(0.1), History: 2 * day}, plan.Query{Expr: median}, other, median, 2 * day, []uint64{1, 2}},
 		"a rule records it":        {plan.Query{Expr: sum}, plan.Query{Expr: other.Expr, Records: "a"}, other, sum, 0, nil},
 		"installed since its draw": {other, plan.Query{Expr: sum}, plan.Query{Expr: sum, Error: new(0.0)}, sum, 0, []uint64{2, 3}},
 	} {
