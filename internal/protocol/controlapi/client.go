@@ -20,9 +20,13 @@ const Planning = "controller/planning/"
 // patience is how long a call waits before it asks another replica as well, and before it gives up on one.
 type patience struct{ hedge, limit time.Duration }
 
-func patienceFor(method string) patience {
+// planningPerMiB is the further time for each MiB of queries.
+const planningPerMiB = 15 * time.Second
+
+func patienceFor(method string, requestBytes int) patience {
 	if strings.HasPrefix(method, Planning) {
-		return patience{hedge: 45 * time.Second, limit: 90 * time.Second}
+		more := time.Duration(requestBytes>>20) * planningPerMiB
+		return patience{hedge: 45*time.Second + more, limit: 90*time.Second + more}
 	}
 	// The limit outlasts a change of leader. A follower stops waiting sooner, but can use a late reply.
 	return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
@@ -75,7 +79,7 @@ func (c *Client) Unready(ctx context.Context) map[string]error {
 
 // RoundTrip implements wire.Transport. It asks each replica at most once: the next when one fails or is slow.
 func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
-	ctx, wait := c.namingStore(ctx), patienceFor(method)
+	ctx, wait := c.namingStore(ctx), patienceFor(method, len(request))
 	if len(c.URLs) == 0 {
 		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
 	}

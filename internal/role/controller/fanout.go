@@ -39,7 +39,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
-		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), pull.MeasureTime+pull.PatientMeasureTime+2*measureSlack, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), pull.MeasureTime+pull.PatientMeasureTime+2*slackFor(candidates), func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
 			request, began := pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, time.Now()
 			reply, err := measureAt(ctx, t, to, request)
 			if request.Patient = err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime; request.Patient {
@@ -75,8 +75,13 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	return sum, notes
 }
 
+// slackFor adds to measureSlack the time in which an aggregator reads many candidates, and adds up and sends their sizes.
+func slackFor(candidates []*plan.Summary) time.Duration {
+	return measureSlack + time.Duration(len(candidates)/5000)*time.Second
+}
+
 func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, request.Time()+measureSlack)
+	ctx, cancel := context.WithTimeout(ctx, request.Time()+slackFor(request.Summaries))
 	defer cancel()
 	reply, err := pull.ShardMeasure.Call(ctx, t, to, request)
 	if err == nil && len(reply.Sizes) != len(request.Summaries) {
