@@ -39,7 +39,8 @@ func awkwardSeries(at time.Time) []prompb.TimeSeries {
 func startPrometheus(t *testing.T, config string) string {
 	t.Helper()
 	address := freeAddress(t)
-	start(t, peer(t, peers.Prometheus), "--web.listen-address", address, "--web.enable-remote-write-receiver", "--config.file", cluster.File(t, "prometheus.yml", config))
+	start(t, peer(t, peers.Prometheus), "--web.listen-address", address, "--web.enable-remote-write-receiver", "--web.enable-otlp-receiver",
+		"--config.file", cluster.File(t, "prometheus.yml", config))
 	await(t, "Prometheus", func() bool { return strings.Contains(fetch(t, "http://"+address+"/-/ready"), "is Ready") })
 	return "http://" + address
 }
@@ -114,10 +115,12 @@ func TestAPIAgreesWithPrometheus(t *testing.T) {
 		}
 	}
 
-	// A Prometheus with no samples of its own reads them all from the raw store.
-	reader := startPrometheus(t, fmt.Sprintf(`remote_read: [{url: "%s/api/v1/read", read_recent: true}]`, c.RawQuery))
-	for _, expr := range []string{`{host="a"}[3m]`, `sum(rate(c{host=~"a|b"}[2m]))`, `count({__name__=~".+"})`} {
-		require.JSONEq(t, result(t, prometheus, expr, at), result(t, reader, expr, at), expr)
+	// A Prometheus with no samples of its own reads them all from the raw store, or from an engine.
+	for _, base := range []string{c.RawQuery, c.Query[0]} {
+		reader := startPrometheus(t, fmt.Sprintf(`remote_read: [{url: "%s/api/v1/read", read_recent: true}]`, base))
+		for _, expr := range []string{`{host="a"}[3m]`, `sum(rate(c{host=~"a|b"}[2m]))`, `count({__name__=~".+"})`} {
+			require.JSONEq(t, result(t, prometheus, expr, at), result(t, reader, expr, at), expr)
+		}
 	}
 }
 

@@ -163,13 +163,14 @@ service:
 			require.InDelta(t, 2, c.Value(jobRate, at, "summary"), 1e-9)
 			require.InDelta(t, 3.732, c.Value(nativeP90, at, "summary"), 1e-3, "90% into the bucket from 2 to 4")
 			require.Equal(t, map[string]string{"__name__": "target_info", "job": "app", "instance": "pod-1", "host_name": "h"}, c.Stored("target_info")[0].Metric)
-			require.Equal(t, "Jobs done.", data[map[string][]metadata.Metadata](t, c.Query[0], "metadata", nil)["jobs_total"][0].Help)
+			known := data[map[string][]metadata.Metadata](t, c.Query[0], "metadata", nil)
+			require.Equal(t, []metadata.Metadata{{Type: model.MetricTypeCounter, Help: "Jobs done."}}, known["jobs_total"])
 			require.NotRegexp(t, `\t(error|warn)\t.*(Exporting failed|response header)`, logged())
 		})
 	}
 }
 
-// sendOTLP exports a counter and an exponential histogram, as they are after n intervals.
+// sendOTLP exports a metric of each type, as they are after n intervals.
 func sendOTLP(t *testing.T, address string, at time.Time, n int) {
 	t.Helper()
 	body := fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [
@@ -178,6 +179,12 @@ func sendOTLP(t *testing.T, address string, at time.Time, n int) {
 	"scopeMetrics": [{"metrics": [
 	  {"name": "jobs", "description": "Jobs done.", "sum": {"aggregationTemporality": 2, "isMonotonic": true,
 	    "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": "%[2]d"}]}},
+	  {"name": "disk.used", "unit": "1", "gauge": {"dataPoints": [{"timeUnixNano": "%[1]d", "asDouble": 0.%[3]d, "attributes": [
+	    {"key": "disk.name", "value": {"stringValue": "a"}}, {"key": "disk/name", "value": {"stringValue": "b"}}, {"key": "2nd", "value": {"boolValue": true}}]}]}},
+	  {"name": "http.size", "unit": "By", "histogram": {"aggregationTemporality": 2,
+	    "dataPoints": [{"timeUnixNano": "%[1]d", "count": "%[3]d", "sum": %[4]d, "explicitBounds": [1, 10], "bucketCounts": ["0", "%[3]d", "0"]}]}},
+	  {"name": "pause", "unit": "ms", "summary": {
+	    "dataPoints": [{"timeUnixNano": "%[1]d", "count": "%[3]d", "sum": %[4]d, "quantileValues": [{"quantile": 0.5, "value": 3}]}]}},
 	  {"name": "job", "unit": "s", "exponentialHistogram": {"aggregationTemporality": 2,
 	    "dataPoints": [{"timeUnixNano": "%[1]d", "count": "%[3]d", "sum": %[4]d, "positive": {"offset": 1, "bucketCounts": ["%[3]d"]}}]}}]}]}]}`,
 		at.UnixNano(), 30*n, n, 3*n)

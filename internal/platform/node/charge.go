@@ -57,7 +57,12 @@ func charged(account *memory.Account, next http.Handler) http.Handler {
 
 var healthPaths = []string{"/metrics", "/-/healthy", "/-/ready"}
 
-func isWrite(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/v1/write") }
+// OTLPPath is where an agent takes OpenTelemetry metrics, as Prometheus does.
+const OTLPPath = "/api/v1/otlp/v1/metrics"
+
+func isWrite(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, "/v1/write") || r.URL.Path == OTLPPath
+}
 
 func useOf(r *http.Request) memory.Use {
 	// The store lowers a read to a query unless it is of markers, without which no write goes on.

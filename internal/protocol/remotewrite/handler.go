@@ -60,7 +60,7 @@ func Handler(write func(context.Context, []series.Series) ([]series.Refusal, err
 	r := &Receiver{
 		write: write, limits: limits, inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "terrace_write_requests_total", Help: "Remote Write requests, by status code.",
+			Name: "terrace_write_requests_total", Help: "Remote Write and OTLP requests, by status code.",
 		}, []string{"code"}),
 		samples: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "terrace_write_samples_total", Help: "Samples written, refused and dropped by relabelling, and exemplars dropped.",
@@ -89,7 +89,45 @@ func (r *Receiver) Collect(ch chan<- prometheus.Metric) {
 
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	var written tally
-	err := r.receive(w, req, func(b *batch) (err error) {
+	f, err := formatOf(w, req)
+	if err == nil {
+		written, err = r.store(w, req, f)
+	}
+	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.floats))
+	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.histograms))
+	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	r.answer(w, http.StatusNoContent, err)
+}
+
+// format is how a request's body is read.
+type format struct {
+	compression *encoding
+	decode      func(message []byte, limits Limits, hold func(bytes int) bool) (*batch, error)
+}
+
+func (v *version) decode(message []byte, limits Limits, hold func(bytes int) bool) (*batch, error) {
+	return decode(message, v, limits, hold)
+}
+
+// formatOf sets the headers that say what is accepted, if the request is not.
+func formatOf(w http.ResponseWriter, req *http.Request) (format, error) {
+	if req.Method != http.MethodPost {
+		w.Header().Set("Allow", http.MethodPost)
+		return format{}, failf(http.StatusMethodNotAllowed, "Remote Write uses POST")
+	}
+	v, compression, err := negotiate(req.Header)
+	if err != nil {
+		w.Header().Set("Accept", protobufType+";proto="+v2.name+", "+protobufType+";proto="+v1.name)
+		w.Header().Set("Accept-Encoding", "snappy, zstd, gzip")
+		return format{}, err
+	}
+	return format{compression, v.decode}, nil
+}
+
+// store writes the valid series of a request.
+func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (tally, error) {
+	var written tally
+	err := r.receive(w, req, f, func(b *batch) (err error) {
 		if err := b.keepRecent(req.Context(), r.limits); err != nil {
 			return err
 		}
@@ -105,10 +143,7 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		}
 		return nil
 	})
-	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.floats))
-	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.histograms))
-	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
-	r.answer(w, http.StatusNoContent, err)
+	return written, err
 }
 
 func (r *Receiver) settle(b *batch, refusals []series.Refusal) tally {
@@ -130,7 +165,8 @@ func (r *Receiver) settle(b *batch, refusals []series.Refusal) tally {
 // ErrNothingStored is what a write's error wraps if none of it can have been stored.
 var ErrNothingStored = errors.New("the raw store took none of the write")
 
-func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
+// countAnswer returns the status for err, or the one given if err is nil.
+func (r *Receiver) countAnswer(status int, err error) int {
 	if f, ok := errors.AsType[*failure](err); ok {
 		status = f.status
 	} else if errors.Is(err, ErrNothingStored) && wire.Is(err, wire.TooLarge) {
@@ -139,6 +175,11 @@ func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 		status = http.StatusServiceUnavailable
 	}
 	r.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+	return status
+}
+
+func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
+	status = r.countAnswer(status, err)
 	if err == nil {
 		w.WriteHeader(status)
 		return
@@ -147,24 +188,14 @@ func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 }
 
 // receive calls use with the request's merged series, while the request counts against InFlightBytes.
-func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*batch) error) error {
-	if req.Method != http.MethodPost {
-		w.Header().Set("Allow", http.MethodPost)
-		return failf(http.StatusMethodNotAllowed, "Remote Write uses POST")
-	}
-	v, compression, err := negotiate(req.Header)
-	if err != nil {
-		w.Header().Set("Accept", protobufType+";proto="+v2.name+", "+protobufType+";proto="+v1.name)
-		w.Header().Set("Accept-Encoding", "snappy, zstd, gzip")
-		return err
-	}
+func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, use func(*batch) error) error {
 	// The node charges the body as it arrives, so its buffer must grow no sooner. One from the pool would be large already.
 	body := new(bytes.Buffer)
-	err = r.readBody(w, req, body)
+	err := r.readBody(w, req, body)
 	if err != nil {
 		return err
 	}
-	size, err := r.limits.decodedSize(body.Bytes(), compression, memory.HoldOf(req.Context()))
+	size, err := r.limits.decodedSize(body.Bytes(), f.compression, memory.HoldOf(req.Context()))
 	if err != nil {
 		return err
 	}
@@ -179,7 +210,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 			return errBusy
 		}
 		if room.hold(size) {
-			b, err = limits.decodeBody(body.Bytes(), compression, size, v, room.hold)
+			b, err = limits.decodeBody(body.Bytes(), f, size, room.hold)
 		}
 		switch {
 		case room.refusal != nil:
@@ -215,15 +246,15 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 	return nil
 }
 
-func (l Limits) decodeBody(body []byte, compression *encoding, size int, v *version, hold func(int) bool) (*batch, error) {
+func (l Limits) decodeBody(body []byte, f format, size int, hold func(int) bool) (*batch, error) {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer recycle(buf)
 	buf.Grow(size)
-	message, err := compression.expand(buf.AvailableBuffer()[:size], body)
+	message, err := f.compression.expand(buf.AvailableBuffer()[:size], body)
 	if err != nil {
-		return nil, compression.malformed()
+		return nil, f.compression.malformed()
 	}
-	return decode(message, v, l, hold)
+	return f.decode(message, l, hold)
 }
 
 const protobufType = "application/x-protobuf"

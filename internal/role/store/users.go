@@ -79,7 +79,7 @@ func (u *userReads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	store := u.store
-	if r.URL.Query().Get("despite_loss") != "true" {
+	if !remoteread.DespiteLoss(r) {
 		store = gapless{store}
 	}
 	err = u.server.Answer(schedule.With(r.Context(), schedule.Query), w, request, remoteread.Chunked(store))
@@ -117,7 +117,7 @@ func (s *gaplessSet) Next() bool {
 		s.checked = true
 		warnings := s.Warnings().AsErrors()
 		if len(warnings) > 0 {
-			s.refusal = fmt.Errorf("%w. Remote Read cannot warn of that; to read what the store has, add ?despite_loss=true to the URL", warnings[0])
+			s.refusal = remoteread.CannotWarn(warnings[0])
 		}
 	}
 	return more && s.refusal == nil

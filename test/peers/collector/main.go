@@ -1,4 +1,4 @@
-// Command collector is an OpenTelemetry collector with just the OTLP receiver and the Remote Write exporter.
+// Command collector is an OpenTelemetry collector with just the OTLP receiver and the Remote Write and OTLP exporters.
 package main
 
 import (
@@ -8,6 +8,7 @@ import (
 	"go.opentelemetry.io/collector/component"
 	"go.opentelemetry.io/collector/confmap"
 	"go.opentelemetry.io/collector/confmap/provider/fileprovider"
+	"go.opentelemetry.io/collector/exporter/otlphttpexporter"
 	"go.opentelemetry.io/collector/otelcol"
 	"go.opentelemetry.io/collector/receiver/otlpreceiver"
 	"go.opentelemetry.io/collector/service/telemetry/otelconftelemetry"
@@ -18,7 +19,7 @@ func factories() (f otelcol.Factories, err error) {
 	if f.Receivers, err = otelcol.MakeFactoryMap(otlpreceiver.NewFactory()); err != nil {
 		return f, err
 	}
-	f.Exporters, err = otelcol.MakeFactoryMap(prometheusremotewriteexporter.NewFactory())
+	f.Exporters, err = otelcol.MakeFactoryMap(prometheusremotewriteexporter.NewFactory(), otlphttpexporter.NewFactory())
 	return f, err
 }
 
