@@ -149,14 +149,16 @@ func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 	}
 	read, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: at.UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "c"}}}}}).Marshal()
 	require.NoError(t, err)
-	for query, want := range map[string]int{"": http.StatusServiceUnavailable, "?despite_loss=true": http.StatusOK} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.RawQuery+"/api/v1/read"+query, bytes.NewReader(snappy.Encode(nil, read)))
-		require.NoError(t, err)
-		request.Header.Set("Content-Type", "application/x-protobuf")
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, want, response.StatusCode, "Remote Read%s", query)
+	for _, reader := range []string{c.RawQuery, c.Query[0]} {
+		for query, want := range map[string]int{"": http.StatusServiceUnavailable, "?despite_loss=true": http.StatusOK} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, reader+"/api/v1/read"+query, bytes.NewReader(snappy.Encode(nil, read)))
+			require.NoError(t, err)
+			request.Header.Set("Content-Type", "application/x-protobuf")
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, want, response.StatusCode, "Remote Read of %s%s", reader, query)
+		}
 	}
 
 	c.together(c.Nodes().Where(func(n *rig.Node) bool { return n.Role != "raw" }), rig.Disk.Wipe)

@@ -2,7 +2,6 @@ package ecosystem
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
