@@ -193,6 +193,9 @@ func (r region) outages(metrics pane.Metrics) (outages []Outage) {
 		return g.Kind.Soon
 	})
 	stops := joinStops(1, groups...)
+	firsts := slices.DeleteFunc(slices.Clone(groups), func(g SilentGroup) bool {
+		return g.Kind.Later && (!g.Kind.Live || g.Earlier.Meets(metrics))
+	})
 	goneAt := map[int64]int{}
 	for _, stop := range joinStops(1, slices.DeleteFunc(groups, func(g SilentGroup) bool { return g.Kind.Live })...) {
 		goneAt[stop.Since] = stop.Sources
@@ -223,9 +226,33 @@ func (r region) outages(metrics pane.Metrics) (outages []Outage) {
 			outages = append(outages, Outage{})
 		}
 		ended = last
-		outages[len(outages)-1] = between(began, ended)
+		o := &outages[len(outages)-1]
+		if window.Sources > o.Sources {
+			*o = window
+		}
+		o.Since = pane.Span{From: stops[began].Since, To: stop.Since}
+	}
+	// A source is in one window once, but may be in several. So an outage counts its largest window, or its first stops if they are more.
+	for i, o := range outages {
+		whole := r.outageOf(firsts, o.Since)
+		if whole.Sources > o.Sources {
+			outages[i] = whole
+		}
 	}
 	return outages
+}
+
+// outageOf counts the sources of some groups that fell silent in a span.
+func (r region) outageOf(groups []SilentGroup, since pane.Span) Outage {
+	o := Outage{Region: r.name, Of: r.Live, Since: since}
+	for _, g := range groups {
+		sources := g.stoppedIn(since)
+		o.Sources += sources
+		if !g.Kind.Live {
+			o.Of += sources
+		}
+	}
+	return o
 }
 
 // stoppedIn counts the group's sources that fell silent in a span.
