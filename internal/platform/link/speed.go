@@ -25,7 +25,7 @@ const (
 	// the queues on the way take megabytes before a write waits, and a slow link would have to carry them all.
 	trialBuffer = 192 << 10
 	// restedBytes is how many bytes of a failed trial earn a second without one. A tunnel's buffers take megabytes before they fill.
-	restedBytes = 32 << 10
+	restedBytes = 8 << 10
 )
 
 // record is what the trials of one address have shown.
@@ -77,7 +77,8 @@ func Try(ctx context.Context) *Trial {
 	if r, _ := records.Get(addressOf(t.conn)); r.trusted {
 		t.spare = trustedGrace
 	}
-	if tcp, ok := t.conn.(*net.TCPConn); ok {
+	// A node's listener wraps its connections.
+	if tcp, ok := t.conn.(interface{ SetWriteBuffer(bytes int) error }); ok {
 		_ = tcp.SetWriteBuffer(trialBuffer) // Without it, a trial only takes longer to fail.
 	}
 	return t
