@@ -54,7 +54,7 @@ func NewChunk(t *table.Table, rows []int32, from, to int, tolerance float64) (c 
 	if c.steps > 1 {
 		c.step = t.Times[from+1] - c.first
 	}
-	text := binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(s.text[:0], c.first), c.step), int64(c.steps))
+	text := appendHeader(s.text[:0], c.first, c.step, c.steps)
 	round := rounder{tolerance: tolerance}
 	for _, row := range rows {
 		if s.row = gather(s.row[:0], t.Values[from:to], row); !slices.ContainsFunc(s.row, isPresent) {
@@ -83,16 +83,9 @@ var errBadChunk = errors.New("a rendered result is damaged")
 
 // parseChunk reads the text of a chunk, which it takes over.
 func parseChunk(text []byte) (*Chunk, error) {
-	c, at := &Chunk{text: slices.Grow(text, valueRoom)}, 0
-	var steps int64
-	for _, field := range []*int64{&c.first, &c.step, &steps} {
-		var n int
-		if *field, n = binary.Varint(text[at:]); n <= 0 {
-			return nil, errBadChunk
-		}
-		at += n
-	}
-	if c.steps = int(steps); steps < 1 || steps > mostSteps {
+	c := &Chunk{text: slices.Grow(text, valueRoom)}
+	at, ok := c.parseHeader(text)
+	if !ok {
 		return nil, errBadChunk
 	}
 	for at < len(text) {
@@ -114,6 +107,24 @@ func parseChunk(text []byte) (*Chunk, error) {
 		}
 	}
 	return c, nil
+}
+
+func appendHeader(text []byte, first, step int64, steps int) []byte {
+	return binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(text, first), step), int64(steps))
+}
+
+// parseHeader sets the times of c from the start of a text, and returns where its series begin.
+func (c *Chunk) parseHeader(text []byte) (at int, ok bool) {
+	var steps int64
+	for _, field := range []*int64{&c.first, &c.step, &steps} {
+		value, n := binary.Varint(text[at:])
+		if n <= 0 {
+			return 0, false
+		}
+		*field, at = value, at+n
+	}
+	c.steps = int(steps)
+	return at, steps >= 1 && steps <= mostSteps
 }
 
 // mostSteps bounds what a damaged chunk can make its reader allocate.

@@ -1,32 +1,17 @@
 package render
 
 import (
-	"bytes"
-	"errors"
+	"cmp"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 
-const (
-	// packAbove is the size of a chunk from which compressing it saves more time than it takes.
-	packAbove = 4 << 10
-	// largestChunk bounds what a damaged chunk can make its reader allocate.
-	largestChunk = 1 << 30
-)
-
-// The options are valid.
-var (
-	packers = sync.Pool{New: func() any {
-		packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(1))
-		return packer
-	}}
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(largestChunk))
-)
+// packAbove is the size of a chunk from which packing it saves more time than it takes.
+const packAbove = 4 << 10
 
 // Outline is a Text without its chunks, which travel before it or are at the receiver already.
 type Outline struct {
@@ -71,44 +56,42 @@ func NewSender(have []Tag, send func(Parcel) error) *Sender {
 	return s
 }
 
-// Offer sends a chunk that the receiver lacks, without waiting. It need not end up in the text. Any goroutine may call it.
+// Offer sends a large chunk that the receiver lacks, without waiting. It need not end up in the text. Any goroutine may call it.
+// A small chunk is not worth a goroutine, and is left to Finish.
 func (s *Sender) Offer(c *Chunk) {
-	tag := c.Tag()
-	s.mu.Lock()
-	had := s.has[tag]
-	s.has[tag] = true
-	s.mu.Unlock()
-	if had {
+	if len(c.text) <= packAbove {
+		return
+	}
+	unsent := s.claim(c)
+	if !unsent {
 		return
 	}
 	s.packing.Go(func() error {
-		return guard.Run(func() error {
-			p, err := pack(c)
-			if err != nil {
-				return err
-			}
-			return s.send(p)
-		})
+		return guard.Run(func() error { return s.send(Parcel{Text: pack(c), Packed: true}) })
 	})
 }
 
-func pack(c *Chunk) (Parcel, error) {
-	if len(c.text) <= packAbove {
-		return Parcel{Text: c.text}, nil
-	}
-	var out bytes.Buffer
-	packer := packers.Get().(*zstd.Encoder)
-	defer packers.Put(packer)
-	packer.ResetContentSize(&out, int64(len(c.text)))
-	_, err := packer.Write(c.text)
-	err = errors.Join(err, packer.Close())
-	return Parcel{Text: out.Bytes(), Packed: true}, err
+// claim reports whether the caller must send a chunk, which then counts as on its way.
+func (s *Sender) claim(c *Chunk) bool {
+	tag := c.Tag()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	had := s.has[tag]
+	s.has[tag] = true
+	return !had
 }
 
 // Finish returns the outline of t, once all its chunks are sent.
 func (s *Sender) Finish(t *Text) (*Outline, error) {
 	for _, c := range t.chunks {
 		s.Offer(c)
+		unsent := s.claim(c)
+		if !unsent {
+			continue
+		}
+		if err := s.send(Parcel{Text: c.text}); err != nil {
+			return nil, err
+		}
 	}
 	o := &Outline{Series: t.count, Chunks: t.Tags()}
 	for i, place := range t.places {
@@ -124,12 +107,8 @@ func (s *Sender) Close() { _ = s.packing.Wait() } // Finish reports any error th
 
 // Fill returns the text, from the parcels that came before the outline, and the text whose tags the sender was given.
 func (o *Outline) Fill(parcels []Parcel, held *Text, instant bool) (*Text, error) {
-	var group errgroup.Group
-	chunks := make([]*Chunk, len(parcels))
-	for i, p := range parcels {
-		group.Go(func() error { return guard.Run(func() (err error) { chunks[i], err = p.open(); return err }) })
-	}
-	if err := group.Wait(); err != nil {
+	chunks, err := openAll(parcels)
+	if err != nil {
 		return nil, err
 	}
 	if held != nil {
@@ -149,10 +128,28 @@ func (o *Outline) Fill(parcels []Parcel, held *Text, instant bool) (*Text, error
 	return t, nil
 }
 
+// openAll opens packed parcels in parallel.
+func openAll(parcels []Parcel) ([]*Chunk, error) {
+	var opening sync.WaitGroup
+	chunks, failures := make([]*Chunk, len(parcels)), make([]error, len(parcels))
+	for i, p := range parcels {
+		open := func() {
+			failures[i] = guard.Run(func() (err error) { chunks[i], err = p.open(); return err })
+		}
+		if p.Packed && i+1 < len(parcels) {
+			opening.Go(open)
+		} else {
+			open()
+		}
+	}
+	opening.Wait()
+	return chunks, cmp.Or(failures...)
+}
+
 func (p Parcel) open() (c *Chunk, err error) {
 	text := p.Text
 	if p.Packed {
-		text, err = unpacker.DecodeAll(text, nil)
+		text, err = unpack(text)
 	}
 	if err == nil {
 		c, err = parseChunk(text)
