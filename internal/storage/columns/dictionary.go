@@ -47,7 +47,7 @@ func newDictionary() *dictionary {
 
 func entryBytes(key summary.GroupKey) int64 { return entryOverhead + int64(len(key)) }
 
-// keySlice is the keySet of a dictionary.
+// keySlice is a keySet that is a plain list.
 type keySlice []summary.GroupKey
 
 func (s keySlice) len() int                     { return len(s) }
@@ -56,15 +56,7 @@ func (s keySlice) key(i int32) summary.GroupKey { return s[i] }
 func (s keySlice) matching(matchers []*labels.Matcher, from int) []int32 {
 	kept := numbers(from, len(s))
 	for _, m := range matchers {
-		kept = slices.DeleteFunc(kept, func(i int32) bool {
-			var found string
-			s[i].Each(func(name, value string) {
-				if name == m.Name {
-					found = value
-				}
-			})
-			return !m.Matches(found)
-		})
+		kept = slices.DeleteFunc(kept, func(i int32) bool { return !m.Matches(valueOf(s[i], m.Name)) })
 	}
 	return kept
 }
