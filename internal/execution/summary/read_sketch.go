@@ -46,8 +46,26 @@ func (g *gathered) take(series int, q float64) (estimate, presence) {
 	return g.scratch.groups[0].quantile(q, g.scratch.scale)
 }
 
+// setGathered reads out one step. A graph's steps are shared among cores, so only an instant shares its series.
 func (rd *reading) setGathered(i int, g *gathered) {
-	rd.setColumn(i, func(series int) (estimate, presence) { return g.take(series, rd.Quantile) })
+	if len(rd.out.Times) > 1 {
+		rd.setColumn(i, func(series int) (estimate, presence) { return g.take(series, rd.Quantile) })
+		return
+	}
+	work := 0
+	for _, payloads := range g.payloads {
+		for _, payload := range payloads {
+			work += len(payload)
+		}
+	}
+	estimates, presences := make([]estimate, len(g.payloads)), make([]presence, len(g.payloads))
+	inBatches(len(g.payloads), work, func(from, to int) {
+		own := gathered{g.payloads, rd.newSketches(1)}
+		for series := from; series < to; series++ {
+			estimates[series], presences[series] = own.take(series, rd.Quantile)
+		}
+	})
+	rd.setColumn(i, func(series int) (estimate, presence) { return estimates[series], presences[series] })
 }
 
 func (rd *reading) quantiles(from, to int) {
