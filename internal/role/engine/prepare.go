@@ -1,0 +1,20 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+// prepareEvery is far less than a large plan stays staged.
+const prepareEvery = time.Second
+
+// keepPreparing readies each plan for queries before it serves, until ctx ends.
+func (e *Engine) keepPreparing(ctx context.Context) {
+	for await.Sleep(ctx, prepareEvery) {
+		e.Queries.Prepare(slices.Collect(maps.Values(e.follower.State().Plans)))
+	}
+}
