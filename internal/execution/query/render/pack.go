@@ -1,7 +1,9 @@
 package render
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 
@@ -44,7 +46,7 @@ type decimal struct {
 }
 
 // pack returns the packed text of c.
-func pack(c *Chunk) []byte {
+func pack(c *Chunk) ([]byte, error) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.coded = appendHeader(p.coded[:0], c.first, c.step, c.steps)
@@ -60,7 +62,12 @@ func pack(c *Chunk) []byte {
 			p.coded = append(p.coded, c.text[values:end]...)
 		}
 	}
-	return p.compressor.EncodeAll(p.coded, nil)
+	// EncodeAll would make a channel, and a pool must not carry one from one simulation to the next.
+	var out bytes.Buffer
+	p.compressor.ResetContentSize(&out, int64(len(p.coded)))
+	_, err := p.compressor.Write(p.coded)
+	err = errors.Join(err, p.compressor.Close())
+	return out.Bytes(), err
 }
 
 // addDifferences adds the values of one series. It adds nothing, and reports false, unless all are short decimals.

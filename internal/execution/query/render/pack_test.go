@@ -38,6 +38,12 @@ func noisyChunk(series int, tolerance float64) *Chunk {
 	})
 }
 
+func packed(t testing.TB, c *Chunk) []byte {
+	data, err := pack(c)
+	require.NoError(t, err)
+	return data
+}
+
 func TestAPackedChunkComesBackWhole(t *testing.T) {
 	odd := []float64{table.Absent(), 0, math.Copysign(0, -1), math.NaN(), math.Inf(-1), 1e-7, 1e-6, 1e21, 99999999, -99999999, 1e8, 0.9999999, 9999999.5, 1000}
 	for seed := range uint64(200) {
@@ -52,7 +58,7 @@ func TestAPackedChunkComesBackWhole(t *testing.T) {
 				return math.Round(scale*level*(1+spread*random.NormFloat64())) / scale
 			}
 		})
-		text, err := unpack(pack(c))
+		text, err := unpack(packed(t, c))
 		require.NoError(t, err)
 		require.Equal(t, c.text, text, "seed %d", seed)
 	}
@@ -60,12 +66,12 @@ func TestAPackedChunkComesBackWhole(t *testing.T) {
 
 func TestARoundedValuePacksInUnderAByte(t *testing.T) {
 	c := noisyChunk(500, 0.005)
-	require.Less(t, len(pack(c)), c.Points())
+	require.Less(t, len(packed(t, c)), c.Points())
 }
 
 func FuzzPackedChunk(f *testing.F) {
 	for _, c := range append(example(1).chunks, noisyChunk(1, 0.005), noisyChunk(1, 0)) {
-		coded, err := decompressor.DecodeAll(pack(c), nil)
+		coded, err := decompressor.DecodeAll(packed(f, c), nil)
 		require.NoError(f, err)
 		f.Add(coded)
 	}

@@ -67,7 +67,13 @@ func (s *Sender) Offer(c *Chunk) {
 		return
 	}
 	s.packing.Go(func() error {
-		return guard.Run(func() error { return s.send(Parcel{Text: pack(c), Packed: true}) })
+		return guard.Run(func() error {
+			packed, err := pack(c)
+			if err != nil {
+				return err
+			}
+			return s.send(Parcel{Text: packed, Packed: true})
+		})
 	})
 }
 
