@@ -90,11 +90,13 @@ func TestClientsThatStallCannotPassACeiling(t *testing.T) {
 			for _, base := range []string{c.Query[0], c.RawQuery} {
 				stall(t, base, "GET /api/v1/query_range?source=raw&"+graph(expr, end)+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			}
+			stall(t, c.Query[0], "GET /api/v1/query_range?source=store&"+graph(expr, end)+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
 	requireServed(t, c.Query[0], graph("sum by (svc) (m)", end)+"&source=summary")
 	requireServed(t, c.Query[0], graph("sum by (svc) (m)", end)+"&source=raw")
+	requireServed(t, c.Query[0], graph("sum by (svc) (m)", end)+"&source=store")
 	requireServed(t, c.RawQuery, graph("m", end))
 
 	unfinished := "GET /-/healthy HTTP/1.1\r\nHost: localhost\r\nX: " + strings.Repeat("a", 900<<10)

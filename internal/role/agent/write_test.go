@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -130,6 +131,18 @@ func TestAWriteWhoseReplyIsLostIsFetched(t *testing.T) {
 		m.steady("one", time.Minute)
 		require.True(t, m.gives("one", ago(time.Hour)))
 		require.EqualValues(t, 1, m.metric("samples_refilled_total"))
+	})
+}
+
+func TestAWriteWhoseCallerGivesUpIsNotAcknowledged(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.steady("one", time.Minute)
+		defer w.store.Pause()()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := m.agent.Write(ctx, []series.Series{point("c", "one", now()+1, 1)})
+		require.ErrorContains(t, err, "retry")
 	})
 }
 

@@ -16,11 +16,11 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// wideGraph has over 100,000 points in the history of 16 hosts, so it is rounded, and a holder sends it while it renders it.
+// wideGraph has over 100,000 points in the history of 16 hosts, so a holder sends it while it renders it.
 const wideGraph = `sum by (host, service, route, le) (rate(http_request_duration_seconds_bucket[2m]))`
 
 // roundedGraph is wideGraph with another name for le, since buckets are never rounded.
-const roundedGraph = `label_replace(label_join(` + wideGraph + `, "bound", "", "le"), "le", "", "", "")`
+const roundedGraph = `label_replace(label_replace(` + wideGraph + `, "bound", "$1", "le", "(.*)"), "le", "", "", "")`
 
 // holderLostInMidAnswer has an engine fall silent in the middle of the wide graphs that it sends to others, and then die.
 // It answers pings until then. The other engines have no excuse to fail or refuse.
@@ -37,10 +37,12 @@ func holderLostInMidAnswer(w *world) harm {
 	ask := func(askers rig.Nodes) {
 		var asking sync.WaitGroup
 		for _, asker := range askers {
-			// With a new factor, the asker has no part of the answer yet.
-			r := load.Range(fmt.Sprintf("%s * %g", roundedGraph, 1+w.Random.Float64()), time.Now(), trial.History-5*time.Minute, 15*time.Second)
-			r.Panel = "wide graph"
-			asking.Go(func() { w.Send(asker, r) })
+			for _, graph := range []string{wideGraph, roundedGraph} {
+				// With a new factor, the asker has no part of the answer yet.
+				r := load.Range(fmt.Sprintf("%s * %g", graph, 1+w.Random.Float64()), time.Now(), trial.History-5*time.Minute, 15*time.Second)
+				r.Panel = "wide graph"
+				asking.Go(func() { w.Send(asker, r) })
+			}
 		}
 		asking.Wait()
 	}
