@@ -20,6 +20,8 @@ A large innocent metric is refused a little before the node is full, and is then
 Quotas need a count across logs. Asking at each write would make one log wait for another, and an equal part for each log refuses a team whose series are on one host. So raw nodes poll every log each 5 s, and only while there are quotas.
 The limits are in each log's checkpoint, as retention is. A file on each node was not built: nodes could disagree, and a takeover would change the rules.
 
+A quota at first refused `ALERTS_FOR_STATE` too, since alerts carry their team's label. A firing alert then went back to pending when its group moved, just as the team had a blow-up.
+
 A series' team fits in the 48 bytes that the judge had, once its weight became one byte.
 A first version counted nothing in the first write after a takeover, since a judge told the tally only when it was unlocked.
 

@@ -28,3 +28,26 @@ Processor time by profile, old and new side by side on an overloaded Xeon.
 |---|---|
 | An agent knows labels that it has checked by a hash of their bytes, and reads a sample's usual layout directly | Receiving 1,500 series: 1.43 to 1.55 ms became 0.75 to 0.85 for version 1.0, and 1.49 to 1.82 became 1.20 to 1.37 for 2.0. 46 allocations for 1,546. |
 | Merging segments by runs, and cells read without storing slices | 0.64 of the time of merging, and 0.87 of a cut's |
+| A record's series are sorted as numbers, and not as structs | 0.81 of the time of appending, with the cells' shortcut |
+
+## The whole
+
+`BenchmarkFleet/bucket -hosts 5000 -nodes 2 -for 8s`, with its warm-up cut to 16 s, alternately on an idle machine with 32 EPYC cores. The 8 s have no roll-up or cut. Every acknowledged sample was read back.
+The first run of the old code timed out while its host was short of processors.
+
+| | 2d896e3 | With all of the above |
+|---|---|---|
+| Raw nodes' cores | 1.75, 1.97 | 0.93, 1.03, 0.90 |
+| Peak memory, MiB | 2,632, 2,552 | 2,265, 2,276, 2,208 |
+| Acknowledgement, p99, ms | 227, 241 | 233, 227, 234 |
+| Longest write after a kill, s | 15.6, 15.4 | 16.7, 16.3, 16.6 |
+
+So the earlier p99 of 340 ms does not show here, in old code or new. A takeover became a second longer. The extra call for stale continuations may be why, or the benchmark's senders, which now decode each request. Neither was traced.
+A takeover also replays its last minute on one core, and in these runs that minute defines every series. Loading during the 10 s of silence was not built: every watcher would hold a log that only one gets.
+
+Three real agents with TLS sent 17.0, 17.5 and 49.7 kB in one minute, by the kernel's count. The last is the size of one spelled-out write more.
+
+## What it broke
+
+- A write with only metadata was acknowledged and never sent, since the client looped over sources. Only the test with a real collector showed it.
+- The client remembered ended series up to a 32nd of the ceiling, so an agent with churn grew from 55 to 91 MB. It now thins a source whenever that has doubled, and takes a 128th at most.

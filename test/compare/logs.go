@@ -10,23 +10,19 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// logs times terrace store on a folder beside terrace raw and Prometheus: direct writes of history, and then queries and
+// logs times terrace raw on a folder beside Prometheus: direct writes of history, and then queries and
 // look-ups at each one's own API.
 func (b *bench) logs(ctx context.Context) error {
-	var stores []*system
-	for _, command := range []string{"store", "raw"} {
-		s, err := b.serve(ctx, nil, "terrace_"+command, "", b.Terrace, "--listen", command, "--data", ".")
-		if err != nil {
-			return err
-		}
-		s.writes[0] += rig.DirectWrite
-		stores = append(stores, s)
+	raw, err := b.serve(ctx, nil, "terrace_raw", "", b.Terrace, "--listen", "raw", "--data", ".")
+	if err != nil {
+		return err
 	}
+	raw.writes[0] += rig.DirectWrite
 	prometheus, err := b.prometheus(ctx)
 	if err != nil {
 		return err
 	}
-	stores = append(stores, prometheus)
+	stores := []*system{raw, prometheus}
 
 	end := time.Now().Add(-3 * time.Minute).Truncate(time.Second) // Late hosts have sent all up to then.
 	for _, s := range stores {
@@ -43,12 +39,5 @@ func (b *bench) logs(ctx context.Context) error {
 		return err
 	}
 	await.Sleep(ctx, b.Settle)
-	for _, other := range stores[1:] {
-		b.row = "logs/" + other.name
-		err := b.askAll(ctx, [2]*system{other, stores[0]}, end)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return b.askAll(ctx, [2]*system{prometheus, raw}, end)
 }

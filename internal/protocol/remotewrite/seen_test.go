@@ -33,7 +33,7 @@ func FuzzEarlierRequestsChangeNoLaterOne(f *testing.F) {
 			for i := range b.problems {
 				b.problems[i].series = "" // Labels that are recalled are named in sorted order.
 			}
-			return fmt.Sprint(Encode(b.series), b.problems, err)
+			return fmt.Sprintf("%x %v %v", Encode(b.series), b.problems, err)
 		}
 		limits := Limits{}.withDefaults()
 		want := outcome(later, limits)

@@ -133,7 +133,8 @@ func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
 	at, next, passed := 0, 0, 0
 	for at < len(data) {
 		var c cell
-		skip, size := int(data[at]>>codeWidth), 0
+		var size int
+		skip := int(data[at] >> codeWidth)
 		c.float, size = readCommon(data[at:], previous)
 		if size == 0 {
 			c, skip, size = readCell(data[at:], previous, len(times)-next)

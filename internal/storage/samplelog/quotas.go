@@ -123,10 +123,12 @@ func (t *trial) firstBreach(s *knownSeries, metric, team string, ofMetric *metri
 	room := most - t.rules.resources.Series() - t.growth.weight - int64(s.weight)
 	crowdsOut := func(weight, share int64) bool { return weight > most/smallShare && weight/share > room }
 	quota, hasQuota := t.limits.Quota(team)
+	// An alert's state is kept in these, and must outlast the very blow-up that it pages for.
+	isAlert := metric == "ALERTS" || metric == "ALERTS_FOR_STATE"
 	switch {
-	case hasQuota && t.growth.teams[team] >= quota:
+	case !isAlert && hasQuota && t.growth.teams[team] >= quota:
 		return breachOf(cardinality.Team, team, "the team %.200q is at its quota of %d series; %s", team, quota, raiseLimit)
-	case int64(j.counted)+t.growth.series >= t.limits.SeriesPerSource:
+	case !isAlert && int64(j.counted)+t.growth.series >= t.limits.SeriesPerSource:
 		return breachOf(cardinality.Source, source, "the source %.200q is at its series limit of %d; %s", source, t.limits.SeriesPerSource, raiseLimit)
 	case ofMetric.seriesOfSource >= t.limits.SeriesPerMetric:
 		return breachOf(cardinality.Metric, metric, "the metric %.200q of the source %.200q is at its series limit of %d; %s", metric, source, t.limits.SeriesPerMetric, raiseLimit)
@@ -134,7 +136,7 @@ func (t *trial) firstBreach(s *knownSeries, metric, team string, ofMetric *metri
 		return breachOf(cardinality.Node, "", "the raw node is at its series limit of %d; %s", most, raiseMemory)
 	case crowdsOut(ofMetric.weightOnNode, metricShare):
 		return breachOf(cardinality.Metric, metric, "the raw node is at its series limit for the metric %.200q, and keeps the rest for others; %s", metric, raiseMemory)
-	case crowdsOut(j.activeWeight+t.growth.weight, sourceShare):
+	case !isAlert && crowdsOut(j.activeWeight+t.growth.weight, sourceShare):
 		return breachOf(cardinality.Source, source, "the raw node is at its series limit for the source %.200q, and keeps the rest for others; %s", source, raiseMemory)
 	}
 	return nil

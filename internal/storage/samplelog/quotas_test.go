@@ -207,3 +207,13 @@ func TestTheTallyEqualsARecount(t *testing.T) {
 		}
 	})
 }
+
+func TestATeamOrASourceAtItsLimitStillHasItsAlertsStored(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerTeam: 2, SeriesPerSource: 2, SeriesPerMetric: 3})
+		for _, metric := range []string{"clicks", "ALERTS", "ALERTS_FOR_STATE"} {
+			w.put("a", numbered(0, 2, now(), alike("__name__", metric, "host", "h", "team", "t"))...)
+		}
+		require.Len(w.t, w.write(numbered(0, 5, now(), alike("__name__", "ALERTS", "host", "h", "team", "t"))...), 2)
+	})
+}
