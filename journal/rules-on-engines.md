@@ -84,3 +84,8 @@ Its alerts expired after 4 minutes, since nobody could read their state. A story
 | Always send alerts as valid for an hour | An alert that always fires would hide the death of all engines for that hour |
 | Poll the other engines' firing alerts | One that was resolved since the last poll fires again |
 | **Tell every engine what Alertmanager is told, each second** | Alerts cross the network once more for each engine. A change in the engine's last second is not known. |
+
+## An alert that nobody resolved
+
+A test with a real Alertmanager failed once in CI. Removing a rule wrote staleness markers at the present, but evaluations are 5 s behind it. So after a quick rollback the markers hid the new state from the next engine.
+They now come before the next evaluation's time, and a story shows it. Reading that code showed a second way: an alert was sent before its state was stored. That order is reversed, with no test of its own.

@@ -185,8 +185,21 @@ func (c *Cluster) Wait() {
 // Pause stops a node until ResumeAll.
 func (c *Cluster) Pause(id string) {
 	c.t.Helper()
-	_, err := c.Signal(id, syscall.SIGSTOP)
+	pid, err := c.Signal(id, syscall.SIGSTOP)
 	require.NoError(c.t, err)
+	require.Eventually(c.t, func() bool { return hasStopped(pid) }, time.Minute, time.Millisecond, "%s is still running", id)
+}
+
+// hasStopped reports whether a signal has reached every thread of a process. On a busy machine some run on for a while.
+func hasStopped(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	for _, path := range threads {
+		status, err := os.ReadFile(path)
+		if err == nil && !strings.Contains(string(status), "State:\tT") {
+			return false
+		}
+	}
+	return true
 }
 
 // Series returns a series with a sample every 15 seconds from start to end. Labels are names and values in turn.

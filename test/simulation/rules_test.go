@@ -289,6 +289,31 @@ func TestAnEngineThatDiesWithTheStoreResolvesNoAlert(t *testing.T) {
 	})
 }
 
+func TestAnAlertOfARuleThatWasJustPutBackIsResolvedByTheNextEngine(t *testing.T) {
+	withRules(t, func(s *ruled) {
+		quick := []plan.RuleGroup{{Text: `groups: [{name: g, interval: 1s, rules: [{alert: Warm, expr: heat > 0, for: 1s}]}]`}}
+		install := func(groups []plan.RuleGroup, wait time.Duration) {
+			for _, r := range s.rulers {
+				r.Install("a", groups)
+			}
+			time.Sleep(wait)
+		}
+		s.heat.Store("agent-0-0", 1.0)
+		install(quick, time.Minute)
+		s.heat.Store("agent-0-0", 0.0)
+		install(nil, 400*time.Millisecond)
+		install(quick, 2500*time.Millisecond)
+		s.requirePages("Warm agent-0-0 resolved", "Warm agent-0-0")
+		for _, m := range s.all("engine") {
+			s.crash(m, s.rng)
+		}
+		time.Sleep(30 * time.Second)
+		s.startRuler(s.all("engine")[0])
+		install(quick, time.Minute)
+		s.requirePages("Warm agent-0-0 resolved", "Warm agent-0-0 resolved")
+	})
+}
+
 // What a rule writes late must not pass for a backlog of the hosts that it is about.
 func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
 	withRules(t, func(s *ruled) {

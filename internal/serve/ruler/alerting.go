@@ -112,15 +112,18 @@ func (a *alerting) firing() []*rules.Alert {
 	return slices.DeleteFunc(a.tracker.ActiveAlerts(), func(alert *rules.Alert) bool { return alert.State != rules.StateFiring })
 }
 
-// sendChanges sends the alerts that have begun to fire or are resolved. As in Prometheus, resolved ones are repeated for a while.
+// sendNew sends the alerts that have begun to fire.
+func (a *alerting) sendNew(ctx context.Context) {
+	a.send(ctx, validFor, func(alert *rules.Alert) bool { return alert.State == rules.StateFiring && alert.LastSentAt.IsZero() })
+}
+
+// sendResolved sends the alerts that are resolved. As in Prometheus, they are repeated for a while.
 // Only an evaluation does that, since the alert may be firing again on another engine if this one is cut off.
-func (a *alerting) sendChanges(ctx context.Context) {
+func (a *alerting) sendResolved(ctx context.Context) {
 	now := a.ruler.env.Now()
 	a.send(ctx, validFor, func(alert *rules.Alert) bool {
-		if alert.State == rules.StateInactive {
-			return alert.ResolvedAt.Equal(a.tracked) || now.Sub(alert.LastSentAt) >= resendEvery
-		}
-		return alert.State == rules.StateFiring && alert.LastSentAt.IsZero()
+		due := alert.ResolvedAt.Equal(a.tracked) || now.Sub(alert.LastSentAt) >= resendEvery
+		return alert.State == rules.StateInactive && due
 	})
 }
 

@@ -66,7 +66,8 @@ func (g *group) report(ctx context.Context, at time.Time, found []finding, waiti
 			}
 		}
 		_, err := r.alerting.track(ctx, at, alerts)
-		r.alerting.sendChanges(ctx)
+		r.alerting.sendResolved(ctx)
+		r.alerting.sendNew(ctx)
 		r.SetEvaluationTimestamp(at)
 		g.ruler.setOutcome(r, err)
 	}

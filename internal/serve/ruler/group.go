@@ -62,6 +62,12 @@ func (g *group) evaluate(ctx context.Context, at time.Time, lack missing) {
 		}
 	}
 	out.flush(ctx)
+	// An alert is sent after its state is stored, and resolved before. So the next engine knows of all that it must resolve.
+	for _, r := range g.rules {
+		if r.alerting != nil {
+			r.alerting.sendNew(ctx)
+		}
+	}
 }
 
 func (g *group) fail(err error) {
@@ -117,7 +123,7 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, at time.Time, lack 
 	if err != nil {
 		return nil, err
 	}
-	a.sendChanges(ctx)
+	a.sendResolved(ctx)
 	for i, sample := range samples {
 		if sample.Metric.Get(model.MetricNameLabel) == stateMetric {
 			samples[i].Metric = labels.NewBuilder(sample.Metric).Set(ruleLabel, r.id).Labels()

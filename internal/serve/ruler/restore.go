@@ -64,7 +64,8 @@ func (g *group) readStates(ctx context.Context, at time.Time) (map[string][]stor
 	defer cancel()
 	ctx, release := g.ruler.charged(ctx)
 	defer release()
-	querier, err := g.ruler.env.Store.Querier(at.Add(-restoreWithin-g.interval).UnixMilli(), at.UnixMilli())
+	last := g.justBeforeNext(at).UnixMilli()
+	querier, err := g.ruler.env.Store.Querier(at.Add(-restoreWithin-g.interval).UnixMilli(), last)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +77,7 @@ func (g *group) readStates(ctx context.Context, at time.Time) (map[string][]stor
 		var seen int64
 		var activeAt float64
 		samples := set.At().Iterator(nil)
-		for samples.Next() == chunkenc.ValFloat && samples.AtT() <= at.UnixMilli() {
+		for samples.Next() == chunkenc.ValFloat && samples.AtT() <= last {
 			seen, activeAt = samples.At()
 		}
 		if samples.Err() != nil {
@@ -145,9 +146,17 @@ func (g *group) inherit(ctx context.Context, old *group) (removed []*rule) {
 	return removed
 }
 
+// end returns when the series of removed rules end. That is before the next evaluation, in case they are put back.
+func (g *group) end() time.Time {
+	now := g.ruler.env.Now()
+	return slices.MinFunc([]time.Time{now, g.justBeforeNext(g.due(now))}, time.Time.Compare)
+}
+
+func (g *group) justBeforeNext(at time.Time) time.Time { return at.Add(g.interval - time.Millisecond) }
+
 // retire resolves the alerts, and ends the series, of rules that were removed.
-func (r *Ruler) retire(ctx context.Context, removed []*rule) {
-	out := newBatch(r, r.env.Now())
+func (r *Ruler) retire(ctx context.Context, removed []*rule, end time.Time) {
+	out := newBatch(r, end)
 	for _, gone := range removed {
 		if gone.alerting != nil {
 			gone.alerting.resolveAll(ctx)

@@ -188,7 +188,8 @@ func (r *Ruler) step(ctx context.Context, now time.Time, defined []*definition) 
 		g.stop()
 		if !g.busy.Load() {
 			r.replace(key, nil)
-			r.jobs.Go(func() { r.retire(ctx, g.rules) })
+			end := g.end()
+			r.jobs.Go(func() { r.retire(ctx, g.rules, end) })
 		}
 	}
 	r.metrics.groups.Set(float64(len(r.running)))
@@ -217,7 +218,8 @@ func (r *Ruler) adopt(ctx context.Context, d *definition) *group {
 	g := &group{definition: d, ruler: r, rules: r.newRules(d), stop: func() {}}
 	if old != nil {
 		removed := g.inherit(ctx, old)
-		r.begin(ctx, g, func(ctx context.Context) { r.retire(ctx, removed) })
+		end := old.end()
+		r.begin(ctx, g, func(ctx context.Context) { r.retire(ctx, removed, end) })
 	}
 	r.replace(d.key, g)
 	return g
