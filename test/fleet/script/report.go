@@ -146,7 +146,8 @@ func (r *results) figures(s step) (figures []Figure) {
 			figures, sound = append(figures, Figure{Name: note.Machine, Value: fmt.Sprintf("%.200q", note.Failure), Verdict: failed}), false
 		}
 	}
-	if len(absent) > 0 {
+	// A fault from outside may end the step itself on the machines that it hits.
+	if len(absent) > 0 && (s.name != Outside || slices.Contains(absent, Driver)) {
 		return append(figures, Figure{Name: "Machines that left no note", Value: fmt.Sprint(absent), Verdict: failed})
 	}
 	if sound && s.figures != nil {
