@@ -45,9 +45,15 @@ The first run of the old code timed out while its host was short of processors.
 So the earlier p99 of 340 ms does not show here, in old code or new. A takeover became a second longer. The extra call for stale continuations may be why, or the benchmark's senders, which now decode each request. Neither was traced.
 A takeover also replays its last minute on one core, and in these runs that minute defines every series. Loading during the 10 s of silence was not built: every watcher would hold a log that only one gets.
 
-Three real agents with TLS sent 17.0, 17.5 and 49.7 kB in one minute, by the kernel's count. The last is the size of one spelled-out write more.
+Eight real agents with TLS, for hosts of uneven size, sent 15.6 to 26.5 kB in each of two minutes, by the kernel's count. The mean was 19.6.
+In an earlier run one of three sent 49.7 kB in a minute. That is the size of one spelled-out write more, and was not traced.
 
 ## What it broke
 
 - A write with only metadata was acknowledged and never sent, since the client looped over sources. Only the test with a real collector showed it.
 - The client remembered ended series up to a 32nd of the ceiling, so an agent with churn grew from 55 to 91 MB. It now thins a source whenever that has doubled, and takes a 128th at most.
+
+## Tried, and still open
+
+A node of 256 MiB answers 503 to a repeat of 400,000 samples. Keeping only the wanted chunks of a window took the request from 76 MiB to 73, and stays.
+Giving back the trial's memory while blocks are read took it to 49 MiB, but the node's data then measured 98 MiB and it still failed. That was taken out.

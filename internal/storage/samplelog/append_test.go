@@ -122,6 +122,20 @@ func TestAWindowTooLargeToKeepStillShowsConflicts(t *testing.T) {
 	})
 }
 
+func TestAWindowOfOnlyTheWantedChunksShowsConflictsInEach(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.resources.maxWindowBytes = -1
+		times := every(second, now()-hour, now()-30*minute)
+		w.put("a", pods("cpu", 0, 3, times...)...)
+		w.must(w.Cut)
+		other := func(pod int, at int64) series.Series {
+			return floats(fmt.Sprintf(`cpu{host="h",pod="%d"}`, pod), 2, at)
+		}
+		require.Len(w.t, w.write(other(0, times[900]), other(1, times[300]), other(2, times[1500])), 3)
+		require.Len(w.t, w.write(other(0, times[0])), 1)
+	})
+}
+
 func TestMergedHeadersStayFewAndKeepALateSpanApart(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		start := now()
