@@ -68,3 +68,5 @@ The planner takes none of these yet. On the default fleet, an agent's memory and
 | Stand-ins | Evaluate only the summaries of the source that they stand in for. | Charge four times the worst agent, and not four times all summaries. |
 | An empty summary | Keep and pull a run of empty panes as one span. An empty Increase summary takes 156 KiB of an engine today. | Drop `ResidentBytes` for the guess `absent`. |
 | More summaries | Hand out a plan in pieces, and report on summaries only when asked. The plan is 6.4 MB of JSON, and its report 28 MB. | Raise `mostSummaries`. |
+
+[A later entry](summaries-follow-metrics.md) says which of these were built, and what they gained.
