@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -181,4 +183,16 @@ func (b *bench) rebuildAndCheck(ctx context.Context, s *system) error {
 	}
 	b.print(s.name+"/rollout", "%s", fields)
 	return err
+}
+
+// exactTime adds up the processes' CPU clocks. The 10 ms steps of /proc are a tenth of an agent's minute.
+func exactTime(pids []int) (total time.Duration, _ error) {
+	for _, pid := range pids {
+		var t unix.Timespec
+		if err := unix.ClockGettime(^int32(pid)<<3|2, &t); err != nil { // as clock_getcpuclockid names it
+			return 0, fmt.Errorf("reading the CPU time of process %d: %w", pid, err)
+		}
+		total += time.Duration(t.Nano())
+	}
+	return total, nil
 }
