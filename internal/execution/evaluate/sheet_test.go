@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -150,6 +151,31 @@ func TestSheetsChangeNoBitOfAnyPane(t *testing.T) {
 			sheeted.SetSheetBytes(0)
 			require.Equal(t, plain.Bytes(), sheeted.Bytes())
 		})
+	}
+}
+
+func TestLanesShareASheetWhileAHostWrites(t *testing.T) {
+	summaries := []*plan.Summary{{Kind: plan.Sum, Input: "rate(c[5m])"}, {Kind: plan.Series, Input: "rate(c[1h])"}, {Kind: plan.Max, Input: "c"}}
+	plain, sheeted := prepare(t, summaries...), prepare(t, summaries...)
+	plain.SetMemoBytes(0)
+	sheeted.SetSheetBytes(evaluate.SheetBytes)
+	var all []written.Series
+	for pod := range 20 {
+		all = append(all, steady(0, 3*hour, "c", "host", "a", "pod", fmt.Sprint(pod)))
+	}
+	store := openStore(t, part(all, 0, start+2*hour)...)
+	for now := int64(2 * hour); now < 150*minute; now += minute {
+		sheeted.SetMemoBytes(now / (10 * minute) % 2 * evaluate.MemoBytes) // Without rounds, lanes do not wait for each other.
+		got := make([]pull.Result, len(summaries))
+		var lanes sync.WaitGroup
+		for i, s := range summaries {
+			lanes.Go(func() { got[i] = sheeted.Panes(t.Context(), store, hostA, []pull.Want{want(s, now, now)})[0] })
+		}
+		require.NoError(t, store.Add(part(all, start+now+1, start+now+minute)))
+		lanes.Wait()
+		for i, s := range summaries {
+			require.Equal(t, encoded(t, s, plain.Panes(t.Context(), store, hostA, []pull.Want{want(s, now, now)})[0]), encoded(t, s, got[i]))
+		}
 	}
 }
 
