@@ -51,7 +51,9 @@ Ceph writes most data past the page cache, and these cuts drop only that cache, 
 With its 15,732 summaries staged, aggregators reached 2.7 GiB under a ceiling of 2.1, and spent their time collecting garbage. After 2 minutes three of four counted as down, the build was at 0%, and the lag was 63 s.
 In one's heap, `Cache.claim` held 53% and `Summary.Partition` 33%, which may overlap, while 2,008 calls waited for a turn. A call claims its panes before it queues.
 
-TEAMS
+With ceilings of 7 GiB the aggregators stayed up, at 6.4 GiB, and built 5% in 100 s. So **the teams' latency, graphs of a week, an edit beside their plan and the cost of absent metrics were not measured at this size.**
+With 8 hosts and 8 teams on an overloaded machine, edits were served in 1 to 2.4 s, `auto` took 30 s, and a pod that blew up was refused at 510,000 series and named.
+There p99 was 13 ms, and 44 with edits, against the 50 panels' 7.6.
 
 ## 200,000 hosts
 
