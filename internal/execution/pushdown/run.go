@@ -99,7 +99,7 @@ func (r *run) work(ctx context.Context) error {
 
 // take returns a worker's next batch. After nil, that worker counts as gone.
 func (r *run) take() []plan.Source {
-	size := r.progress.batchSize(batchTime)
+	size, least := r.progress.batchSize(batchTime), r.progress.batchSize(batchTime/10)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.pending) == 0 {
@@ -107,7 +107,7 @@ func (r *run) take() []plan.Source {
 		return nil
 	}
 	// Batches shrink towards the end, so that the workers end together.
-	fairShare := max(len(r.pending)/r.workers, size/16, 1)
+	fairShare := max(len(r.pending)/r.workers, least)
 	size = min(size, r.most, fairShare, len(r.pending))
 	batch := r.pending[:size]
 	r.pending = r.pending[size:]

@@ -1,8 +1,11 @@
 package samplelog
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -54,6 +57,23 @@ func (it *sampleIterator) Err() error {
 	return it.Iterator.Err()
 }
 
+// AtFloatHistogram hands over the decoded histogram, the first time that a new one is wanted.
+func (it *sampleIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	at, _ := series.Find(it.samples, it.AtT())
+	sample := &it.samples[at]
+	if sample.H == handedOver {
+		sample.H, _ = decodeHistogram(it.cells[at].histogram) // It has been decoded before.
+	}
+	if into != nil {
+		return it.Iterator.AtFloatHistogram(into)
+	}
+	into, sample.H = sample.H, handedOver
+	return sample.T, into
+}
+
+// handedOver stands for a histogram that its reader may have changed.
+var handedOver = new(histogram.FloatHistogram)
+
 // AppendFloats implements series.FloatReader.
 func (it *sampleIterator) AppendFloats(out series.Floats, from, to int64, most int) (series.Floats, bool) {
 	span := it.of.selection.span.Intersect(pane.Span{From: from, To: to})
@@ -74,37 +94,46 @@ func (it *sampleIterator) AppendFloats(out series.Floats, from, to int64, most i
 	return out, true
 }
 
-// appendFloats is decodeCells for a series.FloatReader. It has a short way for the usual cells of a counter.
+// appendFloats is decodeCells for a series.FloatReader. It has a short way for cells that keep to one scale.
 func appendFloats(out *series.Floats, data []byte, times []int64, span pane.Span, most int) bool {
 	before, room := len(out.T), min(len(data), len(times))
 	if before+room > most {
 		return false
 	}
 	t, v := slices.Grow(out.T, room)[:before+room], slices.Grow(out.V, room)[:before+room]
-	// whole is units(value, 1).
-	value, whole := 0.0, int64(0)
+	// value is scaled units of the last decimal code, unless that is exactUnits or more.
+	value, code, scale, scaled := 0.0, byte(codeDecimal), 1.0, int64(0)
 	count, place := before, 0
 	for at := 0; at < len(data); {
+		size := 1
 		switch first := data[at]; {
 		case first == codeUnchanged:
-			at++
-		case first == codeDecimal && at+1 < len(data) && data[at+1] < 0x80 && uint64(whole) < 1<<52:
-			whole += varint.Unzigzag(uint64(data[at+1]))
-			value = float64(whole)
-			at += 2
-		default:
-			r := varint.Reader{Rest: data[at+1:]}
-			skip := int(first >> codeWidth)
-			if skip == longSkip {
-				skip += r.UpTo(len(times) - place)
+		case first == code && at+1 < len(data) && uint64(scaled+exactUnits) < 2*exactUnits:
+			change, width := uint64(data[at+1]), 1
+			if change >= 0x80 {
+				change, width = binary.Uvarint(data[at+1:])
 			}
-			c := readValue(&r, first, value)
-			if r.Bad || c.histogram != nil {
+			if width <= 0 {
 				return false
 			}
-			value, whole = c.float, units(c.float, 1)
-			at, place = len(data)-len(r.Rest), place+skip
+			size += width
+			scaled += varint.Unzigzag(change)
+			value = float64(scaled) / scale
+		default:
+			c, skip, cellSize := readCell(data[at:], value, len(times)-place)
+			if cellSize == 0 || c.histogram != nil {
+				return false
+			}
+			value, place, size = c.float, place+skip, cellSize
+			if next := data[at] & (1<<codeWidth - 1); next >= codeDecimal {
+				code, scale = next, decimalScales[next-codeDecimal]
+			}
+			scaled = units(value, scale)
+			if math.Float64bits(float64(scaled)/scale) != math.Float64bits(value) {
+				scaled = exactUnits
+			}
 		}
+		at += size
 		if place >= len(times) {
 			return false
 		}
@@ -121,6 +150,9 @@ func appendFloats(out *series.Floats, data []byte, times []int64, span pane.Span
 	out.T, out.V = t[:count], v[:count]
 	return before == 0 || count == before || t[before-1] < t[before]
 }
+
+// exactUnits is a magnitude below which a count of units survives a division by its scale, and the way back.
+const exactUnits = 1 << 50
 
 // joinedSeries is a series that both blocks and the tail have.
 type joinedSeries struct {

@@ -18,7 +18,7 @@ func FuzzFloatsAreReadAsCellsAre(f *testing.F) {
 		var data []byte
 		previous := 0.0
 		for range random.IntN(60) {
-			choices := []float64{previous, previous + 1, previous - 60, previous + 1000, previous + 0.25, random.Float64(), 1<<53 - 2, -3, 0, math.Float64frombits(value.StaleNaN)}
+			choices := []float64{previous, previous + 1, previous - 60, previous + 1000, previous + 0.25, previous + 0.125, previous + 1e8, previous + 1<<27, 1<<50 - 1, math.Copysign(0, -1), random.Float64(), 1<<53 - 2, -3, 0, math.Float64frombits(value.StaleNaN)}
 			next := choices[random.IntN(len(choices))]
 			data = appendCell(data, cell{float: next}, previous, []int{0, 0, 0, 1, 30, 31, 40}[random.IntN(7)])
 			previous = next

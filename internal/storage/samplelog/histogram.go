@@ -72,7 +72,7 @@ func decodeHistogram(data []byte) (*histogram.FloatHistogram, error) {
 		})
 	}
 	for _, numbers := range [...]*[]float64{&h.PositiveBuckets, &h.NegativeBuckets, &h.CustomValues} {
-		*numbers = readList(r, readNumber)
+		*numbers = readNumbers(r)
 	}
 	if !r.Done() {
 		return nil, fmt.Errorf("a histogram is %w", errMalformed)
@@ -95,4 +95,25 @@ func readNumber(r *varint.Reader) float64 {
 		return r.Float()
 	}
 	return float64(n - 1)
+}
+
+// readNumbers is readList of readNumber, with a short way for the small counts that most buckets have.
+func readNumbers(r *varint.Reader) []float64 {
+	count := r.Count()
+	if count == 0 {
+		return nil
+	}
+	numbers, data, at := make([]float64, count), r.Rest, 0
+	for i := range numbers {
+		n, size := binary.Uvarint(data[at:])
+		numbers[i] = float64(int64(n) - 1)
+		if size <= 0 || int64(n) <= 0 {
+			r.Rest = data[at:]
+			numbers[i] = readNumber(r)
+			size = len(data) - at - len(r.Rest)
+		}
+		at += size
+	}
+	r.Rest = data[at:]
+	return numbers
 }
