@@ -26,6 +26,8 @@ type reign struct {
 	young bool
 	// rivals has the last beats of the other replicas, while none is young.
 	rivals map[string]samples
+	// pauses are the leader's shortest and longest, if the reign lasts only while its beats are regular. See keepsPace.
+	pauses []int64
 }
 
 // reignFrom returns the reign that begins at a time, or nil if there is none. The witnesses must have all their later beats.
@@ -62,6 +64,9 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 		}
 	}
 	r.beats = lastBeats(leader)
+	if leader.mayBeKeptPaceWith(from, witnesses) {
+		r.pauses = pausesOf(leader.beats[leader.beatsThrough(from-longestRound-1):])
+	}
 	if !r.holdsFrom(len(r.beats)) {
 		return nil
 	}
@@ -118,6 +123,13 @@ func (r *reign) holdsFrom(index int) bool {
 		return false
 	}
 	beats := beatsAt(r.beats)[index-1:]
+	if len(r.pauses) > 0 {
+		all := slices.Concat(r.pauses, pausesOf(beats))
+		r.pauses = []int64{slices.Min(all), slices.Max(all)}
+		if r.pauses[0] <= r.pauses[1]-flush {
+			return false
+		}
+	}
 	for i, b := range beats {
 		next := r.newest
 		if i+1 < len(beats) {

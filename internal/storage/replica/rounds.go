@@ -15,7 +15,7 @@ func (b beat) isUneven() bool { return b.breaks >= 3 }
 func markSpares(witnesses []*witness) {
 	for _, w := range witnesses {
 		for i := range w.beats {
-			w.beats[i].spare = w.isSpare(i, witnesses)
+			w.beats[i].spare = w.isSpare(i, witnesses) || w.isKeptPaceWith(i, witnesses)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -61,33 +62,86 @@ func TestASlowPairShowsTheScrapesThatSucceed(t *testing.T) {
 	assert.Equal(t, "1@7200 1@12000 1@15600", s.shows("up", pane.Span{From: 2 * hour, To: 5*hour - 1}))
 }
 
+// miscounted returns the first interval whose group healthy replicas do not show as often as one of them has it, or 0.
+func miscounted(r *rand.Rand, intervals []int64) int64 {
+	groups := make([][]*copyOf, len(intervals))
+	var witnesses []*witness
+	for _, name := range []string{"a", "b", "c"}[:2+r.IntN(2)] {
+		var beats []pick
+		for g, interval := range intervals {
+			own := rounds(r.Int64N(interval), 8*hour, interval, 1)
+			for i := range own {
+				own[i].T += r.Int64N(3)
+				beats = append(beats, pick{Sample: own[i]})
+			}
+			groups[g] = append(groups[g], &copyOf{replica: name, samples: own})
+		}
+		witnesses = append(witnesses, &witness{replica: name, beats: beatsAt(samplesOf(union(nil, beats)))})
+	}
+	line, span := elect(witnesses), pane.Span{From: 3 * hour, To: 7*hour - 1}
+	for g, copies := range groups {
+		for _, c := range copies {
+			c.line = line
+		}
+		if len(merge(copies, nil, span)) != len(copies[0].between(span.From, span.To)) {
+			return intervals[g]
+		}
+	}
+	return 0
+}
+
 func TestHealthyReplicasCountOnceAtAnyIntervalUpToAnHour(t *testing.T) {
 	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		interval := minute * []int64{1, 2, 3, 4, 5, 6, 10, 15, 20, 30, 60}[r.IntN(11)]
-		groups := make([][]*copyOf, 1+r.IntN(1+r.IntN(mostGroups)))
-		var witnesses []*witness
-		for _, name := range []string{"a", "b", "c"}[:2+r.IntN(2)] {
-			var beats []pick
-			for g := range groups {
-				own := rounds(r.Int64N(interval), 8*hour, interval, 1)
-				for i := range own {
-					own[i].T += r.Int64N(3)
-					beats = append(beats, pick{Sample: own[i]})
-				}
-				groups[g] = append(groups[g], &copyOf{replica: name, samples: own})
-			}
-			witnesses = append(witnesses, &witness{replica: name, beats: beatsAt(samplesOf(union(nil, beats)))})
+		groups := 1 + r.IntN(1+r.IntN(mostGroups))
+		assert.Zero(t, miscounted(r, slices.Repeat([]int64{interval}, groups)), "seed %d: %d groups", seed, groups)
+	}
+}
+
+func usualInterval(r *rand.Rand) int64 {
+	return 1000 * []int64{30, 60, 90, 120, 180, 240, 300, 600, 900, 1200, 1800, 3600}[r.IntN(12)]
+}
+
+func anyInterval(r *rand.Rand) int64 { return minute * (1 + r.Int64N(1+r.Int64N(60))) }
+
+// miscountedMixes returns those of some random mixes of 2 to so many intervals that are miscounted.
+func miscountedMixes(first, seeds uint64, most int, draw func(*rand.Rand) int64) (wrong [][]int64) {
+	for seed := first; seed < first+seeds; seed++ {
+		r := rand.New(rand.NewPCG(seed, 1))
+		intervals := make([]int64, 2+r.IntN(most-1))
+		for g := range intervals {
+			intervals[g] = draw(r)
 		}
-		line := elect(witnesses)
-		for _, copies := range groups {
-			for _, c := range copies {
-				c.line = line
-			}
-			shown := merge(copies, nil, pane.Span{From: 3 * hour, To: 7*hour - 1})
-			if !assert.Equal(t, int(4*hour/interval), len(shown), "seed %d: %d groups every %d ms", seed, len(groups), interval) {
-				break
-			}
+		if miscounted(r, intervals) != 0 {
+			wrong = append(wrong, intervals)
 		}
 	}
+	return wrong
+}
+
+func TestHealthyReplicasCountOnceAtMixedIntervals(t *testing.T) {
+	t.Parallel()
+	assert.Empty(t, miscountedMixes(0, 300, 4, usualInterval))
+	assert.Empty(t, miscountedMixes(0, 300, 4, anyInterval))
+	assert.Empty(t, miscountedMixes(0, 100, 16, usualInterval))
+}
+
+func TestTheHeirOfALeaderWithMixedIntervalsLosesAtMostTwoSamples(t *testing.T) {
+	lost := map[int]int{}
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		s, span := newTestStore(t), pane.Span{From: 2 * hour, To: 8*hour - 1}
+		intervals, death := []int64{usualInterval(r), usualInterval(r)}, 3*hour+r.Int64N(hour)
+		for g, interval := range intervals {
+			s.write(fmt.Sprintf(`x%d{__replica__="a"}`, g), rounds(r.Int64N(interval), death, interval, 1)...)
+			s.write(fmt.Sprintf(`x%d{__replica__="b"}`, g), rounds(r.Int64N(interval), 9*hour, interval, 1)...)
+		}
+		for g, interval := range intervals {
+			missing := int(6*hour/interval) - len(strings.Fields(s.shows(fmt.Sprint("x", g), span)))
+			assert.InDelta(t, 0, missing, 2, "seed %d: %v", seed, intervals)
+			lost[missing]++
+		}
+	}
+	t.Log(lost)
 }
