@@ -45,6 +45,32 @@ The engine then knows what the query costs an agent, and keeps all such queries 
 With one huge source there is nothing to scale. At first such a query was taken to need as long again as it had had. That served the newest first, and at three times the node's capacity queries took over 46 s in
 `TestUnderOverloadEachQueryIsAnsweredInTimeOrRefusedSoon`. They now go in order of arrival.
 
+## What each change gains
+
+These are on 100 full hosts with 75 minutes in the tail, on a busy machine. Each pair ran one after the other on the same data.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| A series' floats are read in one call, and not decoded twice | An hour's p99 by service, once | 1,548 ms | 456 ms |
+| Chunks of blocks have a decoder of their own | `BenchmarkChunkOfFloats`, for a sample | 31 ns | 14 ns |
+| A native histogram's resets are found once, and not in each window | An hour's native p99, once | 527 ms | 114 ms |
+| A decimal keeps its units from cell to cell | The raw node's time for the five busiest hosts, twice | 230, 228 ms | 135, 125 ms |
+| Histograms are not copied, and their counts have a short way | Its time for the native p99, twice | 379, 357 ms | 316, 316 ms |
+
+The first row's earlier run also came just after the load, when hosts were still suspects, so it overstates the gain.
+Decoding cells without a branch was a wrong guess. Each cell then waits for the length of the one before, and counters took 15 to 20% longer.
+
+## Beside VictoriaMetrics
+
+[The manual](../docs/unplanned.md#beside-victoriametrics) has the figures, which are from before the last two changes. **Both targets for held-out queries are missed:** 1.4 to 1.6 times its speed for 2, and one slower query.
+Asking all agents had given 0.7. Nothing was tuned on that set, but its times were seen once before those two changes.
+
+- A third of that set takes VictoriaMetrics under 10 ms, and Terrace 4 to 6. Such a query has two hops, and some 20 batches that each build their own panes.
+- Sums of native histograms spend half their time decoding and allocating. Reusing that memory, as agents do, is the next step.
+- An hour's p99 reads 50 million samples in 260 ms on six cores: 30 ns each, where about 7 should do. A query of the last minutes also decodes each chunk or segment from its start.
+
+Not measured: the choice of agents on a real fleet, since it needs 200 of them, and any figure at 40,000 hosts.
+
 ## What it costs
 
 Raw answers now lack Prometheus's notices about single series, as those from summaries do. The raw nodes do the evaluating that engines did, though that is less than they spent on sending the samples.

@@ -22,6 +22,23 @@ Elections now read 90 minutes of beats, not 28, and a late write touches as much
 **Rounds of over an hour still count twice.** Every rule for failover needs a timeout. Within any bounded reach, replicas that never sample near each other
 store the same as two that fail in turn, and both of those must show. That is limit E. Refusing them would lose data.
 
+## Groups with different intervals still counted twice
+
+Those random schedules gave all of a target's groups one interval. With two intervals there is no common round, so counts seldom match. And five minutes are too few to tell a break from a pause of the schedule.
+Replicas share their schedule, so a replica's own pauses of the last hour now say how long a better one's may be. While that one keeps pace, an irregular replica's beats are spare.
+
+| Healthy mixes that miscount | Before, of 2,000 | After, of 1,500 on new seeds |
+|---|---|---|
+| 2 to 4 groups at usual intervals | 67 | 0 |
+| 2 to 4 at any whole minutes | 430 | 0 |
+| Up to 16 at usual intervals | 219 | 0 |
+| Up to 16 at any whole minutes | 1,025 | 1 |
+
+Ignoring the longest tenth of a replica's own pauses left 130 and 178 of 2,000 in the last two rows. Ignoring none let an outage pass for a pause, and two stories of `test/pairs` passed their ceilings. It ignores two.
+
+**A death is noticed later.** Of 600 series in pairs with two groups, 24 lost two samples, for 5 before, and 194 lost one, for 159. Five had two or more too many, for 12.
+Beats do not say which group they are of. A beat for each interval would, and might need none of these tolerances, but that is a new format.
+
 ## A follower's rules showed a label that was gone
 
 After a restart that shows no break, Prometheus records an ended series' last value for 5 minutes. Nothing in the beats tells that, but the value never rises.

@@ -9,6 +9,9 @@ import "slices"
 // fastBeats in a lookback are more than a slow target has. It bounds the work for one beat.
 const fastBeats = 128
 
+// A target whose pauses have fewLengths, of aboutAMinute at most, has few groups. Its replicas' longest pauses differ only by jitter.
+const aboutAMinute, fewLengths, jitter = 61_000, 8, 1000
+
 // isKeptPaceWith reports whether a beat is of a slow and irregular schedule, which a better replica has kept to as well.
 func (w *witness) isKeptPaceWith(i int, rivals []*witness) bool {
 	now := w.beats[i].t
@@ -58,12 +61,15 @@ func keepsPace(rival, own []beat) bool {
 	}
 	longest := slices.Max(append(pausesOf(rival), usual, rival[0].t-own[0].t))
 	silence := own[len(own)-1].t - rival[len(rival)-1].t
+	lengths := slices.CompactFunc(pauses, func(a, b int64) bool { return (a+jitter/2)/jitter == (b+jitter/2)/jitter })
+	if usual <= aboutAMinute && len(lengths) <= fewLengths {
+		return max(longest, silence) <= usual+jitter
+	}
 	return longest <= longestPause(usual) && silence <= longest*3/2
 }
 
 // longestPause returns how long a healthy replica may pause, if another usually does for up to some time.
 func longestPause(usual int64) int64 {
-	const aboutAMinute = 61_000
 	if usual <= aboutAMinute {
 		return usual * 2
 	}

@@ -145,3 +145,8 @@ func TestTheHeirOfALeaderWithMixedIntervalsLosesAtMostTwoSamples(t *testing.T) {
 	}
 	t.Log(lost)
 }
+
+func TestHealthyReplicasCountOnceAtVeryManyIntervals(t *testing.T) {
+	xfail.Always(t, "among many intervals, a healthy leader can pause far longer than its partner did in the last hour")
+	assert.Empty(t, miscountedMixes(50742, 1, 16, anyInterval))
+}
