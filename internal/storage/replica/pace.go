@@ -63,7 +63,8 @@ func keepsPace(rival, own []beat) bool {
 	silence := own[len(own)-1].t - rival[len(rival)-1].t
 	lengths := slices.CompactFunc(pauses, func(a, b int64) bool { return (a+jitter/2)/jitter == (b+jitter/2)/jitter })
 	if usual <= aboutAMinute && len(lengths) <= fewLengths {
-		return max(longest, silence) <= usual+jitter
+		// A lookback holds enough of any shorter pause for breaks to be sound.
+		return usual > aboutAMinute*3/4 && max(longest, silence) <= usual+jitter
 	}
 	return longest <= longestPause(usual) && silence <= longest*3/2
 }
