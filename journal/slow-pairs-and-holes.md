@@ -30,11 +30,13 @@ Replicas share their schedule, so a replica's own pauses of the last hour now sa
 | Healthy mixes that miscount | Before, of 2,000 | After, of 1,500 on new seeds |
 |---|---|---|
 | 2 to 4 groups at usual intervals | 67 | 0 |
-| 2 to 4 at any whole minutes | 430 | 0 |
+| 2 to 4 at any whole minutes | 430 | 2 |
 | Up to 16 at usual intervals | 219 | 0 |
-| Up to 16 at any whole minutes | 1,025 | 1 |
+| Up to 16 at any whole minutes | 1,025 | 2 |
 
 Ignoring the longest tenth of a replica's own pauses left 130 and 178 of 2,000 in the last two rows. Ignoring none let an outage pass for a pause, and two stories of `test/pairs` passed their ceilings. It ignores two.
+A tolerance of twice the usual pause took the long mixes from 868 torn points to 884, so a target with a few groups of up to a minute now gets only jitter, and one of 15 s is left alone.
+The mixes that remain have four or more intervals with no common round. A marked test has one.
 
 **A death is noticed later.** Of 600 series in pairs with two groups, 24 lost two samples, for 5 before, and 194 lost one, for 159. Five had two or more too many, for 12.
 Beats do not say which group they are of. A beat for each interval would, and might need none of these tolerances, but that is a new format.

@@ -9,6 +9,9 @@ import "slices"
 // fastBeats in a lookback are more than a slow target has. It bounds the work for one beat.
 const fastBeats = 128
 
+// fastPause is the usual interval of scrapes, and some jitter. A slow target pauses for longer.
+const fastPause = 16_000
+
 // A target whose pauses have fewLengths, of aboutAMinute at most, has few groups. Its replicas' longest pauses differ only by jitter.
 const aboutAMinute, fewLengths, jitter = 61_000, 8, 1000
 
@@ -56,7 +59,7 @@ func keepsPace(rival, own []beat) bool {
 	}
 	// Of many, the longest two may be outages.
 	usual := pauses[len(pauses)-1-min(len(pauses)/10, 2)]
-	if pauses[0] > usual-flush {
+	if pauses[0] > usual-flush || usual <= fastPause {
 		return false
 	}
 	longest := slices.Max(append(pausesOf(rival), usual, rival[0].t-own[0].t))
