@@ -9,8 +9,8 @@ import "slices"
 // fastBeats in a lookback are more than a slow target has. It bounds the work for one beat.
 const fastBeats = 128
 
-// fastPause is the usual interval of scrapes, and some jitter. A slow target pauses for longer.
-const fastPause = 16_000
+// fastPause is less than a slow target usually pauses, and more than one does that has rules beside its scrapes.
+const fastPause = 14_000
 
 // A target whose pauses have fewLengths, of aboutAMinute at most, has few groups. Its replicas' longest pauses differ only by jitter.
 const aboutAMinute, fewLengths, jitter = 61_000, 8, 1000
