@@ -33,7 +33,6 @@ Traffic went through tunnels, and the machines' speeds differ by up to a factor 
 
 **The stall.** The first guess was a change to the aggregators' queue, and was wrong. Engines were asleep in their pacing. Aggregators had begun to estimate a reply's packed size from earlier ones.
 Blank history has a packed size and no other, so the ratio had no limit, and an engine reserved its link accordingly. It is now at most 1. Loopback is not paced, so no test on one machine could show it.
-A reservation still outlasts a call that is given up.
 
 ### Power cuts
 
@@ -54,6 +53,18 @@ In one's heap, `Cache.claim` held 53% and `Summary.Partition` 33%, which may ove
 With ceilings of 7 GiB the aggregators stayed up, at 6.4 GiB, and built 5% in 100 s. So **the teams' latency, graphs of a week, an edit beside their plan and the cost of absent metrics were not measured at this size.**
 With 8 hosts and 8 teams on an overloaded machine, edits were served in 1 to 2.4 s, `auto` took 30 s, and a pod that blew up was refused at 510,000 series and named.
 There p99 was 13 ms, and 44 with edits, against the 50 panels' 7.6.
+
+The 1,000 agents went on once that plan was aborted, with the 50 panels and those ceilings. None of that run's 9,139 answers was wrong, with the data of 2,580 compared, and its audit found nothing lost.
+
+| Step | Result |
+|---|---|
+| An edit every 10 s | Served in 26, 60, 49, 37, 64 and 52 s, for a target of 60. p99 stayed at 33 ms. |
+| A pod blows up | 400 at 510,000 series. Another pod was taken, and status named the first. |
+| A region is cut off for 30 s | All 2,990 queries came from summaries, with a p99 of 28 ms. |
+| `auto`, and an unfit query | No result: the step was given only 50 s. |
+
+**No whole run has passed between machines.** `steady`, `absent`, `viewing`, `mixed`, `raw`, `engine` and `aggregators` have run only on one.
+The report judges memory by the ceilings of the last `start`, so it does not show the overrun above.
 
 ## 200,000 hosts
 
