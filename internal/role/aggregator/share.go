@@ -56,11 +56,11 @@ func (s *shard) shareOf(c *contributor, p *plan.Plan, wants []pull.Want, only ma
 
 // dependsOn returns the times of the samples that a want's panes are made of.
 func dependsOn(p *plan.Plan, want pull.Want) pane.Span {
-	return pane.Span{From: want.Span.From - p.Summary(want.Key).Reach, To: want.Span.To}
+	return pane.Span{From: want.Span.From - p.Whole(want.Key).Reach, To: want.Span.To}
 }
 
 func (e extent) meets(p *plan.Plan, want pull.Want) bool {
-	return !dependsOn(p, want).Intersect(e.span).Empty() && e.metrics.Meets(pane.MetricsOf(p.Summary(want.Key).Metrics...))
+	return !dependsOn(p, want).Intersect(e.span).Empty() && e.metrics.Meets(pane.MetricsOf(p.Whole(want.Key).Metrics...))
 }
 
 func (sh share) isEmpty() bool { return len(sh.sources) == 0 || len(sh.wants) == 0 }
