@@ -65,3 +65,9 @@ Its two aggregators and two engines took 5.4 GiB, just after their rollouts.
 - A late write of over 256 metrics, or a slightly late one of over 32, counts as a change of all. Engines then pull every team's panes again.
 - By arithmetic, 250 hosts with the teams' 1,000 shared summaries overflow an aggregator's cache of each agent's last three minutes. A late host would then have its shard's agents asked again. That was not run.
 - A summary is not measured if the host writes its metric, but has had no matching series for five minutes.
+
+## On 1,000 agents
+
+With 250 agents for each aggregator, staging 15,732 summaries took aggregators past their ceilings, to 2.7 GiB, and the active plan went stale. The local run had shards of 25, and did not show it.
+Each merge asked up to 512 contributors at once, though only 24 calls have turns. The 2,008 that waited had entered all their wants in their caches, which no budget counts, each with a copy of its partition's summary.
+That was 53% of the heap. A merge of a staged plan now asks 24 at once, a live one about 32,000 wants' worth, and caches copy no summary. **The fix has not been run at that size.**
