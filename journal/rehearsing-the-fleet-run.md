@@ -6,6 +6,7 @@
    thousand hosts with a thinned day cost each role in cores, disk and time? The full run is sized from that.
 2. Is every acknowledged sample still there after Ceph's and the raw nodes' machines all lose power under load? One machine cannot drop what was not synced and go on sending.
 3. Are the targets for 500 teams met with 1,000 agents, on cores that nothing else uses?
+4. With fewer contributors asked at once, does an aggregator of 250 agents stay under its ceiling while that plan is built? And do the steps that have run only on one machine pass?
 
 ## The script
 

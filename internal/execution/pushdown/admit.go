@@ -138,10 +138,12 @@ func (p *progress) review() (time.Duration, error) {
 	estimate.Wall = wait + estimate.Work/cores
 	timeLeft := time.Until(p.deadline)
 	late := !p.deadline.IsZero() && estimate.Wall > timeLeft && timeLeft > 0
+	// To refuse a request throws its work away, so it may wait as long as that took.
+	patience := max(longestWait, (p.running+p.ended.took)/time.Duration(min(max(p.sources, 1), p.node.workers)))
 	switch {
 	case p.within > 0 && estimate.Work > 0 && estimate.Wall > p.within:
 		return 0, estimate
-	case wait > longestWait || late && estimate.Wall-wait <= timeLeft:
+	case wait > patience || late && estimate.Wall-wait <= timeLeft:
 		return 0, wire.Errorf(wire.Busy, "the raw store is overloaded: the query needs about %v of processor time there, and would wait %v for earlier ones. "+
 			"Try again shortly, or add the busiest queries to the plan", max(own, estimate.Work).Round(time.Millisecond), wait.Round(time.Millisecond))
 	case late:
