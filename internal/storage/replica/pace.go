@@ -54,7 +54,7 @@ func pausesOf(beats []beat) []int64 {
 // keepsPace reports whether own beats are irregular, and a rival's have no pause that is much longer than theirs.
 func keepsPace(rival, own []beat) bool {
 	pauses := pausesOf(own)
-	if len(pauses) < 2 || len(rival) == 0 {
+	if len(pauses) < 2 || len(rival) == 0 || hasAllTimes(own, rival) {
 		return false
 	}
 	// Of many, the longest two may be outages.
@@ -70,6 +70,16 @@ func keepsPace(rival, own []beat) bool {
 		return usual > aboutAMinute*3/4 && max(longest, silence) <= usual+jitter
 	}
 	return longest <= longestPause(usual) && silence <= longest*3/2
+}
+
+// hasAllTimes reports whether own beats include each of a rival's. Such replicas are in phase, so a beat that one lacks was missed.
+func hasAllTimes(own, rival []beat) bool {
+	for _, b := range own {
+		if len(rival) > 0 && rival[0].t == b.t {
+			rival = rival[1:]
+		}
+	}
+	return len(rival) == 0
 }
 
 // longestPause returns how long a healthy replica may pause, if another usually does for up to some time.
