@@ -74,3 +74,18 @@ Go's inflater branches on whether it needs another byte, so the guess was that c
 | Both | 22.0, 25.2 | 92, 96 |
 
 All are within the noise. Not built: sending some pieces plain while a slow client leaves the link idle. By arithmetic that gains 5 to 14%, but the client's receive buffer hides its speed from the engine.
+
+## The whole row
+
+8b12857 against 4c73a8b8, alternately on an idle machine, with seed 58207. None of 6,309 answers on either side was bad.
+
+| | 8b12857 | 4c73a8b8 |
+|---|---|---|
+| p99 under faults, first set, ms | 69.1, 77.2, 79.0 | 81.9, 80.1, 83.3 |
+| The same, second set | 69.6, 65.3, 72.7 | 63.9, 62.5, 66.2 |
+| Median, ms | 2.2 to 2.5 | 2.3 to 2.7 |
+| Engines' cores | 0.26 to 0.32 | 0.33 to 0.42 |
+| Loading the day, s | 66, 67, 68 | 43, 47, 43 |
+| Ready after that, s | 4, 5, 3 | 45, 37, 120 |
+
+The target is missed. The first set is still slower, so the link's trial was not its whole cause. Cold reads of the day, and engines that are still saving tiles, are the next guesses. The 120 s was not traced.

@@ -86,3 +86,16 @@ Single runs on a busy machine. Five times the hosts would cost 25 times if anyth
 
 Two rows are near the square, at 16 and 19 times. Every aggregator follows the whole catalog, which lists every node and shard, so each change costs their product. It is about a core while the fleet enrols.
 A first try at 200,000, at a load of 300, found no new leader for minutes after the old one was paused, and timed out. That was not traced. The second, at a load of 60, passed.
+
+## 500 teams again
+
+816a3a5b asks 24 contributors at once for a staged merge, where it had asked 512. It ran once on the same layout, with an hour of history, for 12 minutes.
+
+| Step | Result |
+|---|---|
+| The 50 panels | Graphs in 23 s, and every step in 68 s |
+| `steady`, with its faults | All 6,000 answers came from summaries, with a p99 of 31 ms, at most 27 s behind. Their timing and claims were checked, and not their data. One region's acknowledgements had a p99 of 2.1 s in the last seconds. |
+| The teams' plan | Checked in 86 s, and admitted in 223 s. After about 3 minutes it had 42% of its history, and engines timed out on 48 summaries. It was stopped there. |
+| Aggregators meanwhile | At most 1.94 GiB under their ceiling of 2.06, none down, and a lag of 3.6 s. Their machines' load was about their 2 cores, and the agents' machines' was 30 to 90 on 4. |
+
+So the overrun is gone, and the build is bound by processor time. At that rate a day of the teams' plan takes hours, and cannot be part of a run of 75 minutes.
