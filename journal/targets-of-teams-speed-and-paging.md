@@ -70,3 +70,4 @@ So the target of no known wrong answer is **missed**. For 24 minutes main acknow
 - Two rows of the known issues have no marked test: the teams' slow build, and an edit that holds up others.
 - Enrolment costs controllers nearly the square of the fleet, about a core at 200,000 hosts.
 - Plans have version 5, and the agent's log changed within disk version 3. Neither is released.
+- `TestTwoPrometheusServersCountOnce` once got 0.76 of its rate. By the logs its 20 s window had 15 s of scrapes. It now waits for a full window, with the same tolerance.

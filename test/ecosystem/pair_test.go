@@ -72,6 +72,7 @@ remote_write:
 		})
 	}
 	boot(0)
+	scraping := time.Now()
 	boot(1)
 	both := time.Now()
 	// The first leads. It comes back, and then the second, which has filled in, dies.
@@ -81,7 +82,11 @@ remote_write:
 	require.NoError(t, running[1].Process.Kill())
 	awaitScrapes(time.Now())
 
-	at := settledPane(t, c, total)
+	var at time.Time
+	await(t, "a pane whose window begins after the first scrape", func() bool {
+		at = settledPane(t, c, total)
+		return at.Sub(scraping) >= 20*time.Second
+	})
 	for _, expr := range []string{total, joined} {
 		requireServed(t, c, expr, at)
 		require.InEpsilon(t, targets*routes, c.Value(expr, at, "summary"), 0.2, expr)
