@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/launch"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 type certsCommand struct {

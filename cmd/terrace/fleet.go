@@ -12,11 +12,11 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/pellucid-freight/terrace/internal/launch"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // supervisorFlags are those of the commands that run nodes.

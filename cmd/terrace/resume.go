@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/launch"
 )
 
 // settingsOf returns the flags of the selected command that a resumed cluster keeps. Those tagged once ask for something

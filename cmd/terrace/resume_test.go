@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/launch"
 )
 
 func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {

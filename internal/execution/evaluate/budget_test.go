@@ -8,8 +8,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	written "github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 func TestACallKeepsToASmallBudget(t *testing.T) {

@@ -3,7 +3,7 @@ package evaluate
 import (
 	"slices"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 )
 
 // constants add up, group by group, the series of a Sum that have one value at all times. Most of the series in a long

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 

@@ -18,8 +18,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // Log is one snapshot of a log's samples.

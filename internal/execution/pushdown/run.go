@@ -14,8 +14,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // batchTime is how long a batch should take. Starting one and merging its panes then cost little beside it.

@@ -3,9 +3,9 @@ package query
 import (
 	"slices"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 )
 
 // A table has a place for each series at each step. If pods live five minutes, a day has hundreds of times the series

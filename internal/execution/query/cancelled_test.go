@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 func TestALargeGraphOfADifferenceIsEvaluatedOnce(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
 

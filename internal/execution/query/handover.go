@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // Handover is Summaries whose active generation may have only the coarse steps of its history for a while.

@@ -15,7 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T) {

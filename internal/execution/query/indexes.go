@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 

@@ -5,10 +5,10 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/table"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // doubtResets leaves to raw the steps at which a function of a counter reads two neighbouring values that differ only

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // Tracked is Summaries with more plans than the large one.

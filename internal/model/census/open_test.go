@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestASourceThatIsBehindIsNotAlsoSilent(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // signedFleet has gauges of both signs: tenths that often cancel, whole numbers, and values that never cancel beside a group that

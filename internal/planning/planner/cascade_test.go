@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 )
 
-// pairPanels are the queries that test/budgets runs on a cluster.
+// pairPanels are the queries that test/system/budgets runs on a cluster.
 func pairPanels(steps ...int64) []plan.Query {
 	queries := exprs(
 		`topk(20, sum by (shipper, lane) (rate(x{}[5m])))`, `topk(20, sum by (shipper, lane) (rate(x{}[1h])))`,

@@ -3,8 +3,8 @@ package planner
 import (
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // leavesOpen says why a binding's sketches alone will often not decide it, or returns "". Among 500 services, one or another

@@ -8,9 +8,9 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // edit is a change to a query. Its text has a place for whom it is made to, and apply reports whether it changed anything.

@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 const (

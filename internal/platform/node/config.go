@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/units"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Config is the settings that all roles share.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Transport returns how a node of some role calls others. An agent calls only the controller, and seldom.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 func config(t *testing.T) Config {

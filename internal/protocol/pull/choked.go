@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // A link with a wrong MTU carries pings and rounds, and drops the packets of panes. From here that looks like an aggregator

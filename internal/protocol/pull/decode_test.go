@@ -8,10 +8,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 func TestABadBlockFailsOnlyItsOwnResult(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 )
 
 // Measurement merges the replies to one request for sizes. It is safe for concurrent use.

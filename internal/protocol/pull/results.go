@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // ResultList is a list in whose code a blank result mostly takes one byte. docs/formats/wire.md describes it.

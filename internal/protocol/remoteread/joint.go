@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // maxEarlyBytes bounds the series that wait because their reader took a later set first.

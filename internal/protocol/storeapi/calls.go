@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"

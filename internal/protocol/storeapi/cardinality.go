@@ -3,7 +3,7 @@ package storeapi
 import (
 	"context"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // A question to a further node costs a TLS handshake. If a fleet made those whenever the store was slow, the store would

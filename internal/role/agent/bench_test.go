@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/store"
-	"github.com/pellucid-freight/terrace/test/storetest"
+	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
 // BenchmarkWrite times requests through a real disk, to a raw node on a bucket in memory.

@@ -14,7 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
-	"github.com/pellucid-freight/terrace/test/storetest"
+	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
 // afterEachLoss runs a story with a restore, which writes a gap, and with a disk that goes back unnoticed.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 func (m *machine) knows(generation, id uint64) bool {

@@ -11,7 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Every file of an agent is a header and then frames. docs/formats/agent-disk.md describes them.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // reloads has a function for each file that the agent can read again. Each logs its own failure.

@@ -12,7 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
-	"github.com/pellucid-freight/terrace/test/storetest"
+	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
 func TestAnAggregatorTakesOnFewShardsThatAreNotItsOwn(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )

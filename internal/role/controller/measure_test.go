@@ -9,7 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAnInstallSaysWhoWasNotMeasured(t *testing.T) {

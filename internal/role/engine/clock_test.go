@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestClockFollowsTheMajority(t *testing.T) {

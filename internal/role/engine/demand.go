@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Some queries wait for a round: a ruler's, and one whose panes have yet to be confirmed. Each names the moment after which

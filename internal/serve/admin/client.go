@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Client calls the routes of one engine. A refusal comes back as a *wire.Error.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Engine is what the routes that engines answer themselves need.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // GapAfter is how far a sample may be ahead of its record's time. It may be any time behind, as in an import.

@@ -22,11 +22,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// A seed replays exactly only under: go run ./test/simulation/run --log --first SEED --seeds 1 --verbose
+// A seed replays exactly only under: go run ./test/faults/simulation/run --log --first SEED --seeds 1 --verbose
 var (
 	firstSeed = flag.Uint64("first", 1, "the simulation's first seed")
 	seeds     = flag.Uint64("seeds", 8, "how many seeds to simulate")
-	_         = flag.Bool("steady", false, "the runtime makes no choices by chance, as in test/simulation/run")
+	_         = flag.Bool("steady", false, "the runtime makes no choices by chance, as in test/faults/simulation/run")
 )
 
 // TestSimulation has three nodes take a log from each other, write, read and make checkpoints, while their requests are

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/test/xfail"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const minute, hour = 60_000, 3_600_000

@@ -30,7 +30,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// These tests make their input by hand. test/upgrade and test/imports upgrade the folders of real releases.
+// These tests make their input by hand. test/system/upgrade and test/system/imports upgrade the folders of real releases.
 
 type sample struct {
 	labels labels.Labels

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // copyFaults have a backlog make panes stale that lie on the disks of engines and aggregators, or that engines are copying.

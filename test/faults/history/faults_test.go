@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // namedHarm is something that can be done to any node.

@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // identityFaults are those in which a series could be counted twice, or two senders taken for one.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 func (w *world) installAs(owner string, exprs ...string) {

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // Host is a simulated host's sender, behind a balancer that deals its requests to agents.

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/launch"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 

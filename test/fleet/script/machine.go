@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/owners"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"

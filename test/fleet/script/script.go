@@ -17,8 +17,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Driver is the name of the machine that installs and sends queries. It is in no fleet description.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/owners"

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 func (s *State) findNode(id string) (int, bool) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 const (

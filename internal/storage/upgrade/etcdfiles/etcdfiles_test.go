@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// These tests make the files by hand, to reach rare states. test/upgrade reads those of real releases.
+// These tests make the files by hand, to reach rare states. test/system/upgrade reads those of real releases.
 
 func number(tag protowire.Number, value uint64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(nil, tag, protowire.VarintType), value)

@@ -1,0 +1,259 @@
+package launch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/platform/textfile"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/upgrade"
+)
+
+const (
+	fleetVersion = 1
+	maxNodes     = 1_000_000
+)
+
+// fleetFile is a fleet description as written. docs/deployment.md describes it.
+type fleetFile struct {
+	Version      int      `yaml:"version"`
+	SourceLabels []string `yaml:"source_labels"`
+	// Labels has the number of values that some labels take, for planning without a cluster.
+	Labels   map[string]int `yaml:"labels"`
+	Store    storeKeys      `yaml:"store"`
+	Settings settings       `yaml:",inline"`
+	Machines []machineKeys  `yaml:"machines"`
+}
+
+type machineKeys struct {
+	Name     string                  `yaml:"name"`
+	Address  string                  `yaml:"address"`
+	Bind     string                  `yaml:"bind"`
+	Region   string                  `yaml:"region"`
+	Run      perRole[textfile.Count] `yaml:"run"`
+	Settings settings                `yaml:",inline"`
+}
+
+// settings may be given for the fleet and for some machines. The machines' win, key by key.
+type settings struct {
+	// RawStore named a Cortex. It is read only to be refused with the steps to take.
+	RawStore map[string]any    `yaml:"raw_store"`
+	Roles    perRole[roleKeys] `yaml:"roles"`
+}
+
+type perRole[T any] struct {
+	Agent      T `yaml:"agent"`
+	Aggregator T `yaml:"aggregator"`
+	Engine     T `yaml:"engine"`
+	Controller T `yaml:"controller"`
+	Raw        T `yaml:"raw"`
+}
+
+func (p *perRole[T]) of(role wire.Role) *T {
+	return []*T{&p.Raw, &p.Controller, &p.Aggregator, &p.Engine, &p.Agent}[slices.Index(wire.NodeRoles, role)]
+}
+
+type roleKeys struct {
+	Memory    textfile.ByteSize `yaml:"memory"`
+	Port      int               `yaml:"port"`
+	PeerPort  int               `yaml:"peer_port"`
+	Expose    *bool             `yaml:"expose"`
+	WebConfig string            `yaml:"web_config"`
+	Flags     map[string]string `yaml:"flags"`
+	Env       map[string]string `yaml:"env"`
+	// ReplicaPort has no effect. Descriptions of this version may have it.
+	ReplicaPort int `yaml:"replica_port"`
+}
+
+// over returns s, with what it leaves out taken from the fleet's settings or the defaults.
+func (s settings) over(fleet settings, dir string) settings {
+	path := func(paths ...string) string {
+		if p := cmp.Or(paths...); p == "" || filepath.IsAbs(p) {
+			return p
+		}
+		return filepath.Join(dir, cmp.Or(paths...))
+	}
+	merge := func(under, over map[string]string) map[string]string {
+		merged := map[string]string{}
+		maps.Copy(merged, under)
+		maps.Copy(merged, over)
+		return merged
+	}
+	for _, role := range wire.NodeRoles {
+		own, all, ports := s.Roles.of(role), fleet.Roles.of(role), node.DefaultPorts[role]
+		*own = roleKeys{
+			Memory: cmp.Or(own.Memory, all.Memory), Expose: cmp.Or(own.Expose, all.Expose, new(false)), WebConfig: path(own.WebConfig, all.WebConfig),
+			Port: cmp.Or(own.Port, all.Port, ports.Public), PeerPort: cmp.Or(own.PeerPort, all.PeerPort, ports.Peer),
+			Flags: merge(all.Flags, own.Flags), Env: merge(all.Env, own.Env),
+		}
+	}
+	return s
+}
+
+// IsFleet reports whether a file is meant as a fleet description.
+func IsFleet(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var keys map[string]yaml.Node
+	return textfile.DecodeYAML(file, &keys) == nil && keys["machines"].Kind != 0
+}
+
+// ReadFleet reads and checks a fleet description. Paths in it are relative to its folder.
+func ReadFleet(path string) (*Fleet, error) {
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	f, err := parseFleet(file, dir)
+	if err != nil {
+		return nil, fmt.Errorf("fleet %s: %w", path, err)
+	}
+	return f, nil
+}
+
+func parseFleet(text io.Reader, dir string) (*Fleet, error) {
+	file := fleetFile{Version: fleetVersion}
+	if err := textfile.DecodeYAML(text, &file); err != nil {
+		return nil, err
+	}
+	if file.Version != fleetVersion {
+		return nil, fmt.Errorf("version %d is not known to this program, which reads version %d", file.Version, fleetVersion)
+	}
+	store, err := file.Store.resolve(dir)
+	if err != nil {
+		return nil, fmt.Errorf("store: %w", err)
+	}
+	f := &Fleet{SourceLabels: file.SourceLabels, Labels: file.Labels, store: store, byName: map[string]*Machine{}}
+	for i, keys := range file.Machines {
+		if len(file.Settings.RawStore)+len(keys.Settings.RawStore) > 0 {
+			return nil, fmt.Errorf("raw_store: %w", upgrade.ErrCortex)
+		}
+		keys.Settings = keys.Settings.over(file.Settings, dir)
+		if err := f.add(&keys); err != nil {
+			return nil, fmt.Errorf("entry %d of machines (%.80s): %w", i+1, keys.Name, err)
+		}
+	}
+	return f, f.check()
+}
+
+// add adds the machines that one entry stands for.
+func (f *Fleet) add(keys *machineKeys) error {
+	names, err := expand(keys.Name)
+	if err != nil {
+		return fmt.Errorf("name: %w", err)
+	}
+	addresses, err := expand(cmp.Or(keys.Address, keys.Name))
+	if err != nil {
+		return fmt.Errorf("address: %w", err)
+	}
+	if err := certs.CheckName(names[0]); err != nil {
+		return err
+	}
+	if len(addresses) != len(names) {
+		return fmt.Errorf("it has %d names and %d addresses; give one address for each name", len(names), len(addresses))
+	}
+	if _, err := netip.ParseAddr(keys.Bind); keys.Bind != "" && err != nil {
+		return fmt.Errorf("bind is %.80q; give an IP address, such as 0.0.0.0", keys.Bind)
+	}
+	for i, name := range names {
+		if err := certs.CheckName(name); err != nil {
+			return err
+		}
+		if _, err := netip.ParseAddr(addresses[i]); err != nil && (certs.CheckName(addresses[i]) != nil || strings.Trim(addresses[i], "0123456789.") == "") {
+			return fmt.Errorf("the address %.80q is neither an IP address nor a host name; give it without a scheme or a port", addresses[i])
+		}
+		if name == certs.Admin.ID || f.byName[name] != nil {
+			return fmt.Errorf("the name %s is taken; choose another", name)
+		}
+		m := &Machine{Name: name, address: addresses[i], keys: keys}
+		for _, role := range wire.NodeRoles {
+			count := int(*keys.Run.of(role))
+			if count < 0 || count > maxNodes-len(f.Members) {
+				return fmt.Errorf("run.%s is %d; a fleet has from 0 to %d nodes", role, count, maxNodes)
+			}
+			for index := range count {
+				member := &Member{Identity: wire.Identity{Role: role, ID: fmt.Sprintf("%s-%s-%d", role, name, index)}, machine: m, index: index, rank: len(f.Members)}
+				f.Members, m.Members = append(f.Members, member), append(m.Members, member)
+			}
+		}
+		if len(m.Members) == 0 {
+			return errors.New("it runs nothing; add a line like run: {agent: 1}")
+		}
+		f.Machines, f.byName[name] = append(f.Machines, m), m
+	}
+	for _, role := range []wire.Role{wire.Controller, wire.Raw} {
+		if keys.Settings.Roles.of(role).Memory != 0 {
+			return fmt.Errorf("roles.%s has no memory budget; remove the key, and give a ceiling as flags: {max-memory: SIZE}", role)
+		}
+	}
+	return nil
+}
+
+// checkRoles accepts a whole cluster, or a store alone.
+func (f *Fleet) checkRoles() error {
+	raws := len(f.WithRole(wire.Raw))
+	err := f.store.checkNodes(raws)
+	if err != nil || raws == len(f.Members) {
+		return err
+	}
+	for _, role := range []wire.Role{wire.Controller, wire.Aggregator, wire.Engine} {
+		if len(f.WithRole(role)) == 0 {
+			return fmt.Errorf("no machine runs the role %s; add it under run", role)
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) check() error {
+	if len(f.Machines) == 0 {
+		return errors.New("it lists no machines")
+	}
+	err := f.checkRoles()
+	if err != nil {
+		return err
+	}
+	for name, values := range f.Labels {
+		if values < 1 {
+			return fmt.Errorf("labels.%s is %d; give the number of its values", name, values)
+		}
+	}
+	// Machines may share an address, as when a fleet is tried on one computer.
+	type place struct {
+		address string
+		port    int
+	}
+	taken := map[place]*Member{}
+	for _, member := range f.Members {
+		for _, port := range member.ports() {
+			at := place{member.machine.address, port}
+			if port < 1 || port > 65535 {
+				return fmt.Errorf("%s would listen on port %d; set lower ports under roles.%s", member.ID, port, member.Role)
+			}
+			if other := taken[at]; other != nil {
+				return fmt.Errorf("%s and %s would both listen on port %d; move their ports apart under roles", other.ID, member.ID, port)
+			}
+			taken[at] = member
+		}
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+//go:build linux
+
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
+)
+
+const hour = int64(time.Hour / time.Millisecond)
+
+// shape is writes that are each within the limits, and that together strain one part of a node.
+type shape struct {
+	writes, seriesPerWrite int
+	series                 func(now int64, write, i int) series.Series
+}
+
+func floats(name labels.Labels, first, step int64, count int) series.Series {
+	one := series.Series{Labels: name}
+	for i := range int64(count) {
+		one.Samples = append(one.Samples, series.Sample{T: first + i*step, F: float64(i % 7)})
+	}
+	return one
+}
+
+func named(metric string, host int, more ...string) labels.Labels {
+	return labels.FromStrings(append(more, "__name__", metric, "host", fmt.Sprint("h", host))...)
+}
+
+var shapes = map[string]shape{
+	"one dense series": {200, 1, func(now int64, write, _ int) series.Series {
+		return floats(named("dense", 0), now-20*hour+int64(write)*50_000, 1, 50_000)
+	}},
+	"one series of wide histograms": {200, 1, func(now int64, write, _ int) series.Series {
+		one := floats(named("wide", 0), now-30*hour+int64(write)*500_000, 1000, 500)
+		h := &histogram.FloatHistogram{Schema: 5, Count: 800, PositiveSpans: []histogram.Span{{Length: 800}}}
+		for range 800 {
+			h.PositiveBuckets = append(h.PositiveBuckets, 1)
+		}
+		for i := range one.Samples {
+			one.Samples[i].H = h
+		}
+		return one
+	}},
+	"two days of many pods": {300, 1000, func(now int64, write, i int) series.Series {
+		return floats(named("pod", write%100, "uid", fmt.Sprintf("%032d", write*1000+i)), now-49*hour, 2*hour, 24)
+	}},
+	"old series that share a long label": {100, 1000, func(now int64, write, i int) series.Series {
+		return floats(named("statement", 0, "id", fmt.Sprint(write*1000+i), "text", strings.Repeat("x", 2000)), now-3*hour, 1, 1)
+	}},
+	"old series with long labels of their own": {400, 500, func(now int64, write, i int) series.Series {
+		return floats(named("statement", write%50, "text", fmt.Sprintf("%02000d", write*500+i)), now-45*hour+int64(write)*hour/10, 1, 1)
+	}},
+	"headers with many sets of metrics": {6000, 3000, func(now int64, write, i int) series.Series {
+		host, round := write%400, write/400
+		return floats(named(fmt.Sprint("m", i+round), host), now-3*hour+int64(round), 1, 1)
+	}},
+	"repeats of many dotted metrics": {160, 20_000, func(now int64, write, i int) series.Series {
+		return floats(named(fmt.Sprint("servers.eu.west.application.requests.latency.", i, ".upper.bound.of.the.last.interval"), 0), now-3*hour+int64(write%140)*20, 1, 20)
+	}},
+}
+
+// insist repeats a write as a sender does. Bad data counts as done.
+func insist(t *testing.T, n *node, write []series.Series) (err error) {
+	for giveUp := time.Now().Add(75 * time.Second); time.Now().Before(giveUp); time.Sleep(200 * time.Millisecond) {
+		err = writeDirectly(t.Context(), n.url(), write)
+		if err == nil || errors.Is(err, errBadRequest) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (s shape) send(t *testing.T, n *node, now int64) {
+	for number := range s.writes {
+		write := make([]series.Series, s.seriesPerWrite)
+		for i := range write {
+			write[i] = s.series(now, number, i)
+		}
+		require.NoError(t, insist(t, n, write), "write %d", number)
+	}
+}
+
+func TestNoShapeOfDataWedgesANodeOrPassesItsCeiling(t *testing.T) {
+	binary := build(t, map[string][][2]string{"storage/samplelog/log.go": {{"c.RollUpEvery, time.Minute)", "c.RollUpEvery, 10*time.Second)"}}})
+	for name, s := range shapes {
+		t.Run(name, func(t *testing.T) {
+			if name == "repeats of many dotted metrics" {
+				xfail.OnRequest(t, "a repeat needs more memory than the write that it repeats")
+			}
+			t.Parallel()
+			c := newCluster(t, binary, []string{"--max-memory", "256MiB"})
+			n, now := c.nodes[0], time.Now().UnixMilli()
+			defer func() { assert.LessOrEqual(t, n.peak.Load(), int64(256), "MiB at the peak") }()
+			s.send(t, n, now)
+			time.Sleep(12 * time.Second) // for a roll-up
+			t.Logf("%d MiB while writing", n.peak.Load())
+			c.restart(n)
+			t.Logf("%d MiB after a restart", n.peak.Load())
+			require.NoError(t, insist(t, n, []series.Series{floats(named("up", 0), now, 1, 1)}))
+			for at := now - 50*hour; at <= now; at += hour {
+				require.NoError(t, readUp(t, n, at-60_000, at))
+			}
+		})
+	}
+}
+
+// readUp reads one series, and waits out a merge that has the memory.
+func readUp(t *testing.T, n *node, from, to int64) (err error) {
+	for range 20 {
+		_, err = readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", "up"), from: from, to: to})
+		if err == nil {
+			break
+		}
+		time.Sleep(time.Second)
+	}
+	return err
+}
+
+func TestOneSeriesCanBeReadAcrossBlocksWithManyLabelValues(t *testing.T) {
+	xfail.OnRequest(t, "a read holds every label value of every block that it reaches")
+	n, now := newCluster(t, build(t, nil), []string{"--max-memory", "256MiB"}).nodes[0], time.Now().UnixMilli()
+	shapes["old series with long labels of their own"].send(t, n, now)
+	assert.NoError(t, readUp(t, n, now-50*hour, now))
+}
+
+func matching(name, pattern string) []*labels.Matcher {
+	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, name, pattern)}
+}

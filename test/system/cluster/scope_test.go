@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"errors"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
+)
+
+func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 3, Aggregators: 1, Engines: 1, Queries: []string{QueryFile(t, "sum(salary)")}, Args: []string{"--tls"}})
+	at := time.Now().Add(-5 * time.Minute).Truncate(time.Minute)
+	c.Write(0, Steady(at, at, "__name__", "salary", "host", "own"))
+	c.Write(1, Steady(at, at, "__name__", "salary", "host", "payroll"), Steady(at, at, "__name__", "total"))
+	key, err := certs.Load(filepath.Join(c.Config.Dir, "data", "certs", "nodes"), wire.Identity{Role: wire.Agent, ID: "agent-0"})
+	require.NoError(t, err)
+	_, store := request(t, http.DefaultClient, http.MethodGet, publicURLs(t, c)["raw"]+node.PeerPath)
+	for _, path := range []string{"/api/v1/query?query=salary", "/api/v1/series?match[]=salary", "/api/v1/label/host/values"} {
+		status, text := request(t, node.PeerClient(key), http.MethodGet, store+path)
+		require.Equal(t, http.StatusForbidden, status, text)
+		require.NotContains(t, text, "payroll")
+	}
+
+	client, err := storeapi.NewClient(storeapi.Config{Addresses: []string{store}, HTTP: node.PeerClient(key)})
+	require.NoError(t, err)
+	read := func(sources ...plan.Source) (found string, _ error) {
+		q, err := client.Queryable(storeapi.ReadOptions{Sources: sources}).Querier(0, time.Now().UnixMilli())
+		require.NoError(t, err)
+		defer q.Close()
+		set := q.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+"))
+		for set.Next() {
+			found += set.At().Labels().String()
+		}
+		return found, set.Err()
+	}
+	readsOnlyItsOwn := func() {
+		found, err := read("host=own")
+		require.NoError(t, err)
+		require.Equal(t, `{__name__="salary", host="own"}`, found)
+		for _, sources := range [][]plan.Source{nil, {"host=payroll"}, {plan.Unlabelled}, {"host=own", "host=payroll"}} {
+			found, err := read(sources...)
+			require.True(t, wire.Is(err, wire.Denied), "%q: %v", sources, err)
+			require.Empty(t, found)
+		}
+	}
+	readsOnlyItsOwn()
+
+	t.Log("An emptied agent refills what it is asked for. A stand-in may have built the history while it was down.")
+	require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
+	require.NoError(t, Await("the emptied agent to refill", func() error {
+		require.NoError(t, c.Rebuild(c.Context(), "--certs", filepath.Join(c.Config.Dir, "data", "certs", "admin"), c.Config.Queries[0]))
+		c.Wait()
+		metrics, err := Get(publicURLs(t, c)["agent-0"] + "/metrics")
+		if err != nil || !strings.Contains(string(metrics), "\nterrace_agent_samples_refilled_total 1\n") {
+			return errors.Join(errors.New("it has not"), err)
+		}
+		return nil
+	}))
+
+	t.Log("The store keeps to this after a restart, and needs no controller for it.")
+	for _, id := range c.IDs("controller") {
+		c.Pause(id)
+	}
+	require.NoError(t, c.Node("raw").Kill(c.Context()))
+	readsOnlyItsOwn()
+}
+
+func TestKnownAndNewHostsWriteWhileTheControllersAreDown(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
+	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "known"))
+	for _, id := range c.IDs("controller") {
+		c.Pause(id)
+	}
+	require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
+	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "known", "n", "2"), Steady(at, at, "__name__", "jobs", "host", "new"))
+	require.InDelta(t, 3000, c.Value("sum(jobs)", at, "store"), 0)
+}
+
+func TestStatusNamesTheEndingCertificateOfAnAgentThatNoPlanCalls(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}})
+	c.Write(0, Steady(time.Now(), time.Now().Add(time.Second), "__name__", "m", "host", "a"))
+	out, err := rig.Command(c.Context(), Binary(t, "terrace"), "certs", "--dir", filepath.Join(c.Config.Dir, "data", "certs"), "--renew", "--valid", "10h")
+	require.NoError(t, err, "%s", out)
+	require.NoError(t, Await("a warning", func() error {
+		if out, err := c.Terrace("status"); !strings.Contains(string(out), "agent agent-0 (") {
+			return errors.Join(errors.New(string(out)), err)
+		}
+		return nil
+	}))
+}
+
+func TestAnAgentsKeyWritesNoOtherHost(t *testing.T) {
+	xfail.OnRequest(t, "series may be sent to any agent, so any agent's key writes, and then reads, any source")
+	c, at := Start(t, rig.Config{Agents: 2, Args: []string{"--tls"}}), time.Now()
+	c.Write(1, Steady(at, at, "__name__", "salary", "host", "payroll"))
+	status, _ := c.Send(0, Steady(at, at, "__name__", "forged", "host", "payroll"))
+	require.NotEqual(t, http.StatusNoContent, status)
+}

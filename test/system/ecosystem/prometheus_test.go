@@ -1,0 +1,94 @@
+package ecosystem
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/peers"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
+)
+
+const cpuByMode = `sum by (mode) (rate(node_cpu_seconds_total[1m]))`
+
+func promtool[T any](t *testing.T, args ...string) (out T) {
+	t.Helper()
+	text, err := rig.Command(t.Context(), peer(t, peers.Promtool), append([]string{"query", "--format=json"}, args...)...)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &out), string(text))
+	return out
+}
+
+// settledPane waits for a grid time at which expr has an answer, and that the sender of "up" has left behind.
+func settledPane(t *testing.T, c *cluster.Cluster, expr string) (at time.Time) {
+	t.Helper()
+	await(t, "scrapes on both sides of a grid time", func() bool {
+		at = time.Now().Add(-3 * time.Second).Truncate(15 * time.Second)
+		r := load.Instant(expr, at)
+		r.Source = "store"
+		newest := load.Instant(fmt.Sprintf("min(timestamp(up)) > %d", at.Unix()+2), time.Now())
+		return len(c.Ask(r).Data.Result) > 0 && len(c.Ask(newest).Data.Result) > 0
+	})
+	c.Wait()
+	return at
+}
+
+// requireServed checks that summaries and raw give promtool the same answer at a grid time.
+func requireServed(t *testing.T, c *cluster.Cluster, expr string, at time.Time) {
+	t.Helper()
+	ask := func(query string) model.Vector {
+		return promtool[model.Vector](t, "instant", fmt.Sprint("--time=", at.Unix()), c.Query[0]+query, expr)
+	}
+	require.Equal(t, "summary", c.Ask(load.Instant(expr, at)).Terrace.Source)
+	exact := map[string]*model.Sample{}
+	for _, s := range ask("?source=store") {
+		exact[s.Metric.String()] = s
+	}
+	require.NotEmpty(t, exact, expr)
+	for _, query := range []string{"", "?source=summary"} {
+		planned := ask(query)
+		require.Len(t, planned, len(exact))
+		for _, s := range planned {
+			want := exact[s.Metric.String()]
+			require.NotNil(t, want, s.Metric)
+			require.Equal(t, want.Timestamp, s.Timestamp)
+			require.InDelta(t, float64(want.Value), float64(s.Value), 1e-9*float64(want.Value), s.Metric)
+		}
+	}
+}
+
+func TestPrometheusAgentAndNodeExporter(t *testing.T) {
+	long(t)
+	prometheus, exporter := peer(t, peers.Prometheus), nodeExporter(t)
+	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, cpuByMode)}})
+	config := cluster.File(t, "prometheus.yml", fmt.Sprintf(`
+scrape_configs:
+  - job_name: node
+    scrape_interval: 1s
+    static_configs: [{targets: [%q]}]
+remote_write:
+  - url: %s
+    queue_config: {batch_send_deadline: 200ms}
+`, exporter, c.Agents[0].Write))
+	start(t, prometheus, "--agent", "--config.file", config, "--web.listen-address=127.0.0.1:0")
+
+	at := settledPane(t, c, cpuByMode)
+	requireServed(t, c, cpuByMode, at)
+
+	engine := c.Query[0]
+	matrix := promtool[model.Matrix](t, "range", fmt.Sprint("--start=", at.Unix()-300), fmt.Sprint("--end=", at.Unix()), "--step=15s", engine+"?source=summary", cpuByMode)
+	modes := promtool[[]string](t, "labels", engine, "mode")
+	require.Contains(t, modes, "idle")
+	require.Len(t, matrix, len(modes))
+	require.Equal(t, []map[string]string{{"__name__": "up", "job": "node", "instance": exporter}}, promtool[[]map[string]string](t, "series", "--match=up", engine))
+
+	_, err := rig.Command(t.Context(), peer(t, peers.Promtool), "query", "instant", engine+"?source=summary", strings.Replace(cpuByMode, "sum", "stddev", 1))
+	require.Error(t, err, "the source parameter reaches the engine")
+}

@@ -1,0 +1,112 @@
+package pairs
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// batchOf returns as one write the samples that were acknowledged after one time, and up to another.
+func batchOf(sent []Sent, after, until int64) []series.Series {
+	return seriesOf(slices.DeleteFunc(slices.Clone(sent), func(s Sent) bool { return s.At <= after || s.At > until || s.T < 0 }))
+}
+
+func seriesOf(sent []Sent) []series.Series {
+	var all []series.Series
+	for _, s := range newStore(sent).byName[""] {
+		all = append(all, s.Series)
+	}
+	return all
+}
+
+// valuesIn returns each series' value in the one pane of a result.
+func valuesIn(t *testing.T, panes *columns.Store, s *plan.Summary, result pull.Result) map[string]float64 {
+	t.Helper()
+	require.Nil(t, result.Err, s.Input)
+	require.NoError(t, panes.Put(s, [][]*summary.Block{result.Blocks}))
+	read, err := panes.Read(plan.Read{Summary: s, Grouping: s.Grouping}, result.Blocks[0].Times)
+	require.NoError(t, err)
+	values := map[string]float64{}
+	for i, v := range read.Values[0] {
+		if !table.IsAbsent(v) {
+			values[read.Series[i].String()] = v
+		}
+	}
+	return values
+}
+
+// The long windows get memos, which a change of leader must end.
+func TestAgentsStandInsAndEnginesGiveTheSameBits(t *testing.T) {
+	p := &plan.Plan{SourceLabels: plan.DefaultSourceLabels()}
+	for _, input := range []string{
+		"state * 1", "name:state * 1", "shard:requests * 1", "sum_over_time(requests_total[1m])",
+		"count_over_time(requests_total[70m])", "sum_over_time(shard:requests[70m])", "count_over_time(state[70m])",
+	} {
+		p.Summaries = append(p.Summaries, &plan.Summary{
+			Kind: plan.Max, Input: input, Grouping: plan.Grouping{Without: true},
+			Grid: pane.DefaultGrid(), Partitions: 1, Tier: plan.Agent, History: length,
+		})
+	}
+	p.SetGeneration(1)
+	eachTrace(t, 4, func(t *testing.T, trace Trace, r *rand.Rand) {
+		stored := trace.stored()
+		var sources []plan.Source
+		for _, s := range batchOf(stored, 0, length) {
+			sources = append(sources, p.SourceLabels.Of(s.Labels))
+		}
+		own, err := samples.Open(t.TempDir(), p.SourceLabels, nil)
+		require.NoError(t, err)
+		defer own.Close()
+		panes, err := columns.Open(t.TempDir(), nil)
+		require.NoError(t, err)
+		defer panes.Close()
+		agent, err := evaluate.Prepare(p)
+		require.NoError(t, err)
+		standIn, err := evaluate.Prepare(p)
+		require.NoError(t, err)
+		raw, marked := memstore.New(), new(samples.Editions)
+
+		for now := minute; now <= length; now += minute {
+			batch := batchOf(stored, now-minute, now)
+			require.NoError(t, own.Add(batch))
+			if r.IntN(8) == 0 {
+				require.NoError(t, own.Sync(nil))
+			}
+			_, err = raw.Write(t.Context(), batch)
+			require.NoError(t, err)
+			marked.Touch(pane.OfAll(replica.Touched(series.Hull(batch))))
+
+			at := now - 15*second*r.Int64N(4)
+			var wants []pull.Want
+			for _, s := range p.Summaries {
+				wants = append(wants, pull.Want{Key: s.Key, Span: pane.Span{From: at, To: at}})
+			}
+			ofAgent := agent.Panes(t.Context(), own, sources, wants)
+			ofStandIn := standIn.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: marked.Current()}, sources, wants)
+			for i, s := range p.Summaries {
+				exact, err := askerOf(replica.View(raw))(t.Context(), s.Input, at, at)
+				require.NoError(t, err)
+				want := map[string]float64{}
+				for _, one := range exact {
+					want[one.Metric.String()] = one.Floats[0].F
+				}
+				require.Equal(t, want, valuesIn(t, panes, s, ofAgent[i]), "the agent's %s at %d", s.Input, at)
+				require.Equal(t, want, valuesIn(t, panes, s, ofStandIn[i]), "the stand-in's %s at %d", s.Input, at)
+			}
+		}
+	})
+}
