@@ -74,9 +74,11 @@ func (c *incidentCommand) row(ctx context.Context, client *load.Client, q fleet.
 	}
 	r.Start, r.End = r.Start+r.Step, r.End+r.Step
 	refresh, err := c.ask(ctx, client, r)
-	if r.Source = "store"; err == nil && c.Compare {
+	r.Source = "store"
+	if err == nil && c.Compare {
 		var want asked
-		if want, err = c.ask(ctx, client, r); err == nil && !want.Agrees(&refresh.Response) {
+		want, err = c.ask(ctx, client, r)
+		if err == nil && !want.Agrees(&refresh.Response) {
 			err = errors.New("the store has another answer")
 		}
 	}
@@ -96,7 +98,8 @@ func (c *incidentCommand) ask(ctx context.Context, client *load.Client, r load.R
 	r.Stats = true
 	began := time.Now()
 	status := client.Ask(ctx, []string{c.URL}, r, &body).Status
-	if a.took = time.Since(began); status != http.StatusOK {
+	a.took = time.Since(began)
+	if status != http.StatusOK {
 		return a, fmt.Errorf("HTTP %d after %.1f s: %s", status, a.took.Seconds(), body.Bytes())
 	}
 	return a, json.Unmarshal(body.Bytes(), &a.Response)

@@ -56,7 +56,8 @@ func (c *usageCommand) Run(ctx context.Context) error {
 
 func (c *usageCommand) list() (processes []rig.Process, err error) {
 	if len(c.Program) > 0 {
-		if processes, err = rig.Programs(c.Program); err != nil {
+		processes, err = rig.Programs(c.Program)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -84,7 +85,8 @@ func (c *usageCommand) merge() error {
 		if err != nil {
 			return err
 		}
-		if machines = append(machines, readings); c.From == 0 && c.For > 0 && len(readings) > 0 && readings[len(readings)-1].To.Before(to) {
+		machines = append(machines, readings)
+		if c.From == 0 && c.For > 0 && len(readings) > 0 && readings[len(readings)-1].To.Before(to) {
 			to = readings[len(readings)-1].To
 		}
 	}

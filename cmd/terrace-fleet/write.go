@@ -105,7 +105,8 @@ func (c *writeCommand) write(ctx context.Context, config fleet.WriterConfig, url
 	if _, err := saveSoFar(w, record); err != nil {
 		return err
 	}
-	if err = c.loadHistory(ctx, w); err == nil {
+	err = c.loadHistory(ctx, w)
+	if err == nil {
 		live, cancel := context.WithTimeout(ctx, c.Duration)
 		var reporter sync.WaitGroup
 		reporter.Go(func() { reportProgress(live, w, record) })

@@ -36,7 +36,8 @@ func rawCeiling() units.Base2Bytes {
 
 // setCeiling gives --max-memory its default, and checks one that was given against the summary memory.
 func setCeiling(cfg *node.Config, budget, headroom units.Base2Bytes) error {
-	if cfg.MaxMemory = cmp.Or(cfg.MaxMemory, budget+headroom); cfg.MaxMemory < budget+leastHeadroom {
+	cfg.MaxMemory = cmp.Or(cfg.MaxMemory, budget+headroom)
+	if cfg.MaxMemory < budget+leastHeadroom {
 		return fmt.Errorf("--max-memory is %v, and this node needs at least %v: its summary memory, if it has any, and %v", cfg.MaxMemory, budget+leastHeadroom, leastHeadroom)
 	}
 	return nil

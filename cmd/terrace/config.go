@@ -46,7 +46,8 @@ func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		if seen[name] {
 			return nil, fmt.Errorf("config file, line %d: %s is given twice", key.Line, name)
 		}
-		if seen[name] = true; name != flag.Name || node.ShortTag() == "!!null" {
+		seen[name] = true
+		if name != flag.Name || node.ShortTag() == "!!null" {
 			continue
 		}
 		values, err := valuesOf(node, flag)

@@ -67,7 +67,8 @@ func (f supervisorFlags) supervise(ctx context.Context, lay func() ([]*launch.Pr
 	}
 	cluster := launch.Start(program, processes, f.Stagger, os.Stderr)
 	defer cluster.Stop()
-	if err = use(cluster); ctx.Err() != nil {
+	err = use(cluster)
+	if ctx.Err() != nil {
 		progress("Stopping.")
 		return nil
 	}

@@ -36,7 +36,8 @@ func settings(command *kong.Context) (_ launch.Settings, err error) {
 	values := launch.Settings{}
 	for _, flag := range settingsOf(command) {
 		if !flag.Target.IsZero() || flag.HasDefault {
-			if values[flag.Name], err = json.Marshal(flag.Target.Interface()); err != nil {
+			values[flag.Name], err = json.Marshal(flag.Target.Interface())
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -132,7 +132,8 @@ func (c nodeCommand) Run(ctx context.Context, command *kong.Context) error {
 		return err
 	}
 	action := command.Selected().Name
-	if err = client.Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(action)}); err == nil {
+	err = client.Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(action)})
+	if err == nil {
 		fmt.Println(c.ID, map[string]string{
 			"drain": "is draining. terrace status says when it can be stopped.", "undrain": "takes work again.", "remove": "is removed.",
 		}[action])

@@ -242,7 +242,8 @@ func TestALargeFleetScrapesEvenly(t *testing.T) {
 func TestPersistentWriterRetriesARefusal(t *testing.T) {
 	var calls atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, _ = io.Copy(io.Discard, r.Body); calls.Add(1) == 1 {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if calls.Add(1) == 1 {
 			w.WriteHeader(http.StatusBadRequest)
 		}
 	}))

@@ -19,7 +19,8 @@ func (m Model) Samples(from, to int, start, end int64) (all []series.Series) {
 			host.Fill(scrape, row)
 			for i, s := range scraped {
 				sample := series.Sample{T: host.Time(scrape), F: row[s.Column]}
-				switch out[i].Labels = s.Labels; {
+				out[i].Labels = s.Labels
+				switch {
 				case scrape < s.First || scrape > s.Last+1:
 					continue
 				case scrape > s.Last:

@@ -289,7 +289,8 @@ func (w *Writer) deliver(ctx context.Context, s *sender, body []byte) error {
 			}
 			err = fmt.Errorf("%s: %s: %s", s.url, response.Status, bytes.TrimSpace(text))
 			if response.StatusCode/100 != 5 && response.StatusCode != http.StatusTooManyRequests {
-				if err = fmt.Errorf("a good write of %s was refused: %w", s.host.name, err); !w.config.Persist {
+				err = fmt.Errorf("a good write of %s was refused: %w", s.host.name, err)
+				if !w.config.Persist {
 					return err
 				}
 				w.refused.Add(1)

@@ -129,7 +129,8 @@ func (c *Cluster) keepAnnounced(write func() error, err error) {
 	for said := false; ; time.Sleep(rewritePause) {
 		var again <-chan time.Time
 		if err != nil {
-			if again = time.After(retryPause); !said {
+			again = time.After(retryPause)
+			if !said {
 				c.report("cannot write the endpoints file yet: " + err.Error())
 			}
 		}

@@ -110,7 +110,8 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		}
 		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
 		p.lay(l.Dir, address)
-		if p.flag("memory", l.Memory[role]); role == wire.Engine {
+		p.flag("memory", l.Memory[role])
+		if role == wire.Engine {
 			p.flag("disk", l.EngineDisk)
 			p.flag("alertmanager", strings.Join(l.Alertmanagers, ","))
 			p.flag("alerting-config", l.AlertingConfig)

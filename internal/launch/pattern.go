@@ -48,7 +48,8 @@ func expand(pattern string) ([]string, error) {
 func choicesOf(inner string) (choices []string, _ error) {
 	ends := numberRange.FindStringSubmatch(inner)
 	if ends == nil {
-		if choices = strings.Split(inner, ","); len(choices) < 2 {
+		choices = strings.Split(inner, ",")
+		if len(choices) < 2 {
 			return nil, fmt.Errorf("{%.40s} is neither a range like {1..20} nor a list like {a,b}", inner)
 		}
 		for i := range choices {

@@ -117,7 +117,8 @@ func (c *Cluster) runOnce(ctx context.Context, p *Process) error {
 	c.changed()
 	// The pipe ends with the process. Waiting on it takes no thread, as Wait would for each node.
 	cause := p.listen(output)
-	if err = cmd.Wait(); cause != "" {
+	err = cmd.Wait()
+	if cause != "" {
 		return errors.New(cause)
 	}
 	return err

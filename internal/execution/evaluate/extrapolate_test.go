@@ -20,7 +20,8 @@ func scraped(r *rand.Rand) (all []written.Series) {
 	for i := range 24 {
 		run, level := slices.Clone(first), float64(r.IntN(2)*r.IntN(1000))
 		for j := range run {
-			if level += float64(r.IntN(i + 1)); i%3 == 0 && r.IntN(100) == 0 {
+			level += float64(r.IntN(i + 1))
+			if i%3 == 0 && r.IntN(100) == 0 {
 				level = r.Float64()
 			}
 			run[j].F = level

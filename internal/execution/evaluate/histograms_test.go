@@ -100,7 +100,8 @@ func TestSelectorsTakeAnyNames(t *testing.T) {
 			for i := 0; i <= len(sources); i += 25 {
 				matching := 0
 				for _, selector := range selectors {
-					if require.Less(t, len(selector[0].Value), 1<<20); selector[0].Matches(nameOf(i)) {
+					require.Less(t, len(selector[0].Value), 1<<20)
+					if selector[0].Matches(nameOf(i)) {
 						matching++
 					}
 				}

@@ -207,7 +207,8 @@ type changeCount int
 
 func condenseChanges(w *window) gist {
 	w.marks = w.marks[:0]
-	if markChanges(w); w.run.V[w.lo] != w.run.V[w.hi-1] {
+	markChanges(w)
+	if w.run.V[w.lo] != w.run.V[w.hi-1] {
 		return changeCount(len(w.marks) - 1)
 	}
 	return changeCount(len(w.marks))

@@ -176,7 +176,8 @@ func TestAMemoGivesWayToEveryChange(t *testing.T) {
 			err := one("active", 2*hour+1, 1)(store)
 			for i := int64(0); i < 1000 && err == nil; i++ {
 				q, _ := store.Querier(0, 0)
-				if err = q.Close(); err == nil {
+				err = q.Close()
+				if err == nil {
 					err = one("active", now+1+i, 1)(store)
 				}
 			}

@@ -80,7 +80,8 @@ func (w *window) trend(origin int64) (slope, intercept, distance float64) {
 	// Prometheus sums products of times from the origin, and then cancels most of each sum.
 	distance = seconds(origin-m.first.t) - m.meanT
 	squares := m.tt + m.n*distance*distance
-	if slope = m.tv / m.tt; math.IsInf(slope, 0) { // of an infinite float
+	slope = m.tv / m.tt
+	if math.IsInf(slope, 0) { // of an infinite float
 		slope = math.NaN()
 	}
 	w.slack = rounding * (m.size()*math.Sqrt(m.n*squares) + math.Abs(slope)*squares) / m.tt
@@ -98,7 +99,8 @@ func (w *window) derivative() (float64, bool) {
 }
 
 func (w *window) prediction() (float64, bool) {
-	if w.nearEdge = true; w.short() {
+	w.nearEdge = true
+	if w.short() {
 		return w.decline()
 	}
 	slope, intercept, distance := w.trend(w.end + w.offset)
@@ -149,7 +151,8 @@ func (f smoothing) join(a, b smoothed) smoothed {
 		a.second = b.first
 	}
 	keep, both := 1-f.level, f.level*f.trend
-	if a.rest = a.rest.then(affine{{keep, keep, f.level * b.first}, {-both, 1 - both, both * b.first}}); b.n > 1 {
+	a.rest = a.rest.then(affine{{keep, keep, f.level * b.first}, {-both, 1 - both, both * b.first}})
+	if b.n > 1 {
 		a.rest = a.rest.then(b.rest)
 	}
 	a.n, a.size = a.n+b.n, max(a.size, b.size)

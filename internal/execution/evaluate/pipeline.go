@@ -116,7 +116,8 @@ func then(expr parser.Expr, s step) *pipeline {
 	if p == nil {
 		return nil
 	}
-	if p.steps = append(p.steps, s); !p.dropsName {
+	p.steps = append(p.steps, s)
+	if !p.dropsName {
 		p.named, p.dropsName = len(p.steps), !s.filters()
 	}
 	return p
@@ -137,7 +138,8 @@ func windowPipeline(call *parser.Call) *pipeline {
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
 			p.call.Args[i], p.selector, p.extrapolation = m, newSelector(v, m.Range.Milliseconds()), extrapolationOf(name, m.Range)
 		} else if q, ok := dialect.Unparen(arg).(*parser.SubqueryExpr); ok {
-			if m = p.over(q); m == nil {
+			m = p.over(q)
+			if m == nil {
 				return nil
 			}
 			p.call.Args[i], p.extrapolation = m, extrapolationOf(name, q.Range)
@@ -186,7 +188,8 @@ func (s step) apply(c *column) {
 				c.states[i] = isAbsent
 			}
 		case isHistogram:
-			if c.histograms[i] = s.scale(c.histograms[i]); c.histograms[i] == nil {
+			c.histograms[i] = s.scale(c.histograms[i])
+			if c.histograms[i] == nil {
 				c.states[i] = isAbsent
 			}
 		case isAbsent, isUndecided:

@@ -189,7 +189,8 @@ func (w *window) quantile() (float64, bool) {
 // medianDeviation is the median of the distances from the median.
 func (w *window) medianDeviation() (float64, bool) {
 	r, n := &w.ranks, w.count()
-	if r.follow(w); math.IsNaN(r.at(0)) {
+	r.follow(w)
+	if math.IsNaN(r.at(0)) {
 		return math.NaN(), true
 	}
 	median := interpolate(0.5, n, r.at)

@@ -48,7 +48,8 @@ const maxPatternBytes = 256 << 10
 // oneOf returns disjoint matchers that together match a label against a list of values. It changes the list.
 func oneOf(name string, values []string) []*labels.Matcher {
 	slices.Sort(values)
-	switch values = slices.Compact(values); len(values) {
+	values = slices.Compact(values)
+	switch len(values) {
 	case 0:
 		return nil
 	case 1:

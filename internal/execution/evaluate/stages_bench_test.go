@@ -62,14 +62,16 @@ func BenchmarkStages(b *testing.B) {
 		host, store := &simulatedHost{Host: model.Host(7)}, openStore(b)
 		host.row = make([]float64, host.Width)
 		for n := host.Scrape(start); host.Time(n) <= now; n++ {
-			if require.NoError(b, store.Add(host.scrape(n))); host.Time(n)%(5*minute) < host.Interval {
+			require.NoError(b, store.Add(host.scrape(n)))
+			if host.Time(n)%(5*minute) < host.Interval {
 				require.NoError(b, store.Sync(nil))
 			}
 		}
 		active, largest := map[string]int{}, ""
 		for _, s := range host.scrape(host.Scrape(now)) {
 			if name := s.Labels.Get("__name__"); strings.HasSuffix(name, "_bucket") || strings.HasSuffix(name, "_total") {
-				if active[name]++; active[name] > active[largest] {
+				active[name]++
+				if active[name] > active[largest] {
 					largest = name
 				}
 			}

@@ -122,11 +122,13 @@ func condenseMagnitude(w *window) gist { return magnitude{}.plus(w.run.V[w.lo:w.
 
 // weigh finds how far a sum of any of the floats may be from the one made from left to right.
 func weigh(w *window) {
-	if w.sumSlack = 0; !w.strict {
+	w.sumSlack = 0
+	if !w.strict {
 		return
 	}
 	m, _ := w.gist.(magnitude)
-	if m = m.plus(w.run.V[w.lo:w.hi]); m.fractions || m.total >= 1<<53 {
+	m = m.plus(w.run.V[w.lo:w.hi])
+	if m.fractions || m.total >= 1<<53 {
 		w.sumSlack = rounding * m.total
 	}
 }

@@ -39,7 +39,8 @@ func windowSeries(r *rand.Rand, n int) (all []written.Series) {
 		for pod := range n {
 			s, level := written.Series{Labels: labels.FromStrings("__name__", name, "host", "a", "pod", fmt.Sprint(pod))}, 0.0
 			for _, t := range times {
-				if level += float64(r.IntN(50)); r.IntN(4000) == 0 {
+				level += float64(r.IntN(50))
+				if r.IntN(4000) == 0 {
 					level = 0
 				}
 				sample := written.Sample{T: t, F: math.Round(1000*r.ExpFloat64()+level/100) / 100}

@@ -132,7 +132,8 @@ func TestSlidingWindowsEqualThePrometheusEngine(t *testing.T) {
 					// The oracle is slow, so it checks a few of the times.
 					some := &table.Table{Series: got.Series, Undecided: got.Undecided}
 					for i := len(got.Times) - 1; i >= 0; i -= 1 + r.IntN(len(got.Times)/4+1) {
-						if some.Times, some.Values = append(some.Times, got.Times[i]), append(some.Values, got.Values[i]); got.Histograms != nil {
+						some.Times, some.Values = append(some.Times, got.Times[i]), append(some.Values, got.Values[i])
+						if got.Histograms != nil {
 							some.Histograms = append(some.Histograms, got.Histograms[i])
 						}
 					}

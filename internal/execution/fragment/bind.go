@@ -296,7 +296,8 @@ func (b *binder) take(w Way, expr parser.Expr) (parser.Expr, *missing) {
 			return nil, miss
 		}
 		selectors[i], leaf.Sums = dialect.Leaf(len(b.leaves), expr.PositionRange()), dialect.StandsFor(expr, b.index.sources)
-		if leaf.site = expr; w.above == nil {
+		leaf.site = expr
+		if w.above == nil {
 			leaf.part, leaf.input = expr, w.Fragments[i].Input
 		}
 		b.leaves = append(b.leaves, leaf)

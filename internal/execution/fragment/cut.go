@@ -66,7 +66,8 @@ func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranki
 	}
 	all := slices.Collect(found)
 	// A fixed time soon leaves any history, so no summary is kept for its sake.
-	if timing = timing.at(all[0].Fragments[0].Input.at); timing.At.Kind == AtTime {
+	timing = timing.at(all[0].Fragments[0].Input.at)
+	if timing.At.Kind == AtTime {
 		return nil, true
 	}
 	for _, w := range all {
@@ -123,7 +124,8 @@ func screen(expr parser.Expr) error {
 		}
 		return true
 	}
-	if walk(expr); reason == nil && expr.Type() == parser.ValueTypeMatrix {
+	walk(expr)
+	if reason == nil && expr.Type() == parser.ValueTypeMatrix {
 		return errMatrix
 	}
 	return reason
@@ -220,7 +222,8 @@ func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq
 		return nil, nil
 	}
 	var err error
-	if f.Input, err = analyse(e.Expr, sources); err != nil {
+	f.Input, err = analyse(e.Expr, sources)
+	if err != nil {
 		return nil, err
 	}
 	switch e.Op {

@@ -146,7 +146,8 @@ var (
 
 // walk returns how far back expr looks.
 func (a *analysis) walk(expr parser.Expr) (int64, error) {
-	if a.nodes++; a.nodes > maxInputNodes {
+	a.nodes++
+	if a.nodes > maxInputNodes {
 		return 0, errTooLarge
 	}
 	switch e := expr.(type) {

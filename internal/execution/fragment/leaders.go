@@ -57,7 +57,8 @@ func rankingOf(expr parser.Expr) ranking {
 	if rank == nil {
 		return ranking{}
 	}
-	if r.leaders.Quantile, ok = dialect.Constant(rank); !ok || !(r.leaders.Quantile >= 0 && r.leaders.Quantile <= 1) {
+	r.leaders.Quantile, ok = dialect.Constant(rank)
+	if !ok || !(r.leaders.Quantile >= 0 && r.leaders.Quantile <= 1) {
 		return ranking{}
 	}
 	return r

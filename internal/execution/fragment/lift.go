@@ -77,7 +77,8 @@ type lift struct {
 func (l *lift) effect(expr parser.Expr) effect {
 	switch e := expr.(type) {
 	case *parser.VectorSelector, *parser.MatrixSelector:
-		if l.next++; l.added(l.next - 1) {
+		l.next++
+		if l.added(l.next - 1) {
 			return filtered
 		}
 	case *parser.ParenExpr:

@@ -61,7 +61,8 @@ func conditionOf(m *labels.Matcher) (c condition, selects bool) {
 	}
 	values := m.SetMatches()
 	slices.Sort(values)
-	switch values = slices.Compact(values); len(values) {
+	values = slices.Compact(values)
+	switch len(values) {
 	case 0:
 	case 1:
 		c.op, c.value = same, values[0]

@@ -196,7 +196,8 @@ func read(leaf Leaf, data []promql.Series, at int64) (promql.Vector, bool) {
 		if s.Kind == plan.Series {
 			kept = sample.Metric
 		}
-		if ranks[kept.String()]++; !matches(leaf.Matchers, kept) || s.K > 0 && ranks[kept.String()] > s.K {
+		ranks[kept.String()]++
+		if !matches(leaf.Matchers, kept) || s.K > 0 && ranks[kept.String()] > s.K {
 			continue
 		}
 		if s.Kind == plan.Count {

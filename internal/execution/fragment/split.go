@@ -236,7 +236,8 @@ func (s *splitter) leaf(need *Fragment, timing Timing, asked Steps) (Leaf, *miss
 	}
 	first := times.Start - need.Offset
 	made.Shift = made.Grid.Next(first-1) - first
-	if made.Reach = need.Input.Reach + made.Shift; need.Kind.AcrossTime() {
+	made.Reach = need.Input.Reach + made.Shift
+	if need.Kind.AcrossTime() {
 		made.Reach += step
 	}
 	name := fmt.Sprint(Name(made), timing, need.Offset, need.Window)

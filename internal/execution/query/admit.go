@@ -87,7 +87,8 @@ func (r *request) probe(ctx context.Context, q *question) (c cost, err error) {
 	scale := 0.0
 	for i, s := range q.plan.Summaries {
 		small := *s
-		if small.Leaders = (plan.Leaders{}); sendsEach(s) {
+		small.Leaders = (plan.Leaders{})
+		if sendsEach(s) {
 			small.Kind, small.Exact, small.Grouping = plan.Count, false, plan.Grouping{}
 		}
 		if s.Kind.AcrossTime() {
@@ -116,7 +117,8 @@ func (r *request) probe(ctx context.Context, q *question) (c cost, err error) {
 		if s.Kind.AcrossTime() {
 			width *= float64(s.Grid[0]) / dialect.UsualInterval
 		}
-		if c.widest = max(c.widest, width); !s.Leaders.Only() {
+		c.widest = max(c.widest, width)
+		if !s.Leaders.Only() {
 			c.values += width * float64(q.count(i, q.needs[i]))
 		}
 	}

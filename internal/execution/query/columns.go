@@ -49,7 +49,8 @@ func Plain(v parser.Value) parser.Value {
 	}
 	vector := make(promql.Vector, len(matrix))
 	for i, s := range matrix {
-		if vector[i].Metric = s.Metric; len(s.Floats) > 0 {
+		vector[i].Metric = s.Metric
+		if len(s.Floats) > 0 {
 			vector[i].T, vector[i].F = s.Floats[0].T, s.Floats[0].F
 		} else {
 			vector[i].T, vector[i].H = s.Histograms[0].T, s.Histograms[0].H

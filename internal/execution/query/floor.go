@@ -151,7 +151,8 @@ func withServed(served []servedTime, s servedTime) []servedTime {
 	if i < 0 {
 		return slices.Concat(served[max(0, len(served)+1-timesKept):], []servedTime{s})
 	}
-	if s.at = max(s.at, served[i].at); s.from == FromSummary {
+	s.at = max(s.at, served[i].at)
+	if s.from == FromSummary {
 		s.from = served[i].from
 	}
 	return slices.Concat(served[:i], served[i+1:], []servedTime{s})
@@ -173,7 +174,8 @@ func (r *request) belowFloor(t int64) unserved {
 	// The wait is for a pane that is near. While summaries are further behind, it would only delay every answer.
 	next := t
 	for range 2 {
-		if next = r.boundaryAfter(next); next >= r.floor {
+		next = r.boundaryAfter(next)
+		if next >= r.floor {
 			return unserved{reason: why, soon: next <= r.asked.last() && (r.mayAwait(next) || r.isTorn(next) && r.awaitsRound())}
 		}
 	}

@@ -68,7 +68,8 @@ func ParseSelectors(ctx context.Context, texts []string) ([][]*labels.Matcher, e
 	}
 	tokens := 0
 	for _, text := range texts {
-		if tokens += dialect.Tokens(text); tokens > dialect.MaxTokens {
+		tokens += dialect.Tokens(text)
+		if tokens > dialect.MaxTokens {
 			return nil, errTooManyTokens
 		}
 	}

@@ -94,7 +94,8 @@ func TestOnlyAnswersOfOverAHundredThousandPointsAreRounded(t *testing.T) {
 				return v
 			}
 			e, req := New(w, nil, Limits{}, nil), lastSteps(rates, c.steps)
-			if req.Limited = c.limited; c.target > 0 {
+			req.Limited = c.limited
+			if c.target > 0 {
 				bound, err := e.generationOf(w.plan).bind(rates, steps{req.Start, req.End, req.Step}, wideEnd)
 				require.NoError(t, err)
 				bound.Target = c.target

@@ -62,7 +62,8 @@ func (v blipView) Read(_ context.Context, _ plan.Read, times []int64) (*table.Ta
 			if !v.held[v.summary].Has(end) {
 				panic("a pane that is not held was read")
 			}
-			if t.Values[j] = append(t.Values[j], table.Absent()); at > end-v.summary.Grid[0] && at <= end {
+			t.Values[j] = append(t.Values[j], table.Absent())
+			if at > end-v.summary.Grid[0] && at <= end {
 				t.Values[j][i] = 1
 			}
 		}

@@ -154,7 +154,8 @@ func (r *request) gather(ctx context.Context, q *question) error {
 	}
 	if earlier := r.earlier(q); earlier != nil {
 		var err error
-		if missing, err = r.refresh(ctx, q, earlier, share); err != nil {
+		missing, err = r.refresh(ctx, q, earlier, share)
+		if err != nil {
 			return err
 		}
 	} else if err := r.admit(ctx, q); err != nil {
@@ -268,7 +269,8 @@ func (r *request) askInTurn(ctx context.Context, p *plan.Plan, wants []pull.Want
 	defer leave(nil)
 	stop := r.stalls.notify(leave)
 	turn, err := r.reader.wait(waiting, r.Scheduler.Calls, "the agents", work)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		// The cause is flattened, so that a refusal here is not the request's. The store has a queue of its own.
 		return nil, pull.Stats{}, errors.New(cmp.Or(context.Cause(waiting), err).Error())
 	}

@@ -37,7 +37,8 @@ func (r *request) inSlices(ctx context.Context, fromRaw []bool, reason string, w
 			} else if err != nil {
 				return err
 			}
-			if points += part.TotalSamples(); points > r.limits.Points {
+			points += part.TotalSamples()
+			if points > r.limits.Points {
 				return promql.ErrTooManySamples("query execution")
 			}
 			if err := kept.Grow(answerPointBytes * int64(part.TotalSamples())); err != nil {

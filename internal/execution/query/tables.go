@@ -169,7 +169,8 @@ func matrixOf(value parser.Value) promql.Matrix {
 	case promql.Vector:
 		matrix := make(promql.Matrix, len(v))
 		for i, s := range v {
-			if matrix[i].Metric = s.Metric; s.H == nil {
+			matrix[i].Metric = s.Metric
+			if s.H == nil {
 				matrix[i].Floats = []promql.FPoint{{T: s.T, F: s.F}}
 			} else {
 				matrix[i].Histograms = []promql.HPoint{{T: s.T, H: s.H}}

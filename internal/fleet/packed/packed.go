@@ -40,10 +40,12 @@ func Read[T any](path, what string, version int) (*T, error) {
 		return nil, err
 	}
 	found, value := 0, new(T)
-	if data, err = decoding.UnmarshalFirst(data, &found); err != nil || found != version {
+	data, err = decoding.UnmarshalFirst(data, &found)
+	if err != nil || found != version {
 		return nil, fmt.Errorf("%s is not %s of version %d: read it with the build that wrote it", path, what, version)
 	}
-	if data, err = decompressor.DecodeAll(data, nil); err == nil {
+	data, err = decompressor.DecodeAll(data, nil)
+	if err == nil {
 		err = decoding.Unmarshal(data, value)
 	}
 	if err != nil {

@@ -127,7 +127,8 @@ const MaxTokens = 10_000
 func Tokens(text string) (n int) {
 	lexer, item := parser.Lex(text), parser.Item{}
 	for ; n <= MaxTokens; n++ {
-		if lexer.NextItem(&item); item.Typ == parser.EOF || item.Typ == parser.ERROR {
+		lexer.NextItem(&item)
+		if item.Typ == parser.EOF || item.Typ == parser.ERROR {
 			break
 		}
 	}

@@ -160,7 +160,8 @@ func (e *Estimate) call(n *parser.Call, span, step int64, steps float64) footpri
 	case name == "scalar" || strings.HasPrefix(name, "absent"):
 		out = Shape{Series: 1}
 	case strings.HasPrefix(name, "histogram_"):
-		if out.Histograms = false; e.Met[n] != nil {
+		out.Histograms = false
+		if e.Met[n] != nil {
 			out.Series = e.Met[n].Series
 		} else if name == "histogram_quantiles" {
 			out.Series *= float64(len(n.Args) - 2)

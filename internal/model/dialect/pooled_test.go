@@ -51,7 +51,8 @@ func TestPartitionAgreesWithSorting(t *testing.T) {
 	for range 2000 {
 		values := make([]float64, 1+random.IntN(300))
 		for i := range values {
-			if values[i] = float64(random.IntN(40)); values[i] == 0 {
+			values[i] = float64(random.IntN(40))
+			if values[i] == 0 {
 				values[i] = math.NaN()
 			}
 		}

@@ -18,7 +18,8 @@ func WithOperands(expr parser.Expr, replace func(parser.Expr) parser.Expr) parse
 	switch e := expr.(type) {
 	case *parser.AggregateExpr:
 		out := *e
-		if out.Grouping = slices.Clone(e.Grouping); e.Param != nil { // the engine sorts the grouping in place
+		out.Grouping = slices.Clone(e.Grouping)
+		if e.Param != nil { // the engine sorts the grouping in place
 			out.Param = replace(e.Param)
 		}
 		out.Expr = replace(e.Expr)

@@ -21,7 +21,8 @@ func TestAnEmptySideIsToldFromPadding(t *testing.T) {
 		require.NoError(t, Admit(h))
 		var recoded chunkenc.Chunk
 		recoded, _, appender, err = appender.AppendFloatHistogram(nil, 0, int64(i), h, false)
-		if require.NoError(t, err); recoded != nil {
+		require.NoError(t, err)
+		if recoded != nil {
 			chunk = recoded
 		}
 	}

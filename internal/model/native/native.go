@@ -74,7 +74,8 @@ func normalize(h *histogram.FloatHistogram, written func(side) bool) error {
 	for _, side := range sides(h) {
 		if !side.isNormal() {
 			keep := SidesMatter(h) && written(side)
-			if side.compact(); keep && len(*side.buckets) == 0 {
+			side.compact()
+			if keep && len(*side.buckets) == 0 {
 				side.mark(h)
 			}
 		}
@@ -116,7 +117,8 @@ func (s side) inUse(yield func(index int64, count float64) bool) {
 // extent returns the indexes of the first bucket and of the last.
 func (s side) extent() (first, last int64) {
 	for i, span := range *s.spans {
-		if last += int64(span.Offset) + int64(span.Length); i == 0 {
+		last += int64(span.Offset) + int64(span.Length)
+		if i == 0 {
 			first = int64(span.Offset)
 		}
 	}

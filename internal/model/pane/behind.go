@@ -38,7 +38,8 @@ func Through(all []Progress, t int64) (behind []Progress) {
 				lags = append(lags, lag)
 			}
 		}
-		if p.Lags = lags; len(lags) > 0 {
+		p.Lags = lags
+		if len(lags) > 0 {
 			behind = append(behind, p)
 		}
 	}
@@ -119,7 +120,8 @@ func (v LabelValues) Union(other LabelValues) LabelValues {
 	for _, side := range []LabelValues{v, other} {
 		for name := range side.Values {
 			a, b := of(v, name), of(other, name)
-			if both.Values[name] = nil; len(a) > 0 && len(b) > 0 {
+			both.Values[name] = nil
+			if len(a) > 0 && len(b) > 0 {
 				both.Values[name] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 			}
 		}

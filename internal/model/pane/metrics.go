@@ -40,7 +40,8 @@ const MostMetrics = 256
 func (m Metrics) Union(o Metrics) Metrics {
 	both := slices.Concat(m, o)
 	slices.Sort(both)
-	if both = slices.Compact(both); len(m) == 0 || len(o) == 0 || len(both) > MostMetrics {
+	both = slices.Compact(both)
+	if len(m) == 0 || len(o) == 0 || len(both) > MostMetrics {
 		return nil
 	}
 	return both

@@ -40,7 +40,8 @@ func (s *Summary) Partition(n int) *Summary {
 	part := *s
 	part.Key.Partition = n
 	if s.heldInPartitions() {
-		if part.Placement = nil; n <= len(s.Placement) {
+		part.Placement = nil
+		if n <= len(s.Placement) {
 			part.Engines = s.Placement[n-1]
 		}
 		part.Reserved = map[Tier]Reservation{Agent: s.Reserved[Agent], Aggregator: s.Reserved[Aggregator], Engine: s.Reserved[Engine].share(s.Partitions)}
@@ -105,7 +106,8 @@ func (r Read) Partitions() []*Summary {
 			numbers = append(numbers, s.bucket(xxhash.Sum64String(value)))
 		}
 		slices.Sort(numbers)
-		if numbers = slices.Compact(numbers); len(numbers) > 0 && (fewest == nil || len(numbers) < len(fewest)) {
+		numbers = slices.Compact(numbers)
+		if len(numbers) > 0 && (fewest == nil || len(numbers) < len(fewest)) {
 			fewest = numbers
 		}
 	}

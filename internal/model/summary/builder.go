@@ -39,7 +39,8 @@ func NewBuilder(s *plan.Summary, times []int64) *Builder {
 	}
 	if s.Kind == plan.Increase {
 		var ok bool
-		if b.scanner, ok = newRiseScanner(s.Grid, s.Reach); !ok {
+		b.scanner, ok = newRiseScanner(s.Grid, s.Reach)
+		if !ok {
 			b.fail(invalid("increase of %s has a reach of %d ms, and needs %d", s.Input, s.Reach, IncreaseReach(s.Grid)))
 		}
 	}

@@ -159,7 +159,8 @@ type decoder struct {
 
 func (b *Block) read(data []byte, patch *patcher) error {
 	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch}
-	if r.version = r.Uint(); r.version < oldestVersion || r.version > blockVersion {
+	r.version = r.Uint()
+	if r.version < oldestVersion || r.version > blockVersion {
 		return invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", r.version, oldestVersion, blockVersion)
 	}
 	out := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
@@ -199,7 +200,8 @@ func (b *keyListBuilder) read(r *varint.Reader) {
 	for range r.Count() {
 		start := len(b.data)
 		b.data = append(b.data, b.data[last:][:r.UpTo(min(start-last, maxShared))]...)
-		if b.data = append(b.data, r.Bytes()...); r.Bad || len(b.data) > math.MaxInt32 || !validKey(b.data[start:]) {
+		b.data = append(b.data, r.Bytes()...)
+		if r.Bad || len(b.data) > math.MaxInt32 || !validKey(b.data[start:]) {
 			r.Fail()
 			return
 		}
@@ -215,7 +217,8 @@ func (r *decoder) pane(t int64) Pane {
 	}
 	p := Pane{terms: readTerms(&r.Reader, flags)}
 	if flags&holesFlag != 0 {
-		if p.holes = Holes(r.Bytes()); !p.holes.Valid() {
+		p.holes = Holes(r.Bytes())
+		if !p.holes.Valid() {
 			r.Fail()
 			return Pane{}
 		}
@@ -246,7 +249,8 @@ func (r *decoder) pane(t int64) Pane {
 	}
 	p.cells = append([]byte(nil), cells...)
 	// A patch could repeat, without its check, the cell that made an earlier pane undecided.
-	if r.reference, r.spoiled = p, r.spoiled || !decided; !decided || r.spoiled && r.patch != nil {
+	r.reference, r.spoiled = p, r.spoiled || !decided
+	if !decided || r.spoiled && r.patch != nil {
 		return Pane{undecided: true}
 	}
 	return p
@@ -261,7 +265,8 @@ func (r *decoder) checkCells(cells []byte) (valid, decided bool) {
 		if payload := c.Bytes(); len(payload) > 0 || r.patch == nil {
 			valid, usable = r.checkCell(payload)
 		}
-		if decided = decided && usable; c.Bad || !valid {
+		decided = decided && usable
+		if c.Bad || !valid {
 			return false, false
 		}
 	}
@@ -278,7 +283,8 @@ func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
 		return checkHistogram(payload, &r.histogram)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}
-		if readNumber(&r); len(r.Rest) > 0 { // Leaders may have bounds.
+		readNumber(&r)
+		if len(r.Rest) > 0 { // Leaders may have bounds.
 			readNumber(&r)
 			readNumber(&r)
 		}

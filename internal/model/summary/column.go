@@ -124,7 +124,8 @@ type slab struct {
 }
 
 func (s *slab) take(n int) []float64 {
-	if s.columns--; n == 0 {
+	s.columns--
+	if n == 0 {
 		return nil
 	}
 	if n > len(s.free) {

@@ -182,7 +182,8 @@ func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 		arrays = keys * float64(unsafe.Sizeof(rises{}))
 	case plan.Quantile, plan.Pooled:
 		n, header := sh.values(s, slices.Min(s.Grid)), float64(unsafe.Sizeof(sketch{}))
-		if arrays = keys*2*header + 8*n; folds(s, tier) {
+		arrays = keys*2*header + 8*n
+		if folds(s, tier) {
 			arrays = keys*header + sh.bins(s, n)*float64(unsafe.Sizeof(bin{}))
 		}
 	default:

@@ -17,7 +17,8 @@ func TestWireBytesAreThoseOfTheMergeBenchmark(t *testing.T) {
 func TestCensusSamplesTheSameGroupsEverywhere(t *testing.T) {
 	var a, b Census
 	for hash := range uint64(1000) {
-		if a = append(a, GroupCount{hash, 1}); hash%2 == 0 {
+		a = append(a, GroupCount{hash, 1})
+		if hash%2 == 0 {
 			b = append(b, GroupCount{hash, 5})
 		}
 	}

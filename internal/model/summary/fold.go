@@ -170,7 +170,8 @@ func (f *fold) block() (*Block, error) {
 	}
 	panes, used := make([]Pane, len(f.panes)), make([]bool, len(f.keys))
 	for i, a := range f.panes {
-		if panes[i].undecided = a == nil; a == nil || f.totals != nil {
+		panes[i].undecided = a == nil
+		if a == nil || f.totals != nil {
 			continue
 		}
 		panes[i] = a.pane()

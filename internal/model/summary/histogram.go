@@ -42,7 +42,8 @@ func readHistogram(r *varint.Reader, h *histogram.FloatHistogram) native.Merges 
 	h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum = readNumber(r), readNumber(r), readNumber(r), readNumber(r)
 	h.PositiveSpans, h.NegativeSpans = readSpans(r, h.PositiveSpans), readSpans(r, h.NegativeSpans)
 	h.PositiveBuckets, h.NegativeBuckets = readNumbers(r, h.PositiveBuckets), readNumbers(r, h.NegativeBuckets)
-	if h.CustomValues = readNumbers(r, h.CustomValues); len(h.CustomValues) == 0 {
+	h.CustomValues = readNumbers(r, h.CustomValues)
+	if len(h.CustomValues) == 0 {
 		h.CustomValues = nil // Validate tells the two apart
 	}
 	return native.Merges(first >> hintBits)
@@ -66,7 +67,8 @@ func readNumbers(r *varint.Reader, list []float64) []float64 {
 		for ; i < n && len(rest) > 8 && rest[0] == floatTag; i++ {
 			list[i], rest = math.Float64frombits(binary.LittleEndian.Uint64(rest[1:])), rest[9:]
 		}
-		if r.Rest = rest; i < n {
+		r.Rest = rest
+		if i < n {
 			list[i] = readNumber(r)
 			i++
 		}
@@ -100,7 +102,8 @@ func hasLayout(h *histogram.FloatHistogram) bool {
 
 func spansFit(spans []histogram.Span, buckets int) bool {
 	for i, span := range spans {
-		if buckets -= int(span.Length); span.Length == 0 || i > 0 && span.Offset < 0 {
+		buckets -= int(span.Length)
+		if span.Length == 0 || i > 0 && span.Offset < 0 {
 			return false
 		}
 	}

@@ -63,14 +63,16 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 		return false
 	}
 	term := h.Sum
-	if t.merges |= merges; t.begun && (widens || h.Schema != t.schema || !histogram.CustomBucketBoundsMatch(h.CustomValues, t.bounds)) {
+	t.merges |= merges
+	if t.begun && (widens || h.Schema != t.schema || !histogram.CustomBucketBoundsMatch(h.CustomValues, t.bounds)) {
 		// Prometheus brings the two to one layout, and the total begins again from their sum.
 		sum := a.resultOf(t).Copy()
 		_, _, merged, err := sum.Add(h)
 		if err != nil {
 			return false
 		}
-		if merges = t.merges; merged {
+		merges = t.merges
+		if merged {
 			merges |= native.InAggregation
 		}
 		t.reset()

@@ -47,7 +47,8 @@ func TestHistogramsAddUpAsInPrometheus(t *testing.T) {
 		for range 1 + rng.IntN(5) {
 			h := randomHistogram(rng, custom, layouts)
 			require.NoError(t, h.Validate())
-			if require.True(t, adder.add(&got, h, 0)); want == nil {
+			require.True(t, adder.add(&got, h, 0))
+			if want == nil {
 				want = h.Copy()
 				continue
 			}

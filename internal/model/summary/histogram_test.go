@@ -29,7 +29,8 @@ func TestVersion1BlocksOpen(t *testing.T) {
 
 		var got Block
 		require.NoError(t, got.UnmarshalBinary(data), name)
-		if require.Equal(t, c.undecided, got.Pane(0).Undecided(), name); !c.undecided {
+		require.Equal(t, c.undecided, got.Pane(0).Undecided(), name)
+		if !c.undecided {
 			require.Equal(t, sent.cells, got.Pane(0).cells)
 		}
 		require.Equal(t, []float64{7}, got.Pane(1).values, name)

@@ -53,7 +53,8 @@ func HolesOf(holes ...Hole) Holes {
 	}
 	var out []byte
 	for _, h := range kept {
-		if out = append(out, 0); h.Crowded {
+		out = append(out, 0)
+		if h.Crowded {
 			out[len(out)-1] = 1
 		}
 		out = append(binary.AppendUvarint(out, uint64(len(h.Labels))), h.Labels...)
@@ -127,7 +128,8 @@ func Hide(t *table.Table, r plan.Read, holed iter.Seq2[int64, Holes]) *table.Tab
 func (hs Holes) cover(key GroupKey) (Hole, bool) {
 	for h := range hs.All() {
 		all := true
-		if h.Labels.each(func(name, value string) { all = all && key.value(name) == value }); all {
+		h.Labels.each(func(name, value string) { all = all && key.value(name) == value })
+		if all {
 			return h, true
 		}
 	}

@@ -175,7 +175,8 @@ func (c *rises) addPayload(payload []byte, follows bool) {
 		i := bits.TrailingZeros64(set)
 		if i >= largest {
 			v := readCeiling(payload[at:])
-			if at += ceilingBytes; i != largest {
+			at += ceilingBytes
+			if i != largest {
 				c.term[i] += v
 			} else if v > c.term[i] {
 				c.term[i] = v

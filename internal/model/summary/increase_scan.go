@@ -74,7 +74,8 @@ func (s *riseScanner) peak(t int64) (peak float64, ok bool) {
 	for old < len(s.peaks) && s.ts[s.peaks[old]] <= t-s.memory {
 		old++
 	}
-	if s.peaks = slices.Delete(s.peaks, 0, old); len(s.peaks) == 0 {
+	s.peaks = slices.Delete(s.peaks, 0, old)
+	if len(s.peaks) == 0 {
 		return 0, false
 	}
 	return s.rise(s.peaks[0])

@@ -80,7 +80,8 @@ func lead(s *plan.Summary, times []int64, offering func(i int, offer func(leader
 				contests[n].offer(l)
 			}
 		})
-		if out[i].undecided = !decided; !decided {
+		out[i].undecided = !decided
+		if !decided {
 			continue
 		}
 		if s.Leaders.By == plan.ByValue { // The other measures are no sums.
@@ -99,10 +100,12 @@ func lead(s *plan.Summary, times []int64, offering func(i int, offer func(leader
 				continue
 			}
 			n, known := index[l.key]
-			if taken[l.key] = true; !known {
+			taken[l.key] = true
+			if !known {
 				n, index[l.key], keys = len(keys), len(keys), append(keys, l.key)
 			}
-			if payload = appendNumber(payload[:0], l.value); s.Leaders.By == plan.BySketch {
+			payload = appendNumber(payload[:0], l.value)
+			if s.Leaders.By == plan.BySketch {
 				payload = appendNumber(appendNumber(payload, l.low), l.high)
 			}
 			out[i].cells = appendCell(out[i].cells, n, payload)
@@ -168,7 +171,8 @@ func (c *contest) offer(l leader) {
 	if c.full && (c.score(l) < dialect.Below(c.score(c.kept[c.k-1])) || c.compare(l, c.kept[c.k-1]) > 0) {
 		return
 	}
-	if c.kept = append(c.kept, l); len(c.kept) == 2*c.k {
+	c.kept = append(c.kept, l)
+	if len(c.kept) == 2*c.k {
 		c.kept, c.full = c.winners(), true
 	}
 }

@@ -43,7 +43,8 @@ func (m *Merger) Add(b *Block) error {
 			continue
 		}
 		if to == nil {
-			if to = m.mapping(b.keys); m.err != nil {
+			to = m.mapping(b.keys)
+			if m.err != nil {
 				break
 			}
 		}
@@ -52,18 +53,21 @@ func (m *Merger) Add(b *Block) error {
 			m.addHoles(i, p.holes)
 		}
 		if m.totals != nil && len(p.values) > 0 {
-			if m.at, m.columns, p.values = append(m.at, i), append(m.columns, p.values), nil; len(p.cells) == 0 {
+			m.at, m.columns, p.values = append(m.at, i), append(m.columns, p.values), nil
+			if len(p.cells) == 0 {
 				m.totals.terms[i] = m.totals.terms[i].Join(p.terms)
 				continue
 			}
 		}
-		if a.resize(len(m.keys)); p.undecided || !a.merge(p, Mapping{To: to}) {
+		a.resize(len(m.keys))
+		if p.undecided || !a.merge(p, Mapping{To: to}) {
 			m.panes[i] = nil
 		}
 		if m.bytes > m.limit {
 			// Shedding numbers the keys anew, so what waits to be added goes in first.
 			m.flush(to)
-			if to = nil; !m.checkBytes() {
+			to = nil
+			if !m.checkBytes() {
 				break
 			}
 		}

@@ -106,7 +106,8 @@ func (p *Page) CopyTo(s *Sheet, to []int, rows []int32) {
 		}
 		for rest := from.cells; len(rest) > 0; {
 			key, payload, next := nextCell(rest)
-			if rest = next; rows[key] >= 0 {
+			rest = next
+			if rows[key] >= 0 {
 				cells = appendCell(cells, int(rows[key]), payload)
 			}
 		}

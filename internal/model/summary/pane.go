@@ -52,7 +52,8 @@ func (p Pane) Present() iter.Seq[int] {
 		}
 		for rest := p.cells; len(rest) > 0; {
 			var i int
-			if i, _, rest = nextCell(rest); !yield(i) {
+			i, _, rest = nextCell(rest)
+			if !yield(i) {
 				return
 			}
 		}
@@ -84,7 +85,8 @@ func Join(parts []Pane, to [][]int32) Pane {
 		}
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
-			if rest = next; to[p][i] >= 0 {
+			rest = next
+			if to[p][i] >= 0 {
 				size += uvarintLen(int(to[p][i])) + uvarintLen(len(payload)) + len(payload)
 			}
 		}
@@ -96,7 +98,8 @@ func Join(parts []Pane, to [][]int32) Pane {
 		scatter(out.values, part.values, to[p])
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
-			if rest = next; to[p][i] >= 0 {
+			rest = next
+			if to[p][i] >= 0 {
 				out.cells = appendCell(out.cells, int(to[p][i]), payload)
 			}
 		}

@@ -104,7 +104,8 @@ func (p *partials) merge(s *plan.Summary, series int, plane func(*table.Table) [
 				}
 			}
 		}
-		if p.panes[at] = (Pane{undecided: true}); decided {
+		p.panes[at] = (Pane{undecided: true})
+		if decided {
 			p.panes[at] = a.pane()
 		}
 	}
@@ -130,7 +131,8 @@ func (rd *reading) sketches() {
 	inBatches(len(times), len(times)*batchWork/16, func(from, to int) {
 		for i := from; i < to; i++ {
 			a, needs := rd.newSketches(len(rd.out.Series)), Needs(rd.Read, times[i])
-			if rd.undecided[i] = rd.source.Undecided(needs) || !rd.Summary.Grid.Has(times[i]-rd.Window); rd.undecided[i] {
+			rd.undecided[i] = rd.source.Undecided(needs) || !rd.Summary.Grid.Has(times[i]-rd.Window)
+			if rd.undecided[i] {
 				continue
 			}
 			if rd.Summary.Kind == plan.Pooled {

@@ -105,7 +105,8 @@ func assemble(s *plan.Summary, pulled [][]*Block) (blocks []*Block, _ error) {
 	var panes [][]part
 	for n, unit := range units {
 		var err error
-		if blocks, err = inOrder(unit, pulled[n]); err != nil {
+		blocks, err = inOrder(unit, pulled[n])
+		if err != nil {
 			return nil, err
 		}
 		if len(units) == 1 {
@@ -114,7 +115,8 @@ func assemble(s *plan.Summary, pulled [][]*Block) (blocks []*Block, _ error) {
 		var own []int64
 		for _, b := range blocks {
 			for i, t := range b.Times {
-				if own = append(own, t); len(own) > len(panes) {
+				own = append(own, t)
+				if len(own) > len(panes) {
 					panes = append(panes, nil)
 				}
 				panes[len(own)-1] = append(panes[len(own)-1], part{b, b.panes[i]})

@@ -67,7 +67,8 @@ func (k Known) Digest() (digest uint64) {
 // Bytes returns the memory that k holds.
 func (k Known) Bytes() (n int64) {
 	for i, p := range k.panes {
-		if n += int64(unsafe.Sizeof(p)) + p.pane.Bytes(); i == 0 || p.keys != k.panes[i-1].keys {
+		n += int64(unsafe.Sizeof(p)) + p.pane.Bytes()
+		if i == 0 || p.keys != k.panes[i-1].keys {
 			n += int64(p.keys.bytes())
 		}
 	}
@@ -118,7 +119,8 @@ func (p *patcher) placesOf(keys keyList) []int32 {
 		for at < p.keys.n && p.keys.at(at) < key {
 			at++
 		}
-		if places[i] = -1; at < p.keys.n && p.keys.at(at) == key {
+		places[i] = -1
+		if at < p.keys.n && p.keys.at(at) == key {
 			places[i], at = int32(at), at+1
 		}
 	}
@@ -132,7 +134,8 @@ func (p *patcher) placesOf(keys keyList) []int32 {
 // appendKeys appends 0 for the base's keys. Otherwise it appends their number plus one, and then edits until
 // there are that many: keys to add, and how many of the base's to skip and to copy.
 func (p *patcher) appendKeys(out []byte, keys keyList) []byte {
-	if p.keys = keys; keys == p.baseKeys() {
+	p.keys = keys
+	if keys == p.baseKeys() {
 		return append(out, 0)
 	}
 	out = binary.AppendUvarint(out, uint64(keys.n+1))
@@ -142,7 +145,8 @@ func (p *patcher) appendKeys(out []byte, keys keyList) []byte {
 		for skipped < len(places) && places[skipped] < 0 {
 			skipped++
 		}
-		if places = places[skipped:]; len(places) > 0 {
+		places = places[skipped:]
+		if len(places) > 0 {
 			upTo = int(places[0])
 		}
 		for copied < len(places) && int(places[copied]) == upTo+copied {
@@ -157,7 +161,8 @@ func (p *patcher) appendKeys(out []byte, keys keyList) []byte {
 func (p *patcher) readKeys(r *varint.Reader) keyList {
 	base := p.baseKeys()
 	n := r.UpTo(base.n+len(r.Rest)+1) - 1
-	if p.keys = base; n < 0 {
+	p.keys = base
+	if n < 0 {
 		return base
 	}
 	keys := newKeyListBuilder()
@@ -178,7 +183,8 @@ func (p *patcher) readKeys(r *varint.Reader) keyList {
 func (p *patcher) reference(t int64, before Pane) Pane {
 	at, found := p.search(t)
 	if !found {
-		if at--; at < 0 || !before.Empty() {
+		at--
+		if at < 0 || !before.Empty() {
 			return before
 		}
 	}
@@ -233,7 +239,8 @@ func (p *patcher) restore(r *varint.Reader, cells []byte, reference Pane) []byte
 	p.cells = p.cells[:0]
 	for key, payload := range (&Mapping{Identity: true}).cells(cells) {
 		if len(payload) == 0 {
-			if payload, known[key] = known[key], nil; payload == nil {
+			payload, known[key] = known[key], nil
+			if payload == nil {
 				r.Fail()
 				return nil
 			}

@@ -66,7 +66,8 @@ func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*t
 	}
 	var undecided []pane.Span
 	for i, t := range times {
-		if rd.out.Merges |= rd.merges[i]; rd.undecided[i] {
+		rd.out.Merges |= rd.merges[i]
+		if rd.undecided[i] {
 			undecided = append(undecided, r.Summary.Grid.Snap(pane.Span{From: t, To: t}))
 		}
 	}
@@ -171,16 +172,19 @@ func (rd *reading) columns(from, to int) {
 				regroup = newAccumulator(rd.Summary, plan.Engine, &meter{})
 			}
 			regroup.reset()
-			if regroup.resize(n); regroup.merge(p, m) {
+			regroup.resize(n)
+			if regroup.merge(p, m) {
 				p, m = regroup.pane(), Mapping{Identity: true}
 			} else {
 				p = Pane{undecided: true}
 			}
 		}
-		if rd.undecided[i] = p.undecided; p.undecided {
+		rd.undecided[i] = p.undecided
+		if p.undecided {
 			continue
 		}
-		if rd.out.Values[i], rd.out.Terms[i] = p.values, p.terms; !m.Identity {
+		rd.out.Values[i], rd.out.Terms[i] = p.values, p.terms
+		if !m.Identity {
 			column := absentColumn(n)
 			for group, v := range m.values(p.values) {
 				column[group] = v
@@ -223,12 +227,14 @@ func (rd *reading) ranked() error {
 		if err := rd.checkBytes(bytes); err != nil {
 			return err
 		}
-		if rd.out.Values[i] = absentColumn(len(position)); bounded {
+		rd.out.Values[i] = absentColumn(len(position))
+		if bounded {
 			rd.out.Low[i], rd.out.High[i] = absentColumn(len(position)), absentColumn(len(position))
 		}
 		for series, payload := range m.cells(p.cells) {
 			e, row := readEstimate(payload), position[series]
-			if rd.out.Values[i][row] = e.value; bounded {
+			rd.out.Values[i][row] = e.value
+			if bounded {
 				rd.out.Low[i][row], rd.out.High[i][row] = e.low, e.high
 			}
 		}

@@ -108,7 +108,8 @@ func (rd *reading) fromCells() error {
 		var scratch []float64
 		for i := from; i < to; i++ {
 			needs := Needs(rd.Read, rd.out.Times[i])
-			if rd.undecided[i] = rd.source.Undecided(needs); rd.undecided[i] {
+			rd.undecided[i] = rd.source.Undecided(needs)
+			if rd.undecided[i] {
 				continue
 			}
 			rd.source.Merge(needs.From-1, needs.To, func(p Pane, m Mapping) {
@@ -118,7 +119,8 @@ func (rd *reading) fromCells() error {
 			})
 			rd.out.Values[i] = absentColumn(n)
 			for series, cells := range payloads {
-				if payloads[series] = cells[:0]; len(cells) > 0 {
+				payloads[series] = cells[:0]
+				if len(cells) > 0 {
 					rd.out.Values[i][series] = rd.valueOf(cells, &scratch)
 				}
 			}
@@ -136,7 +138,8 @@ func (rd *reading) valueOf(cells [][]byte, scratch *[]float64) float64 {
 				values = append(values, readNumber(&r))
 			}
 		}
-		if *scratch = values; len(values) == 0 {
+		*scratch = values
+		if len(values) == 0 {
 			return table.Absent()
 		}
 		return dialect.Quantile(rd.Quantile, values)

@@ -26,7 +26,8 @@ func (f *fold) crowd() (Hole, bool) {
 			if v.lead == 0 {
 				v.value = value
 			}
-			if v.lead--; v.value == value {
+			v.lead--
+			if v.value == value {
 				v.lead += 2
 			}
 		})
@@ -44,7 +45,8 @@ func (f *fold) crowd() (Hole, bool) {
 	counts, best := map[GroupKey]int{}, GroupKey("")
 	for _, key := range f.keys {
 		if shared := key.keep(common); shared != "" {
-			if counts[shared]++; counts[shared] > counts[best] {
+			counts[shared]++
+			if counts[shared] > counts[best] {
 				best = shared
 			}
 		}

@@ -51,7 +51,8 @@ func (b *Block) Size(spread string) Size {
 	distinct := newDistinct(b.Len())
 	var key []byte
 	for i := range b.Len() {
-		if key = append(key[:0], b.GroupKey(i)...); b.ranking != nil {
+		key = append(key[:0], b.GroupKey(i)...)
+		if b.ranking != nil {
 			key = b.GroupKey(i).Regroup(key[:0], b.ranking.Grouping)
 		}
 		distinct.Insert(key)
@@ -92,7 +93,8 @@ func (b *Block) sizeCells(size *Size) {
 				}
 				for at := range int64(length) {
 					item := mix(mix(key, feature), at)
-					if cells.InsertHash(mix(item, time)); b.kind.AcrossTime() {
+					cells.InsertHash(mix(item, time))
+					if b.kind.AcrossTime() {
 						rollUp.InsertHash(item)
 					}
 				}
@@ -103,7 +105,8 @@ func (b *Block) sizeCells(size *Size) {
 	if n == 0 {
 		return
 	}
-	if size.Cells, size.RollUp = encodeDistinct(cells), encodeDistinct(rollUp); dense(b.kind) {
+	size.Cells, size.RollUp = encodeDistinct(cells), encodeDistinct(rollUp)
+	if dense(b.kind) {
 		size.HistogramBytes, size.HistogramBuckets = bytes/n, (buckets+n-1)/n
 	}
 }

@@ -183,7 +183,8 @@ type sketches struct {
 }
 
 func (a *sketches) resize(n int) {
-	if a.groups = extend(a.meter, a.groups, n, nil); a.plain {
+	a.groups = extend(a.meter, a.groups, n, nil)
+	if a.plain {
 		a.values = extend(a.meter, a.values, n, nil)
 	}
 }
@@ -271,7 +272,8 @@ func validSketch(payload []byte, scale int) bool {
 	var bucket int64
 	for first := true; len(r.Rest) > 0; first = false {
 		delta, count := r.Int(), r.Uint()
-		if bucket += delta; !first && delta <= 0 || count == 0 || count > maxCount ||
+		bucket += delta
+		if !first && delta <= 0 || count == 0 || count > maxCount ||
 			bucket < int64(nanBucket(scale)) || bucket > int64(infiniteBucket(scale)) {
 			return false
 		}

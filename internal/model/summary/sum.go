@@ -232,7 +232,8 @@ func (a *sums) fillColumns(panes []Pane, groups []int32) {
 }
 
 func (a *sums) histogramAt(group, at int) *histogramTotal {
-	if a.histograms = extend(a.meter, a.histograms, group+1, nil); a.histograms[group] == nil {
+	a.histograms = extend(a.meter, a.histograms, group+1, nil)
+	if a.histograms[group] == nil {
 		a.histograms[group] = extend(a.meter, nil, a.times, histogramTotal{})
 	}
 	return &a.histograms[group][at]
@@ -275,7 +276,8 @@ func (a *sums) fill(panes []Pane, order []int32) {
 				p.undecided = true
 			}
 		}
-		if p.values = trimAbsent(p.values); p.undecided {
+		p.values = trimAbsent(p.values)
+		if p.undecided {
 			*p = Pane{undecided: true}
 		} else if len(cells) > 0 {
 			p.cells = slices.Clone(cells)

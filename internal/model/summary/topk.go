@@ -66,7 +66,8 @@ func (a *ranking) pane() Pane {
 		if seen[c.series] {
 			return Pane{undecided: true}
 		}
-		if seen[c.series] = true; !c.histogram {
+		seen[c.series] = true
+		if !c.histogram {
 			floats = append(floats, c)
 		}
 	}
@@ -77,7 +78,8 @@ func (a *ranking) pane() Pane {
 		rank    int
 	)
 	for i, c := range floats {
-		if rank++; i == 0 || a.of.groupOf[c.series] != a.of.groupOf[floats[i-1].series] {
+		rank++
+		if i == 0 || a.of.groupOf[c.series] != a.of.groupOf[floats[i-1].series] {
 			rank = 0
 		}
 		if rank < a.of.summary.K {

@@ -81,7 +81,8 @@ func (b *Block) sizeValues(size *Size, spread string) {
 	counts := Spread{}
 	for i := range b.Len() {
 		b.GroupKey(i).each(func(name, value string) {
-			if size.Values.add(name, uint32(xxhash.Sum64String(value))); name == spread {
+			size.Values.add(name, uint32(xxhash.Sum64String(value)))
+			if name == spread {
 				counts[value]++
 			}
 		})

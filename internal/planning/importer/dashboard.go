@@ -72,7 +72,8 @@ func (r *reader) readDashboard(root value) {
 	outer, scopes := d.vars, map[string]variables{}
 	d.readLayout(root.get("layout"), scopes)
 	for _, element := range root.get("elements").entries() {
-		if d.vars = scopes[element.key.text()]; d.vars == nil {
+		d.vars = scopes[element.key.text()]
+		if d.vars == nil {
 			d.vars = outer
 		}
 		d.readElement(element.value)

@@ -31,7 +31,8 @@ func parseDocuments(text string) ([]value, error) {
 	var notJSON error
 	// YAML's parser refuses some valid JSON, such as that indented with tabs.
 	if start := strings.TrimSpace(text); strings.HasPrefix(start, "{") || strings.HasPrefix(start, "[") {
-		if notJSON = json.Unmarshal([]byte(text), new(json.RawMessage)); notJSON == nil {
+		notJSON = json.Unmarshal([]byte(text), new(json.RawMessage))
+		if notJSON == nil {
 			p := jsonParser{Decoder: json.NewDecoder(strings.NewReader(text)), text: text, line: 1}
 			p.UseNumber()
 			return []value{{p.parse()}}, nil
@@ -83,7 +84,8 @@ func (p *jsonParser) parse() *yaml.Node {
 	node := &yaml.Node{Kind: yaml.ScalarNode, Line: p.line}
 	switch token := token.(type) {
 	case json.Delim:
-		if node.Kind = yaml.MappingNode; token == '[' {
+		node.Kind = yaml.MappingNode
+		if token == '[' {
 			node.Kind = yaml.SequenceNode
 		}
 		for p.More() {

@@ -42,7 +42,8 @@ func (r *reader) readEmbedded(plain, encoded []value) error {
 				continue
 			}
 			r.file = fmt.Sprintf("%s:%d", outer, file.line())
-			if err = r.readDocuments(text); err != nil && !hasQueries {
+			err = r.readDocuments(text)
+			if err != nil && !hasQueries {
 				continue
 			}
 		}
@@ -60,14 +61,16 @@ func (r *reader) unpack(encoded string) (string, error) {
 	data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(encoded), ""))
 	if err == nil && bytes.HasPrefix(data, []byte("\x1f\x8b")) {
 		var packed io.Reader
-		if packed, err = gzip.NewReader(bytes.NewReader(data)); err == nil {
+		packed, err = gzip.NewReader(bytes.NewReader(data))
+		if err == nil {
 			data, err = io.ReadAll(io.LimitReader(packed, maxFileBytes+1))
 		}
 	}
 	if err != nil {
 		return "", fmt.Errorf("it cannot be unpacked: %w", err)
 	}
-	if r.unpacked += len(data); len(data) > maxFileBytes || r.unpacked > maxUnpackedBytes {
+	r.unpacked += len(data)
+	if len(data) > maxFileBytes || r.unpacked > maxUnpackedBytes {
 		return "", fmt.Errorf("unpacked, it is larger than %d MiB, or all such texts are larger than %d MiB", maxFileBytes>>20, maxUnpackedBytes>>20)
 	}
 	// What is not text, such as a key store, holds no queries.

@@ -132,7 +132,8 @@ func setKey(q *plan.Query, t *timing, key string, v value) (err error) {
 	case "groups_per_agent":
 		q.GroupsPerAgent, err = count(v.text())
 	case "any_window":
-		if q.AnyWindow, err = strconv.ParseBool(v.text()); err != nil {
+		q.AnyWindow, err = strconv.ParseBool(v.text())
+		if err != nil {
 			err = fmt.Errorf("%q is not true or false", v.text())
 		}
 	case "filters":

@@ -20,7 +20,8 @@ func (r *reader) readRules(file value) error {
 	groups := file.get("groups").items()
 	related := len(groups) == 0
 	for _, group := range groups {
-		if related = related || group.has("rules"); !group.get("rules").isList() && (!group.get("rules").isNull() || hasExpr(group)) {
+		related = related || group.has("rules")
+		if !group.get("rules").isList() && (!group.get("rules").isNull() || hasExpr(group)) {
 			related = true
 			r.note(group, `skipped group %q: its rules must be a list under "rules", each starting with "- record:" or "- alert:"`, group.get("name").text())
 		}

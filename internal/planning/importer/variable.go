@@ -39,7 +39,8 @@ func (d *dashboard) readVariable(kind string, spec value) {
 		d.queried = append(d.queried, queried{spec, d.vars})
 	case "constant":
 		// An exported constant takes its value on import, so the file's is only a suggestion.
-		if v.fixed = !reference.MatchString(query); query != "" || len(v.options) == 0 {
+		v.fixed = !reference.MatchString(query)
+		if query != "" || len(v.options) == 0 {
 			v.options = append([]string{query}, v.options...)
 		}
 	case "textbox", "text":
@@ -61,7 +62,8 @@ func (d *dashboard) readVariable(kind string, spec value) {
 			options = append(options, option)
 		}
 	}
-	if v.options = options; v.fixed {
+	v.options = options
+	if v.fixed {
 		v.options = options[:min(len(options), 1)]
 	}
 	d.vars[name] = v

@@ -83,7 +83,8 @@ func templateOf(index int, q plan.Query) *template {
 		var item, label, op parser.Item
 		copied := 0
 		for lexer := parser.Lex(form.Expr); ; label, op = op, item {
-			if lexer.NextItem(&item); item.Typ == parser.EOF || item.Typ == parser.ERROR {
+			lexer.NextItem(&item)
+			if item.Typ == parser.EOF || item.Typ == parser.ERROR {
 				break
 			}
 			if h, ok := holeOf(label, op, item); ok {
@@ -138,7 +139,8 @@ func fold(queries []plan.Query, family []*template) {
 		if len(seen) == 1 {
 			continue
 		}
-		if differing = append(differing, i); !plain && len(seen) <= mostPatterns {
+		differing = append(differing, i)
+		if !plain && len(seen) <= mostPatterns {
 			apart = append(apart, i)
 		} else if plain && len(seen) <= mostListed {
 			values[i] = slices.Sorted(maps.Keys(seen))

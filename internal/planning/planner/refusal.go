@@ -143,12 +143,14 @@ func (r *Report) blame(s *search, all []*kept, short shortage) []int {
 	}
 	var total, assumed float64
 	for _, k := range largest {
-		if total += short.of(k); k.unknown() {
+		total += short.of(k)
+		if k.unknown() {
 			assumed, f.Assumed = assumed+short.of(k), append(f.Assumed, k.describe())
 		}
 	}
 	const named = 2
-	if f.Assumed = f.Assumed[:min(len(f.Assumed), named)]; assumed < total/10 {
+	f.Assumed = f.Assumed[:min(len(f.Assumed), named)]
+	if assumed < total/10 {
 		f.Assumed = nil
 	} else {
 		r.Reason += fmt.Sprintf(" %.0f%% of that rests on sizes that were assumed, most of all for %s; if they are smaller, "+

@@ -140,7 +140,8 @@ func leftOut(s *search, culprits []int) ([]plan.Query, string) {
 	var names []string
 	rest := slices.Clone(s.queries)
 	for i, q := range culprits {
-		if rest[q].Skipped = "it is left out"; i < named {
+		rest[q].Skipped = "it is left out"
+		if i < named {
 			names = append(names, fmt.Sprintf("%q", s.queries[q].Name))
 		}
 	}
@@ -229,7 +230,8 @@ func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 			nodesLike(e).atLeast(raised[engines]).describe(&t.Engines[i])
 		}
 		var fits bool
-		if s, _, fits = newProblem(s.queries, t, s.measured).place(running); fits {
+		s, _, fits = newProblem(s.queries, t, s.measured).place(running)
+		if fits {
 			return describeBudgets(raised), true
 		}
 	}

@@ -63,7 +63,8 @@ type Authority struct{ pair tls.Certificate }
 func OpenAuthority(dir string) (_ *Authority, made bool, _ error) {
 	path := filepath.Join(dir, authorityFile)
 	data, err := os.ReadFile(path)
-	if made = errors.Is(err, fs.ErrNotExist); made {
+	made = errors.Is(err, fs.ErrNotExist)
+	if made {
 		data, err = newAuthority(path)
 	}
 	if err != nil {

@@ -86,7 +86,8 @@ func (c *Credential) current() *version {
 func (c *Credential) log(changed bool, err error) {
 	switch {
 	case err == nil:
-		if c.complaint = ""; changed {
+		c.complaint = ""
+		if changed {
 			slog.Info("Took up new certificates", "until", endOf(c.version.Load().chain))
 		}
 	case err.Error() != c.complaint:
@@ -98,7 +99,8 @@ func (c *Credential) log(changed bool, err error) {
 func (c *Credential) reread() (changed bool, _ error) {
 	own, ownErr := os.ReadFile(c.File)
 	authorities, err := os.ReadFile(c.CAFile)
-	if err = cmp.Or(ownErr, err); err != nil {
+	err = cmp.Or(ownErr, err)
+	if err != nil {
 		return false, err
 	}
 	if old := c.version.Load(); old != nil && old.own == string(own) && old.authorities == string(authorities) {
@@ -106,7 +108,8 @@ func (c *Credential) reread() (changed bool, _ error) {
 	}
 	v := &version{own: string(own), authorities: string(authorities), roots: x509.NewCertPool(), sessions: tls.NewLRUClientSessionCache(sessions)}
 	v.roots.AppendCertsFromPEM(authorities) // if there are none, verify fails
-	if v.pair, err = tls.X509KeyPair(own, own); err == nil {
+	v.pair, err = tls.X509KeyPair(own, own)
+	if err == nil {
 		v.chain, err = v.verify(v.pair.Leaf)
 	}
 	if err != nil {

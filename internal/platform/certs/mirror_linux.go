@@ -17,7 +17,8 @@ func (m *mirror) set(contents string) error {
 		return err
 	}
 	next := os.NewFile(uintptr(fd), "")
-	if _, err = next.WriteString(contents); err == nil && m.file == nil {
+	_, err = next.WriteString(contents)
+	if err == nil && m.file == nil {
 		m.file = next
 		return nil
 	}

@@ -103,7 +103,8 @@ func noteState(conn net.Conn, state http.ConnState) {
 		conn = secured.NetConn()
 	}
 	if c, ok := conn.(*chargedConn); ok {
-		if c.serving.Store(state == http.StateActive); c.arrived.Swap(0) > usualHeaderBytes {
+		c.serving.Store(state == http.StateActive)
+		if c.arrived.Swap(0) > usualHeaderBytes {
 			_ = c.hold.Add(connectionBytes - c.hold.Bytes()) // The request's own charge takes over.
 		}
 	}

@@ -49,7 +49,8 @@ func charged(account *memory.Account, next http.Handler) http.Handler {
 		if r.Body != http.NoBody {
 			r.Body = chargedBody{r.Body, c}
 		}
-		if next.ServeHTTP(c, r); c.refused() {
+		next.ServeHTTP(c, r)
+		if c.refused() {
 			refuse(w, r, context.Cause(ctx))
 		}
 	})

@@ -29,8 +29,10 @@ func Free() (port int, err error) {
 	locks.Lock()
 	defer locks.Unlock()
 	for range 1000 {
-		if port = outgoingPorts().drawOutside(); locks.byPort[port] == nil {
-			if err = take(port); err == nil {
+		port = outgoingPorts().drawOutside()
+		if locks.byPort[port] == nil {
+			err = take(port)
+			if err == nil {
 				return port, nil
 			}
 		}

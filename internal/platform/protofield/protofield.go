@@ -42,7 +42,8 @@ func (r *Reader) Next() bool {
 		return true
 	}
 	var n int
-	if r.Number, r.Type, n = protowire.ConsumeTag(r.rest); n >= 0 {
+	r.Number, r.Type, n = protowire.ConsumeTag(r.rest)
+	if n >= 0 {
 		r.rest, r.Bytes, r.Value = r.rest[n:], nil, 0
 		switch r.Type {
 		case protowire.BytesType:

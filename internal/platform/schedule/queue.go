@@ -77,7 +77,8 @@ func (q *Queue) Enter(ctx context.Context, w Work) (*Turn, error) {
 	}
 	t.decided = make(chan struct{})
 	q.waiting[t.priority] = append(q.waiting[t.priority], t)
-	if q.shed(); t.refusal == nil {
+	q.shed()
+	if t.refusal == nil {
 		q.cedeTo(t)
 	}
 	q.mu.Unlock()

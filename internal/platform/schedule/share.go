@@ -45,7 +45,8 @@ func (q *Queue) join(t *Turn, c Client) {
 
 func (q *Queue) part(t *Turn) {
 	for _, s := range t.shares() {
-		if s.present--; s.present == 0 {
+		s.present--
+		if s.present == 0 {
 			delete(q.shares, s.key)
 		}
 	}

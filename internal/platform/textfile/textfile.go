@@ -52,7 +52,8 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 	// A file may end in a line of dashes, which begins an empty document.
 	for err == nil {
 		var next yaml.Node
-		if err = decoder.Decode(&next); err == nil && next.Content[0].Tag != "!!null" {
+		err = decoder.Decode(&next)
+		if err == nil && next.Content[0].Tag != "!!null" {
 			return fmt.Errorf("line %d begins a second YAML document; put all keys in one", next.Line)
 		}
 	}

@@ -41,7 +41,8 @@ func (m Stream[Request, Item, Reply]) Handle(s Server, f func(ctx context.Contex
 			data, err := cbor.Marshal(item)
 			mu.Lock()
 			defer mu.Unlock()
-			if unsent = append(unsent, data...); err == nil && ahead != nil && len(unsent) >= worthSending {
+			unsent = append(unsent, data...)
+			if err == nil && ahead != nil && len(unsent) >= worthSending {
 				unsent, err = unsent[:0], ahead(unsent)
 			}
 			return err

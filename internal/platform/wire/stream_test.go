@@ -18,7 +18,8 @@ func TestAStreamBeginsEarlyAndIsWholeOrFails(t *testing.T) {
 		mux, arriving := http.NewServeMux(), make(chan struct{})
 		method.Handle(HTTPServer{mux}, func(_ context.Context, fails bool, send func([]byte) error) (string, error) {
 			err := errors.Join(send(item), send([]byte{8}))
-			if <-arriving; fails {
+			<-arriving
+			if fails {
 				err = errors.New("a part cannot be read")
 			}
 			return "done", err
@@ -29,7 +30,8 @@ func TestAStreamBeginsEarlyAndIsWholeOrFails(t *testing.T) {
 		t.Cleanup(server.Close)
 		ctx := WithProgress(t.Context(), sync.OnceFunc(func() { close(arriving) }))
 		items, reply, err := method.Call(ctx, HTTPTransport{Client: server.Client()}, Peer{URL: server.URL}, fails)
-		if require.Equal(t, fails, err != nil, err); !fails {
+		require.Equal(t, fails, err != nil, err)
+		if !fails {
 			require.Equal(t, [][]byte{item, {8}}, items)
 			require.Equal(t, "done", reply)
 		}

@@ -118,7 +118,8 @@ func (w *Watcher) ping(ctx context.Context, to Peer) bool {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if p.waiting--; p.waiting == 0 {
+	p.waiting--
+	if p.waiting == 0 {
 		p.cancel()
 		delete(w.pings, to)
 	}
@@ -156,7 +157,8 @@ func (w *Watcher) Down(ctx context.Context, to Peer) bool {
 			up := w.ping(context.WithoutCancel(ctx), to)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if w.down[to] = (silence{at: time.Now()}); up {
+			w.down[to] = (silence{at: time.Now()})
+			if up {
 				delete(w.down, to)
 			}
 		}()

@@ -45,7 +45,8 @@ func TestAReadThatEndsEarlyStopsFindingAhead(t *testing.T) {
 	var spare sync.Mutex
 	set, n := &numbered{size: 1000 * aheadBy}, 0
 	for range seriesOf(set, &spare) {
-		if n++; n == 3*aheadBy {
+		n++
+		if n == 3*aheadBy {
 			break
 		}
 	}

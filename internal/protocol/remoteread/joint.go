@@ -98,7 +98,8 @@ func (r *jointRead) send() {
 		options += "&" + anyOrderParameter
 	}
 	first := r.fetch(r.ctx, options, r.queries...)
-	if r.answer, _ = first.(*stream); r.answer != nil {
+	r.answer, _ = first.(*stream)
+	if r.answer != nil {
 		return
 	}
 	// Of an answer that is not streamed, fetch gives the first query's part.
@@ -113,7 +114,8 @@ func (r *jointRead) send() {
 func (r *jointRead) next(query int) storage.Series {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.send(); r.apart != nil {
+	r.send()
+	if r.apart != nil {
 		if r.err != nil || !r.apart[query].Next() {
 			return nil
 		}
@@ -142,7 +144,8 @@ func (r *jointRead) next(query int) storage.Series {
 		}
 		r.early[r.reached] = append(r.early[r.reached], series)
 		// The reader's own limits count only the series that it has been handed.
-		if r.earlyBytes += series.bytes; r.earlyBytes > maxEarlyBytes {
+		r.earlyBytes += series.bytes
+		if r.earlyBytes > maxEarlyBytes {
 			r.err = wire.Errorf(wire.TooLarge, "over %d MiB arrived for one selector before its turn", maxEarlyBytes>>20)
 		} else if err := r.charged.Cover(int64(r.earlyBytes)); err != nil {
 			r.err = wire.Errorf(wire.TooLarge, "%v", err)

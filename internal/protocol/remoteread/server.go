@@ -184,7 +184,8 @@ func (s *sender) add(ctx context.Context, frame *prompb.ChunkedReadResponse) err
 	if !s.sorted && len(s.message) < sendBytes {
 		return nil
 	}
-	if s.endFrame(); len(s.buffer) < sendBytes {
+	s.endFrame()
+	if len(s.buffer) < sendBytes {
 		return nil
 	}
 	if err := s.flush(); err != nil || s.sent < lightBytes && !s.allHeavy {

@@ -188,7 +188,8 @@ func (s *chunkSeries) add(encoded []byte) error {
 		return cmp.Or(fields.Err(), errors.New("a chunk is shorter than its header"))
 	}
 	var err error
-	if c.Iterable, err = chunkenc.FromData(encoding, data); err == nil {
+	c.Iterable, err = chunkenc.FromData(encoding, data)
+	if err == nil {
 		s.chunks = append(s.chunks, c)
 	}
 	return cmp.Or(fields.Err(), err)
@@ -261,7 +262,8 @@ func (it *chunkIterator) Seek(t millis) chunkenc.ValueType {
 func (it *chunkIterator) arrive(kind chunkenc.ValueType) bool {
 	it.kind = kind
 	if kind == chunkenc.ValNone {
-		if it.err = it.Iterator.Err(); it.err == nil {
+		it.err = it.Iterator.Err()
+		if it.err == nil {
 			return false
 		}
 	} else if it.last <= it.to || it.AtT() <= it.to {
@@ -275,7 +277,8 @@ func (it *chunkIterator) nextChunk(t int64) chunkenc.ValueType {
 	it.kind = chunkenc.ValNone
 	for len(it.rest) > 0 {
 		c := it.rest[0]
-		if it.rest = it.rest[1:]; c.last < t {
+		it.rest = it.rest[1:]
+		if c.last < t {
 			continue
 		}
 		it.Iterator, it.last = c.Iterator(it.Iterator), c.last

@@ -232,7 +232,8 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 			d.exemplars++
 		case n == v2MetadataField && d.version == v2:
 			var err error
-			if s.Metadata, err = d.decodeMetadata(fields.Bytes); err != nil {
+			s.Metadata, err = d.decodeMetadata(fields.Bytes)
+			if err != nil {
 				cause = "invalid metadata: " + err.Error()
 			}
 		}
@@ -476,7 +477,8 @@ func (d *decoder) decodeFamily(message []byte) error {
 		}
 	}
 	var cause string
-	if s.Labels, cause = d.labels(); cause != "" {
+	s.Labels, cause = d.labels()
+	if cause != "" {
 		d.refuse(problem{origin: -1, series: describe(d.pairs), cause: "invalid metadata: " + cause})
 	} else if !s.Metadata.IsEmpty() {
 		d.series, d.origin = append(d.series, s), append(d.origin, -1)

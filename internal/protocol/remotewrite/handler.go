@@ -133,7 +133,8 @@ func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (ta
 		}
 		var refusals []series.Refusal
 		if len(b.series) > 0 {
-			if refusals, err = r.write(req.Context(), b.series); err != nil {
+			refusals, err = r.write(req.Context(), b.series)
+			if err != nil {
 				return err
 			}
 		}

@@ -78,7 +78,8 @@ func body(t testing.TB, contentType string, series ...sent) []byte {
 		}
 		one.Timeseries, two.Timeseries = append(one.Timeseries, a), append(two.Timeseries, b)
 	}
-	if two.Symbols = symbols.Symbols(); contentType == typeV2 {
+	two.Symbols = symbols.Symbols()
+	if contentType == typeV2 {
 		return marshal(t, &two)
 	}
 	one.Metadata = []prompb.MetricMetadata{{Type: prompb.MetricMetadata_GAUGE, MetricFamilyName: "a", Help: "Help."}}

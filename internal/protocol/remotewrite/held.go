@@ -62,10 +62,12 @@ type share struct {
 
 // hold makes the share cover so many bytes, if it can without waiting. Two that waited would wait for each other.
 func (s *share) hold(bytes int) bool {
-	if s.refusal = s.charged.Cover(writeCopies * int64(bytes)); s.refusal != nil {
+	s.refusal = s.charged.Cover(writeCopies * int64(bytes))
+	if s.refusal != nil {
 		return false
 	}
-	if s.asked = bytes; min(bytes, s.most) <= s.held {
+	s.asked = bytes
+	if min(bytes, s.most) <= s.held {
 		return true
 	}
 	more := min(bytes+bytes/4, s.most) - s.held
@@ -79,7 +81,8 @@ func (s *share) hold(bytes int) bool {
 // await gives the share back, and then waits up to maxWait for one of so many bytes.
 func (s *share) await(ctx context.Context, bytes int) bool {
 	s.release()
-	if bytes = min(bytes, s.most); !s.all.TryAcquire(int64(bytes)) {
+	bytes = min(bytes, s.most)
+	if !s.all.TryAcquire(int64(bytes)) {
 		ctx, cancel := context.WithTimeout(ctx, maxWait)
 		defer cancel()
 		if s.all.Acquire(ctx, int64(bytes)) != nil {

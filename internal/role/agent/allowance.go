@@ -104,7 +104,8 @@ func (a *allowance) spend(ctx context.Context, evaluate func(context.Context)) e
 	})
 	func() {
 		defer func() {
-			if stop(); !watcher.Stop() {
+			stop()
+			if !watcher.Stop() {
 				<-watched
 			}
 			count()

@@ -87,9 +87,11 @@ func (f Folder) Read(name string) ([]byte, error) { return os.ReadFile(f.path(na
 func (f Folder) Append(name string, data []byte) error {
 	file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_APPEND, 0)
 	if errors.Is(err, os.ErrNotExist) {
-		if file, err = os.OpenFile(f.path(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+		file, err = os.OpenFile(f.path(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		if err == nil {
 			// The name is made durable once, here, so that Sync costs one flush.
-			if err = f.Sync("."); err != nil {
+			err = f.Sync(".")
+			if err != nil {
 				return errors.Join(err, file.Close())
 			}
 		}

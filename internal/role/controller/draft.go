@@ -222,7 +222,8 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 		}
 	}
 	outcome, err := admin.PlannedOf(report)
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	err = cmp.Or(err, ctx.Err())
+	if err != nil {
 		return draft{}, err
 	}
 	outcome.Notes = notes

@@ -42,7 +42,8 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), pull.MeasureTime+pull.PatientMeasureTime+2*slackFor(candidates), func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
 			request, began := pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, time.Now()
 			reply, err := measureAt(ctx, t, to, request)
-			if request.Patient = err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime; request.Patient {
+			request.Patient = err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime
+			if request.Patient {
 				if again, err := measureAt(ctx, t, to, request); err == nil && again.LeftOut <= reply.LeftOut {
 					reply = again
 				}

@@ -76,7 +76,8 @@ func (c *collector) confirmIfWhole(g *generation, l *ledger) {
 // Confirmed implements query.Confirmer.
 func (v localView) Confirmed() query.View {
 	first := !v.held.confirmation.wanted()
-	if v.held.confirmation.asked.Store(new(time.Now())); first {
+	v.held.confirmation.asked.Store(new(time.Now()))
+	if first {
 		time.AfterFunc(confirmAfter, v.collector.roundSoon)
 	}
 	if v.held.confirmed == nil {

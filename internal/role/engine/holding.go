@@ -115,7 +115,8 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 	lacking := pane.Set(needed).Subtract(h.Coverage.Since(since))
 	missing := lacking.Length()
 	h.whole = c.completed > 0 && missing == 0 && (l.copied.IsZero() || c.clock.at(l.copied).UnixMilli() < c.asOf)
-	if h.coarse = h.whole; len(l.coarse) > 0 && c.asOf >= since {
+	h.coarse = h.whole
+	if len(l.coarse) > 0 && c.asOf >= since {
 		// The first pass counts for its sixth of the panes. Between stale coarse panes are gaps with no coarse step.
 		missing -= lacking.Intersect(l.coarse).Length() / 6
 		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), func(s pane.Span) bool { return pane.Grid{pane.CoarseStep}.Floor(s.To) >= s.From })

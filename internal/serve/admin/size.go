@@ -39,11 +39,13 @@ func (l *listsOfQueries) UnmarshalJSON(list []byte) error {
 // It leaves any other fault for the real decoding to name.
 func checkCounts(body []byte) error {
 	var outline struct{ Queries tally }
-	if _ = json.Unmarshal(body, &outline); outline.Queries > maxQueries {
+	_ = json.Unmarshal(body, &outline)
+	if outline.Queries > maxQueries {
 		return fmt.Errorf("the request has more than %d queries; send fewer", maxQueries)
 	}
 	var lists struct{ Queries listsOfQueries }
-	if _ = json.Unmarshal(body, &lists); lists.Queries > maxListItems {
+	_ = json.Unmarshal(body, &lists)
+	if lists.Queries > maxListItems {
 		return fmt.Errorf("the request has more than %d forms and filters; send fewer queries", maxListItems)
 	}
 	return nil

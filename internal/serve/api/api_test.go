@@ -274,7 +274,8 @@ func TestColumnsAreWrittenLikeAnyResult(t *testing.T) {
 		for i := range steps {
 			column := make([]float64, 100)
 			for row := range column {
-				if column[row] = []float64{random.Float64(), 1, math.NaN(), table.Absent()}[random.IntN(4)]; i == steps/2 {
+				column[row] = []float64{random.Float64(), 1, math.NaN(), table.Absent()}[random.IntN(4)]
+				if i == steps/2 {
 					column[row] = 1
 				}
 			}

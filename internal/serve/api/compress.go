@@ -29,7 +29,8 @@ type compressor struct {
 func compressed(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		link.KeepPace(r.Context())
-		if w.Header().Add("Vary", "Accept-Encoding"); !takesGzip(r) {
+		w.Header().Add("Vary", "Accept-Encoding")
+		if !takesGzip(r) {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -78,7 +79,8 @@ func (c *compressor) WriteHeader(status int) {
 	header.Del("Content-Length")
 	header.Set("Content-Encoding", "gzip")
 	c.ResponseWriter.WriteHeader(status)
-	if c.gzip = graphzip.NewWriter(c.ResponseWriter); !slow {
+	c.gzip = graphzip.NewWriter(c.ResponseWriter)
+	if !slow {
 		c.trial = link.Try(ctx)
 	}
 }

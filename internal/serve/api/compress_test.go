@@ -51,7 +51,8 @@ func (l line) Write(p []byte) (int, error) {
 func shareSent(t *testing.T, n, mbit int, change func(*http.Request)) float64 {
 	serve, want := points(n)
 	request, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), line{httptest.NewRecorder(), mbit}
-	if request.Header.Set("Accept-Encoding", "gzip"); change != nil {
+	request.Header.Set("Accept-Encoding", "gzip")
+	if change != nil {
 		change(request)
 	}
 	serve.ServeHTTP(w, request)

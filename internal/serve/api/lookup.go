@@ -28,13 +28,15 @@ func (s *server) rawAnswer() *query.Answer {
 // lookup reads the parameters of a look-up. It asks for one result past the limit, to learn if there are more.
 func lookup(r *http.Request) (l query.Lookup, limit int, err error) {
 	p := &params{request: r}
-	if limit = p.limit(); limit > 0 && limit < math.MaxInt {
+	limit = p.limit()
+	if limit > 0 && limit < math.MaxInt {
 		l.Limit = limit + 1
 	}
 	l.Start, l.End = p.timeOr("start", minTime), p.timeOr("end", maxTime)
 	l.MaxLag, l.Origin = p.freshness()
 	l.Draw = p.draw()
-	if l.Selectors, err = query.ParseSelectors(r.Context(), r.Form["match[]"]); query.FailureOf(err) == query.Unavailable {
+	l.Selectors, err = query.ParseSelectors(r.Context(), r.Form["match[]"])
+	if query.FailureOf(err) == query.Unavailable {
 		return l, limit, err
 	}
 	p.fail("match[]", err)
@@ -61,7 +63,8 @@ func (s *server) labelNames(w http.ResponseWriter, r *http.Request) error {
 	}
 	a := s.rawAnswer()
 	var names []string
-	if names, a.Annotations, err = s.answerer.LabelNames(r.Context(), l); err != nil {
+	names, a.Annotations, err = s.answerer.LabelNames(r.Context(), l)
+	if err != nil {
 		return err
 	}
 	respondList(w, a, names, limit, (*encoder).string)
@@ -98,7 +101,8 @@ func (s *server) series(w http.ResponseWriter, r *http.Request) error {
 	}
 	a := s.rawAnswer()
 	var series []labels.Labels
-	if series, a.Annotations, err = s.answerer.Series(r.Context(), l); err != nil {
+	series, a.Annotations, err = s.answerer.Series(r.Context(), l)
+	if err != nil {
 		return err
 	}
 	respondList(w, a, series, limit, (*encoder).labels)
@@ -115,7 +119,8 @@ func (s *server) metricMetadata(w http.ResponseWriter, r *http.Request) error {
 	var all map[string][]metadata.Metadata
 	if s.metadata != nil {
 		var err error
-		if all, err = s.metadata(r.Context(), p.get("metric")); err != nil {
+		all, err = s.metadata(r.Context(), p.get("metric"))
+		if err != nil {
 			return unavailable{fmt.Errorf("the raw store gave no metadata; check that it is up, and try again: %w", err)}
 		}
 	}
@@ -181,7 +186,8 @@ func (s *server) exemplars(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer release()
 	_, err = query.Parse(p.get("query"))
-	if p.fail("query", err); p.err != nil {
+	p.fail("query", err)
+	if p.err != nil {
 		return p.err
 	}
 	return s.constant(`[]`)(w, r)

@@ -100,7 +100,8 @@ func (d *dictionary) number(b *summary.Block, p summary.Pane, numbers *numbering
 func (d *dictionary) add(key summary.GroupKey) int32 {
 	n := int32(len(d.keys))
 	d.index[key], d.keys = n, append(d.keys, key)
-	if d.bytes += entryBytes(key); int(n/64) == len(d.used) {
+	d.bytes += entryBytes(key)
+	if int(n/64) == len(d.used) {
 		d.used = append(d.used, 0)
 	}
 	return n

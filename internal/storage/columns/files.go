@@ -119,7 +119,8 @@ func openFiles(dir durable.Dir, sizes map[string]int64) *files {
 
 // numbered returns a file that the manifest names, though it may be missing.
 func (fs *files) numbered(number uint64) *file {
-	if fs.last = max(fs.last, number); fs.all[number] == nil {
+	fs.last = max(fs.last, number)
+	if fs.all[number] == nil {
 		return &file{number: number}
 	}
 	return fs.all[number]
@@ -177,7 +178,8 @@ func (fs *files) take(life lifetime) (*file, error) {
 func (fs *files) give(life lifetime, f *file) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if fs.all[f.number] = f; f.size.Load() < fs.fileBytes() {
+	fs.all[f.number] = f
+	if f.size.Load() < fs.fileBytes() {
 		fs.idle[life] = append(fs.idle[life], f)
 	}
 }
@@ -205,7 +207,8 @@ func (fs *files) move(e *extent) error {
 	moved, err := fs.append(lasting, 0, func(write func([]byte) error) (err error) {
 		var buf []byte
 		for at := int64(0); at < e.size && err == nil; at += writeBytes {
-			if buf, err = e.read(buf, at, int(min(writeBytes, e.size-at))); err == nil {
+			buf, err = e.read(buf, at, int(min(writeBytes, e.size-at)))
+			if err == nil {
 				err = write(buf)
 			}
 		}

@@ -86,7 +86,8 @@ func (r record) append(b []byte) []byte {
 		for _, t := range ts {
 			b, end = appendUints(binary.AppendVarint(b, t.end-end), len(t.segments)), t.end
 			for _, seg := range t.segments {
-				if b = appendUints(b, end-seg.times.first); seg.times.distances == distances {
+				b = appendUints(b, end-seg.times.first)
+				if seg.times.distances == distances {
 					b = appendText(b, "")
 				} else {
 					b, distances = appendText(b, seg.times.distances.Value()), seg.times.distances
@@ -105,7 +106,8 @@ func (s *segment) appendData(b []byte, keys map[*savedKeys]int) []byte {
 		number = len(keys)
 		keys[s.keys] = number
 	}
-	if b = appendUints(b, number); !known {
+	b = appendUints(b, number)
+	if !known {
 		b = s.keys.data.append(appendUints(append(b, s.keys.id[:]...), s.keys.count), s.keys.checksum)
 	}
 	if s.keys == nil {
@@ -169,11 +171,13 @@ func readManifest(fs *files, size int64) (map[pane.Key]record, int64, error) {
 	if _, err := f.ReadAt(data, 0); err != nil {
 		return nil, 0, err
 	}
-	if data, err = cutChecksum(data, []byte(manifestMagic)); err != nil {
+	data, err = cutChecksum(data, []byte(manifestMagic))
+	if err != nil {
 		return nil, 0, err
 	}
 	r := manifestReader{files: fs}
-	if r.Rest, err = s2.Decode(nil, data); err != nil {
+	r.Rest, err = s2.Decode(nil, data)
+	if err != nil {
 		return nil, 0, err
 	}
 	stamp, all := r.Int(), map[pane.Key]record{}
@@ -231,7 +235,8 @@ func (r *manifestReader) data(s *segment, keys []*savedKeys) []*savedKeys {
 		k.data, k.checksum = r.extent()
 		keys = append(keys, k)
 	}
-	if s.keys = keys[number]; s.keys != nil {
+	s.keys = keys[number]
+	if s.keys != nil {
 		s.pageKeys = r.UpTo(math.MaxInt32)
 		s.data, s.checksum = r.extent()
 	}

@@ -115,7 +115,8 @@ var pageReaders = sync.Pool{New: func() any { return new(pageReader) }}
 func (s *segment) open() (r *pageReader, err error) {
 	r, _ = pageReaders.Get().(*pageReader)
 	size := directoryEntry * s.pages()
-	if r.directory, err = s.data.read(r.directory, s.data.size-int64(size), size); err != nil {
+	r.directory, err = s.data.read(r.directory, s.data.size-int64(size), size)
+	if err != nil {
 		return nil, err
 	}
 	if durable.Checksum(r.directory) != s.checksum {
@@ -145,7 +146,8 @@ func (r *pageReader) decode(p, panes int, wanted func(page int) bool) (err error
 		for end < len(r.offsets)-1 && r.offsets[end]-r.offsets[p] < readBytes && wanted(end) {
 			end++
 		}
-		if r.buf, err = r.segment.data.read(r.buf, r.offsets[p], int(r.offsets[end]-r.offsets[p])); err != nil {
+		r.buf, err = r.segment.data.read(r.buf, r.offsets[p], int(r.offsets[end]-r.offsets[p]))
+		if err != nil {
 			return err
 		}
 		r.first, r.end = p, end
@@ -162,7 +164,8 @@ func (r *pageReader) decode(p, panes int, wanted func(page int) bool) (err error
 // Pane i goes to to[i], unless that is -1, and those past the end of to are not even decoded.
 func (s *segment) read(kept []int32, to []int, panes int) ([]summary.Pane, error) {
 	var sheet summary.Sheet
-	if sheet.Reset(panes, len(kept)); len(kept) == 0 {
+	sheet.Reset(panes, len(kept))
+	if len(kept) == 0 {
 		return sheet.Panes, nil
 	}
 	r, err := s.open()
@@ -183,7 +186,8 @@ func (s *segment) read(kept []int32, to []int, panes int) ([]summary.Pane, error
 		}
 		first, n := s.keysOf(p)
 		for k := range n {
-			if rows[k] = -1; row < len(kept) && int(kept[row]) == first+k {
+			rows[k] = -1
+			if row < len(kept) && int(kept[row]) == first+k {
 				rows[k], row = int32(row), row+1
 			}
 		}

@@ -105,7 +105,8 @@ func (s *snapshot) eachExtent(f func(*extent)) {
 		if seg.keys == nil {
 			return
 		}
-		if f(seg.data); !seen[seg.keys] {
+		f(seg.data)
+		if !seen[seg.keys] {
 			seen[seg.keys] = true
 			f(seg.keys.data)
 		}

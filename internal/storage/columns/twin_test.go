@@ -184,7 +184,8 @@ func (w *twin) crash() {
 	w.dir.Before = func(string) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if changes--; changes >= 0 {
+		changes--
+		if changes >= 0 {
 			left = w.dir.Survivor()
 		}
 		return nil
@@ -323,7 +324,8 @@ func (w *twin) differs(tb *table.Table, step int, r plan.Read, panes []naivePane
 		g, _ := strconv.Atoi(tb.Series[i].Get("g"))
 		exact, ok := want[g]
 		same := math.Float64bits(v) == math.Float64bits(exact) || tb.Low != nil && tb.Low[step][i] <= exact && exact <= tb.High[step][i]
-		if delete(want, g); !ok || !same || !labels.Equal(tb.Series[i], groupLabels(g)) {
+		delete(want, g)
+		if !ok || !same || !labels.Equal(tb.Series[i], groupLabels(g)) {
 			return fmt.Errorf("%v is %v, and should be %v", tb.Series[i], v, exact)
 		}
 	}

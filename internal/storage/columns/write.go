@@ -55,7 +55,8 @@ func (sh *shelf) newDraft(fresh timeline, older []*segment, capacity int) *draft
 		if len(own) > 2*len(d.times) && !completes {
 			break
 		}
-		if d.times, d.replaced = union(d.times, own), append(d.replaced, s); len(own) > 0 && s.keys != nil {
+		d.times, d.replaced = union(d.times, own), append(d.replaced, s)
+		if len(own) > 0 && s.keys != nil {
 			d.inputs = append(d.inputs, &input{segment: s, times: own, page: -1})
 		}
 	}
@@ -86,7 +87,8 @@ func (d *draft) write() (*segment, error) {
 	if err != nil || len(keys) == 0 {
 		return s, err
 	}
-	if s.keys, err = d.saveKeys(keys, rows); err != nil {
+	s.keys, err = d.saveKeys(keys, rows)
+	if err != nil {
 		return nil, err
 	}
 	s.pageKeys = int(min(max(pageBytes*int64(len(keys))/bytes, 1), mostPageKeys))
@@ -186,7 +188,8 @@ func (d *draft) writePages(s *segment, rows map[keysID][]int32, write func([]byt
 				in.to[i] = d.place(t)
 			}
 		}
-		if in.reader, err = in.segment.open(); err != nil {
+		in.reader, err = in.segment.open()
+		if err != nil {
 			return d.fail(in, err)
 		}
 		defer in.reader.close()
@@ -210,7 +213,8 @@ func (d *draft) writePages(s *segment, rows map[keysID][]int32, write func([]byt
 		start := len(buf)
 		buf = sheet.AppendPage(buf)
 		directory = binary.LittleEndian.AppendUint32(directory, uint32(len(buf)-start))
-		if directory = binary.LittleEndian.AppendUint32(directory, durable.Checksum(buf[start:])); len(buf) >= writeBytes {
+		directory = binary.LittleEndian.AppendUint32(directory, durable.Checksum(buf[start:]))
+		if len(buf) >= writeBytes {
 			if err := write(buf); err != nil {
 				return err
 			}

@@ -61,7 +61,8 @@ func MendHistograms(rec []byte, visit func(Key)) (mended, torn bool) {
 		hint := len(rec) - d.Len()
 		d.Byte()
 		schema := d.Varint64()
-		if d.Skip(8); integers { // the zero bucket's width, its count and the whole count
+		d.Skip(8)
+		if integers { // the zero bucket's width, its count and the whole count
 			d.Uvarint64()
 			d.Uvarint64()
 		} else {
@@ -121,7 +122,8 @@ func FindHistograms(dir string, wanted map[Key]bool, use func([]byte) error) (bo
 	for _, segment := range segments {
 		_, err := Read(segment, func(rec []byte, _ bool) error {
 			before := len(missing)
-			if MendHistograms(rec, func(key Key) { delete(missing, key) }); len(missing) == before {
+			MendHistograms(rec, func(key Key) { delete(missing, key) })
+			if len(missing) == before {
 				return nil
 			}
 			return use(rec)

@@ -63,7 +63,8 @@ func Read(path string, use func(rec []byte, afterDamage bool) error) (Flaw, erro
 	for before := int64(-1); reader.Offset() > before; {
 		before = reader.Offset()
 		if reader.Next() {
-			if good = reader.Offset(); good > zeroed {
+			good = reader.Offset()
+			if good > zeroed {
 				found = Damaged
 			}
 			// No checksum covers the bit that says whether a record is compressed.

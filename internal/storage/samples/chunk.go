@@ -82,7 +82,8 @@ func (e *chunkEncoder) encode(r *Run) []byte {
 	}
 	b = binary.AppendUvarint(b, uint64(len(r.Others)))
 	for _, s := range r.Others {
-		if e.histogram = e.histogram[:0]; s.H != nil {
+		e.histogram = e.histogram[:0]
+		if s.H != nil {
 			e.histogram, e.ints = appendHistogram(e.histogram, s.H, e.ints)
 		}
 		b = append(binary.AppendUvarint(binary.AppendVarint(b, s.T), uint64(len(e.histogram))), e.histogram...)
@@ -100,7 +101,8 @@ func appendFalls(dst []byte, floats []float64) []byte {
 	dst = append(dst, 0)
 	for i := 1; i < len(floats); i++ {
 		if floats[i] < floats[i-1] {
-			if dst[count]++; dst[count] > maxFalls {
+			dst[count]++
+			if dst[count] > maxFalls {
 				return dst[:count+1]
 			}
 			dst = binary.AppendUvarint(dst, uint64(i))
@@ -149,7 +151,8 @@ func decodeChunk(r *Run, chunk []byte, needs Needs, last *scrapeTimes) bool {
 		size := d.Count()
 		body := d
 		d.Take(size)
-		if needs = needs.from(s.T); needs[0].Need == 0 || r.Histograms.Full() {
+		needs = needs.from(s.T)
+		if needs[0].Need == 0 || r.Histograms.Full() {
 			continue
 		}
 		if size == 0 {

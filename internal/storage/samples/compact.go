@@ -47,7 +47,8 @@ func (s *Store) compact(ctx context.Context, c *compaction, w *segmentWriter) {
 
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if s.compaction = nil; err != nil {
+	s.compaction = nil
+	if err != nil {
 		return
 	}
 	if at := slices.Index(s.segments, c.inputs[0]); at < 0 { // trimmed or thinned, or the store is closed

@@ -93,11 +93,13 @@ func (c *cursor) skip(prefix []byte) error {
 func (c *cursor) next() (err error) {
 	c.valid = false
 	if len(c.rest) == 0 {
-		if c.page++; c.page >= len(c.segment.pages) {
+		c.page++
+		if c.page >= len(c.segment.pages) {
 			return nil
 		}
 		p := &c.segment.pages[c.page]
-		if c.buf, err = c.segment.read(p.extent, c.buf); err != nil {
+		c.buf, err = c.segment.read(p.extent, c.buf)
+		if err != nil {
 			return err
 		}
 		c.rest, c.nextOffset, c.key = c.buf, p.chunks, c.key[:0]

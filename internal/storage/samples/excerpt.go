@@ -74,7 +74,8 @@ func (w *ExcerptWriter) outline(r *Run) {
 			outlines = outlines[1:]
 		}
 		next := Outline{At: i, Count: 1, Totals: Totals{Min: r.V[i], Max: r.V[i], Sum: r.V[i]}}
-		if last = i; len(outlines) > 0 && outlines[0].At == i {
+		last = i
+		if len(outlines) > 0 && outlines[0].At == i {
 			next, last = outlines[0], i+1
 		}
 		open.join(next)
@@ -87,7 +88,8 @@ func (o *Outline) join(next Outline) {
 		*o = next
 		return
 	}
-	if o.Count += next.Count; next.Min < o.Min {
+	o.Count += next.Count
+	if next.Min < o.Min {
 		o.Min = next.Min
 	}
 	if next.Max > o.Max {
@@ -180,7 +182,8 @@ func (e *Excerpts) read(body []byte, r *Run, needs Needs) {
 		if e.totals {
 			o.Totals = Totals{d.Float(), d.Float(), d.Float(), d.Float()}
 		}
-		if r.T, r.V = append(r.T, from), append(r.V, first); o.Count > 1 {
+		r.T, r.V = append(r.T, from), append(r.V, first)
+		if o.Count > 1 {
 			r.T, r.V, r.Outlines = append(r.T, to), append(r.V, last), append(r.Outlines, o)
 		}
 	}

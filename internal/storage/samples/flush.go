@@ -87,7 +87,8 @@ func mergeable(all []*segment, size, limit int64) []*segment {
 	first := len(all)
 	for ; first > 0; first-- {
 		next := all[first-1].size()
-		if limit -= next; limit < 0 || size > 0 && next > max(smallSegment, 2*size) {
+		limit -= next
+		if limit < 0 || size > 0 && next > max(smallSegment, 2*size) {
 			break
 		}
 		size += next

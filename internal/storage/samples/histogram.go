@@ -25,7 +25,8 @@ func appendHistogram(dst []byte, h *histogram.FloatHistogram, scratch []int64) (
 		}
 	}
 	for _, floats := range [...][]float64{h.PositiveBuckets, h.NegativeBuckets, h.CustomValues} {
-		if dst = binary.AppendUvarint(dst, uint64(len(floats))); len(floats) > 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(floats)))
+		if len(floats) > 0 {
 			dst, scratch = appendFloats(dst, floats, scratch)
 		}
 	}

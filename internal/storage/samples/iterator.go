@@ -35,7 +35,8 @@ func (it *iterator) Next() chunkenc.ValueType {
 		it.at, it.kind = series.Sample{T: r.T[it.float], F: r.V[it.float]}, chunkenc.ValFloat
 		it.float++
 	case it.other < len(r.Others):
-		if it.at, it.kind = r.Others[it.other], chunkenc.ValFloat; it.at.H != nil {
+		it.at, it.kind = r.Others[it.other], chunkenc.ValFloat
+		if it.at.H != nil {
 			it.kind = chunkenc.ValFloatHistogram
 		}
 		it.other++

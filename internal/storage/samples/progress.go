@@ -142,7 +142,8 @@ func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
 	}
 	for _, tail := range t.byHash {
 		f := &t.families[tail.family]
-		if f.add(tail.overdue()); f.awaits(tail) {
+		f.add(tail.overdue())
+		if f.awaits(tail) {
 			f.trail = pane.Span{From: min(f.trail.From, tail.newest+Silence), To: f.trailing.LiveUntil()}
 		}
 	}

@@ -33,7 +33,8 @@ func (t *Tails) crowded(batch []series.Series, room int64) (indexes []int) {
 	}
 	for i, series := range batch {
 		if _, known := t.byHash[series.Labels.Hash()]; !known && len(series.Samples) > 0 && !replica.IsBeat(series.Labels) {
-			if room -= most; room < 0 {
+			room -= most
+			if room < 0 {
 				indexes = append(indexes, i)
 			}
 		}

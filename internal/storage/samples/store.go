@@ -133,7 +133,8 @@ func (s *Store) loadTails(span pane.Span) error {
 		if err := batch.Read(&run, nil); err != nil {
 			return err
 		}
-		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && (!IsStale(all[len(all)-1]) || batch.IsCopy()) {
+		all = slices.AppendSeq(all[:0], run.All())
+		if len(all) > 0 && (!IsStale(all[len(all)-1]) || batch.IsCopy()) {
 			s.tails.Observe(series.Series{Labels: batch.key.Labels(&builder), Samples: all})
 		}
 		return nil
@@ -311,7 +312,8 @@ func (s *Store) Trim(before int64) error {
 	}
 	trimmed := s.segments[:n]
 	s.mu.Lock()
-	if s.segments = slices.Clone(s.segments[n:]); n > 0 {
+	s.segments = slices.Clone(s.segments[n:])
+	if n > 0 {
 		s.editions.Touch(pane.OfAll(pane.Span{From: -series.EndOfTime, To: partitionSpan(trimmed[n-1].partition()).To}))
 	}
 	s.mu.Unlock()

@@ -211,7 +211,8 @@ func TestCompactionRunsBesideWritesTrimsAndClose(t *testing.T) {
 		s.writing.Lock()
 		c := s.compaction
 		s.writing.Unlock()
-		if running = c != nil; running {
+		running = c != nil
+		if running {
 			<-c.done
 		}
 	}

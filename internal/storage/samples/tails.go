@@ -131,7 +131,8 @@ func (t *Tails) forgetBefore(limit int64) {
 	maps.DeleteFunc(t.sources, func(_ plan.Source, s *source) bool {
 		maps.DeleteFunc(s.families, func(_ familyKey, i uint32) bool {
 			kept := t.families[i].kept
-			if t.families[i].kept = false; !kept {
+			t.families[i].kept = false
+			if !kept {
 				t.families[i], t.free = family{}, append(t.free, i)
 			}
 			return !kept

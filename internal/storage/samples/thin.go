@@ -40,7 +40,8 @@ func (s *Store) thinNext(before int64, metrics []string) (done bool, err error) 
 	var kept, dropped bool
 	view := Snapshot{span: partitionSpan(partition), segments: inputs, head: newHead()}
 	err = view.Scan(context.Background(), "", view.span, func(series *Series) error {
-		if kept, dropped = kept || keep(series.key), dropped || !keep(series.key); kept && dropped {
+		kept, dropped = kept || keep(series.key), dropped || !keep(series.key)
+		if kept && dropped {
 			return errMixed
 		}
 		return nil
@@ -83,7 +84,8 @@ func (s *Store) Fitting(before, bytes int64) int64 {
 	defer s.mu.Unlock()
 	for _, segment := range slices.Backward(s.segments) {
 		if end := partitionSpan(segment.partition()).To; end < before {
-			if bytes -= segment.size(); bytes < 0 {
+			bytes -= segment.size()
+			if bytes < 0 {
 				return end + 1
 			}
 		}

@@ -92,7 +92,8 @@ func (p *pair) send(ctx context.Context, replica, all int, from time.Time) {
 		for taken := false; !taken; {
 			agents := *p.agents.Load()
 			turn++
-			if taken = p.w.Write(agents[turn%len(agents)], series.Series{Labels: name, Samples: samples}).Taken(); taken {
+			taken = p.w.Write(agents[turn%len(agents)], series.Series{Labels: name, Samples: samples}).Taken()
+			if taken {
 				p.note(&p.acknowledged[all], samples)
 			} else if !await.Sleep(ctx, 200*time.Millisecond) {
 				return

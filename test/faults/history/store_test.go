@@ -121,7 +121,8 @@ func (w *world) agree(r load.Request) error {
 	for _, engine := range w.Engines() {
 		got, err := w.Ask(engine, r)
 		want, rawErr := w.Ask(engine, fromRaw)
-		if err = errors.Join(err, rawErr); err != nil {
+		err = errors.Join(err, rawErr)
+		if err != nil {
 			return err
 		}
 		if len(got.Data.Result) != 1 || len(want.Data.Result) != 1 {

@@ -61,7 +61,8 @@ func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, u
 			}
 			for _, near := range w.machines {
 				if side[near] {
-					if links = append(links, [2]string{near.id, far.id}); !oneWay {
+					links = append(links, [2]string{near.id, far.id})
+					if !oneWay {
 						links = append(links, [2]string{far.id, near.id})
 					}
 				}

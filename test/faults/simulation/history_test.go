@@ -160,7 +160,8 @@ func (h *history) acknowledge(a attempt) {
 func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Time, slack int64) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.answers++; a.Origin == query.FromSummary {
+	h.answers++
+	if a.Origin == query.FromSummary {
 		h.fromSummaries++
 	} else if a.Via&query.ViaAgents != 0 {
 		h.fromAgents++
@@ -208,7 +209,8 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 			value, present := got[key]
 			delete(got, key)
 			excused := len(must) == 0 || s.top && values[1-unit] >= total(must)
-			if h.points++; present && (value == 0 || !s.judge(value, must, may, a.RelativeError)) || !present && !excused {
+			h.points++
+			if present && (value == 0 || !s.judge(value, must, may, a.RelativeError)) || !present && !excused {
 				return fmt.Errorf("%v is %#x (present: %v); it must hold %v and may hold %v", key, int64(value), present, must, may)
 			}
 		}

@@ -236,7 +236,8 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			var start []byte
 			reply, err := serve(wire.WithAhead(serving, func(part []byte) error { start = append(start, part...); return nil }), callee)
 			if start != nil {
-				if reply = append(start, reply...); n.travel(hungUp, dice, to, l.id) {
+				reply = append(start, reply...)
+				if n.travel(hungUp, dice, to, l.id) {
 					wire.Progress(ctx)
 				}
 				if scripted.midReply != nil {
@@ -244,14 +245,16 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 				}
 				await.Sleep(serving, time.Millisecond)
 			}
-			if await.Sleep(serving, after); scripted.holdReply != nil {
+			await.Sleep(serving, after)
+			if scripted.holdReply != nil {
 				select {
 				case <-scripted.holdReply:
 				case <-hungUp.Done():
 				}
 			}
 			if callee.ctx.Err() == nil && !scripted.loseReply && n.travel(hungUp, dice, to, l.id) {
-				if out = (outcome{reply: reply}); err != nil {
+				out = (outcome{reply: reply})
+				if err != nil {
 					out.err = wire.ErrorOf(err)
 				}
 			}

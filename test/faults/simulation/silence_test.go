@@ -33,7 +33,8 @@ func (s *story) barrage(length time.Duration, expr string) []outcome {
 			end := asked.Truncate(20 * time.Second).UnixMilli()
 			r := query.Request{Query: expr, Start: end - 600_000, End: end, Step: 20_000}
 			a, err := s.all("engine")[0].engine.Queries.Query(ctx, r)
-			if outcomes[i] = (outcome{asked.Sub(began), time.Since(asked), err}); err == nil {
+			outcomes[i] = (outcome{asked.Sub(began), time.Since(asked), err})
+			if err == nil {
 				defer a.Close()
 				assert.NoError(s.t, s.sent.check(unplanned[0], r, a, asked, 0))
 			}
@@ -89,7 +90,8 @@ func TestAQueryNeverWaitsOutASilence(t *testing.T) {
 		},
 		"the store is frozen, and an agent is dead": {
 			fault: func(s *story, on bool) {
-				if freeze(s, on); on {
+				freeze(s, on)
+				if on {
 					s.crash(s.all("agent")[0], s.rng)
 				}
 			},
@@ -118,7 +120,8 @@ func TestAQueryNeverWaitsOutASilence(t *testing.T) {
 						require.ErrorContains(s.t, o.err, part, "at %v", o.sent)
 						require.Equal(s.t, query.Unavailable, query.FailureOf(o.err))
 					}
-					if require.Less(s.t, o.took, c.first, "at %v", o.sent); o.sent > c.first {
+					require.Less(s.t, o.took, c.first, "at %v", o.sent)
+					if o.sent > c.first {
 						require.Less(s.t, o.took, c.later, "at %v", o.sent)
 					}
 				}

@@ -115,7 +115,8 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 				})
 				var asked, served float64
 				for ; writing.Err() == nil; time.Sleep(20 * time.Millisecond) {
-					if asked++; ask() {
+					asked++
+					if ask() {
 						served++
 					}
 					if c.emptied && int(asked)%400 == 0 {
@@ -150,7 +151,8 @@ func TestALateHostLeavesOffsetsOnSummaries(t *testing.T) {
 		waited := 0
 		for second := range 180 {
 			write(2*time.Minute, 3)
-			if time.Sleep(time.Second); second < 90 {
+			time.Sleep(time.Second)
+			if second < 90 {
 				continue
 			}
 			_, _, engine := s.process(s.all("engine")[0])
@@ -232,7 +234,8 @@ func servedBesideALateHost(t *testing.T, q plan.Query) {
 			late := []series.Sample{{T: time.Now().Add(-2 * time.Minute).UnixMilli(), F: 1}}
 			_, err := agent.Write(life.ctx, []series.Series{{Labels: labels.FromStrings("__name__", "x", "host", "h0"), Samples: late}})
 			require.NoError(s.t, err)
-			if time.Sleep(time.Second); second < 90 {
+			time.Sleep(time.Second)
+			if second < 90 {
 				continue
 			}
 			_, _, engine := s.process(s.all("engine")[0])

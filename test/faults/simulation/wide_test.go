@@ -134,8 +134,11 @@ func TestAHolderIsLostInMidAnswer(t *testing.T) {
 				s.meddle(func(m message) fate {
 					if !strings.HasPrefix(m.method, "engine/answer") {
 						return fate{}
-					} else if asked++; asked > 1 {
-						return fate{delay: 100 * time.Millisecond}
+					} else {
+						asked++
+						if asked > 1 {
+							return fate{delay: 100 * time.Millisecond}
+						}
 					}
 					holder := s.machines[slices.IndexFunc(s.machines, func(h *machine) bool { return h.id == m.to })]
 					return fate{midReply: func() { s.clients.Go(func() { undo <- lose(s, holder) }) }}

@@ -79,7 +79,8 @@ func (s *soak) harm(action string, n *rig.Node, do func(context.Context) error) 
 	s.note(excuse.Fault, "%s", n.ID)
 	mended := s.Begin(excuse)
 	err := errors.Join(do(ctx), cluster.Await(n.ID+" is ready", func() error { return cluster.Ready(n.URL) }))
-	if mended(); n.Role == "raw" {
+	mended()
+	if n.Role == "raw" {
 		rawHarm.Unlock()
 	}
 	ready := time.Now()

@@ -140,7 +140,8 @@ func (s *soak) duties() (samples, lag map[string]float64) {
 	for _, h := range s.hosts {
 		id, sent := s.Agents[h.agent].ID, float64(h.Writer.Stats().Samples)
 		samples["raw"] += sent
-		if samples[id] += sent; time.Since(h.moved) < fetchWithin {
+		samples[id] += sent
+		if time.Since(h.moved) < fetchWithin {
 			samples[id] -= float64(h.brought)
 		}
 		for agent, then := range h.left {

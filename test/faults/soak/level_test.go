@@ -81,7 +81,8 @@ func judge(readings []reading, length time.Duration) (verdicts []verdict) {
 		if h.thirds[r.measure] == nil {
 			h.thirds[r.measure] = new([3][]float64)
 		}
-		if h.thirds[r.measure][third] = append(h.thirds[r.measure][third], r.value); third > 0 {
+		h.thirds[r.measure][third] = append(h.thirds[r.measure][third], r.value)
+		if third > 0 {
 			h.pids[r.pid] = true
 		}
 	}

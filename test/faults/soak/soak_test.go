@@ -109,7 +109,8 @@ func TestSoak(t *testing.T) {
 	s.StopHosts()
 	runtime.GOMAXPROCS(cores)
 	audit, err := s.Audit(s.RawQuery)
-	if t.Log(audit); err != nil {
+	t.Log(audit)
+	if err != nil {
 		t.Error(err)
 	}
 	watchers.Wait()
@@ -153,7 +154,8 @@ func (s *soak) report() {
 	var right, late []*check.Result
 	for _, r := range s.results {
 		if r.Verdict == check.Right && r.Source == "" && r.MaxLag == "" {
-			if right = append(right, r); r.Sent > s.began.Add(*duration*2/3).UnixMicro() {
+			right = append(right, r)
+			if r.Sent > s.began.Add(*duration*2/3).UnixMicro() {
 				late = append(late, r)
 			}
 		}

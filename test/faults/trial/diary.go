@@ -117,7 +117,8 @@ func (d *Diary) Statuses() int {
 func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.statuses++; d.generations == nil {
+	d.statuses++
+	if d.generations == nil {
 		d.generations = map[uint64]*generation{}
 	}
 	for _, g := range status.Generations {

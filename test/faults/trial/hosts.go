@@ -70,7 +70,8 @@ func (tr *Trial) enlist(config fleet.WriterConfig, agents rig.Nodes) *Host {
 	tr.T.Cleanup(h.Leave)
 	var err error
 	config.Model, config.From, config.To, config.URLs = tr.Model, h.Number, h.Number+1, []string{balancer.URL}
-	if h.Writer, err = fleet.NewWriter(config); err != nil {
+	h.Writer, err = fleet.NewWriter(config)
+	if err != nil {
 		panic(err) // Only a model that no test could use gets here.
 	}
 	tr.hosts = append(tr.hosts, h)
@@ -140,7 +141,8 @@ func (h *Host) balance(w http.ResponseWriter, r *http.Request) {
 	// One acknowledgement is a promise, whatever another agent says.
 	var reply Reply
 	for range to.agents {
-		if reply = <-replies; reply.Taken() {
+		reply = <-replies
+		if reply.Taken() {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}

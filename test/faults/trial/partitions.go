@@ -16,7 +16,8 @@ var queryName = regexp.MustCompile(`(?m)^  - name: .*\n`)
 // error ratio's bundle by agents, and the p99 by aggregators. The short history lets those groups fit a small disk.
 func partitioned(file string) string {
 	return queryName.ReplaceAllStringFunc(file, func(line string) string {
-		switch line += "    history: 70m\n"; {
+		line += "    history: 70m\n"
+		switch {
 		case strings.Contains(line, "service_error_ratio\n"):
 			return line + "    groups: 200000\n    groups_per_agent: 200000\n"
 		case strings.Contains(line, "service_p99\n"):

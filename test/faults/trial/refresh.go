@@ -38,8 +38,11 @@ func (d *Diary) refreshesLocked(report *check.Report) (all []refresh) {
 		named := r
 		if r.Envelope.Terrace.Generation != nil {
 			served[r.Engine] = r
-		} else if named = served[r.Engine]; named == nil || named.Ended > r.Sent {
-			continue
+		} else {
+			named = served[r.Engine]
+			if named == nil || named.Ended > r.Sent {
+				continue
+			}
 		}
 		p := panel{r.Engine, r.Expr, r.Step, *named.Envelope.Terrace.Generation}
 		for _, before := range last[p] {

@@ -49,7 +49,8 @@ func New(t *testing.T, model fleet.Model, keep string) *Trial {
 		if refusal := tr.refusal.Load(); refusal != nil {
 			t.Error(*refusal)
 		}
-		if tr.Client.Close(); t.Failed() || keep != "" {
+		tr.Client.Close()
+		if t.Failed() || keep != "" {
 			t.Logf("logs, disks and answers are in %s", dir)
 		} else {
 			require.NoError(t, os.RemoveAll(dir))

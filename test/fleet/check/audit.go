@@ -71,7 +71,8 @@ func (r *AuditReport) String() string {
 }
 
 func (r *AuditReport) note(count *int64, what string, series labels.Labels, t int64) {
-	if *count++; len(r.Problems) < maxProblems {
+	*count++
+	if len(r.Problems) < maxProblems {
 		r.Problems = append(r.Problems, fmt.Sprintf("%s: %s at %d", what, series, t))
 	}
 }
@@ -185,7 +186,8 @@ func (a *auditor) span(ctx context.Context, from, to int64) error {
 		if horizon := horizons[s.Metric["host"]]; a.record.Until != 0 {
 			s.Values = slices.DeleteFunc(s.Values, func(p Point) bool { return p.T > horizon })
 			s.Histograms = slices.DeleteFunc(s.Histograms, func(p model.SampleHistogramPair) bool { return int64(p.Timestamp) > horizon })
-			if stored[key] = s; len(s.Values)+len(s.Histograms) == 0 {
+			stored[key] = s
+			if len(s.Values)+len(s.Histograms) == 0 {
 				delete(stored, key)
 			}
 		}

@@ -118,7 +118,8 @@ func (n *bucketQuantile) bounds(buckets []bucket, counts [][][]cell) value {
 	}
 	// The difference at place 0 is -q*total, and a total of 0 gives NaN.
 	out := exactly(math.NaN())
-	if out.nan = highs[0] >= 0; lows[0] < 0 {
+	out.nan = highs[0] >= 0
+	if lows[0] < 0 {
 		out.lo, out.hi = n.crossing(buckets, highs), n.crossing(buckets, lows)
 	}
 	return out

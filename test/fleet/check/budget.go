@@ -63,7 +63,8 @@ func (b budget) strideOf(p *program) int64 {
 			if !slices.ContainsFunc(parser.ExtractSelectors(l.fragment.expr), func(m []*labels.Matcher) bool { return matches(m, series.Labels) }) {
 				continue
 			}
-			if bytes += 48; l.fold == foldPool {
+			bytes += 48
+			if l.fold == foldPool {
 				bytes += 8 * min(l.fragment.reach, b.span) / host.Interval
 			}
 		}
@@ -119,7 +120,8 @@ func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record,
 			return b, 0, err
 		}
 		if first {
-			if validated, err = validate(ctx, engine, sample, work, o.Validate); err != nil {
+			validated, err = validate(ctx, engine, sample, work, o.Validate)
+			if err != nil {
 				return b, 0, err
 			}
 		}

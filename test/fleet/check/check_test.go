@@ -44,7 +44,8 @@ func TestAcceptsPrometheusOnEveryPanel(t *testing.T) {
 		if point == nil {
 			point = &s.Values[random.IntN(len(s.Values))]
 		}
-		if point.V = point.V*1.0001 + 1e-12; math.IsNaN(point.V) {
+		point.V = point.V*1.0001 + 1e-12
+		if math.IsNaN(point.V) {
 			point.V = 1
 		}
 	}

@@ -59,7 +59,8 @@ func (s *scrapes) match(matchers []*labels.Matcher) (matched []*column) {
 	candidates := s.series
 	for _, m := range matchers {
 		if m.Name == "__name__" && m.Type == labels.MatchEqual {
-			if candidates = s.byName[m.Value]; len(matchers) == 1 {
+			candidates = s.byName[m.Value]
+			if len(matchers) == 1 {
 				return candidates
 			}
 		}

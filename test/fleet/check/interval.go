@@ -130,7 +130,8 @@ type members struct {
 }
 
 func (m *members) addExtra(lo, hi float64) {
-	if m.extra++; m.extra == 1 {
+	m.extra++
+	if m.extra == 1 {
 		m.extras = exactly(lo)
 	}
 	m.extras.include(lo)

@@ -173,7 +173,8 @@ func (p *program) judgeCut(t int64, values []value, shown []bool, b bound) *faul
 		}
 		switch {
 		case shown[series]:
-			if c.chosen++; best < c.weakestBest {
+			c.chosen++
+			if best < c.weakestBest {
 				c.weakest, c.weakestBest = series, best
 			}
 		case v.presence == certain && (c.strongest < 0 || worst > c.leftWorst):

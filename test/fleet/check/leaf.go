@@ -109,7 +109,8 @@ func (l *leaf) need(t, step int64, v view) {
 	if widest, ok := f.widest[t]; ok {
 		v = v.widened(widest)
 	}
-	if f.widest[t] = v; step > 0 {
+	f.widest[t] = v
+	if step > 0 {
 		f.steps[step] = true
 	}
 }

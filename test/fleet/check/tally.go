@@ -101,7 +101,8 @@ func (h *hostEvaluator) evaluate(ctx context.Context, f *fragment, r run, cut in
 	for l, t := range h.tallies {
 		for i, own := range r.own {
 			m := l.moments[r.time(i)]
-			if h.entries = h.entries[:0]; !own || m == nil {
+			h.entries = h.entries[:0]
+			if !own || m == nil {
 				continue
 			}
 			for number, row := range t.rows {
@@ -197,7 +198,8 @@ func (h *hostEvaluator) groupsOf(l *leaf, series labels.Labels, native bool) []i
 func (l *leaf) number(group labels.Labels, native bool) (numbers []int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.native = l.native || native; !native {
+	l.native = l.native || native
+	if !native {
 		return []int{l.groups.add(group)}
 	}
 	for b := range nativeGroups {
@@ -223,7 +225,8 @@ func (h *hostEvaluator) collect(l *leaf, r run, cut int64, give func(*leaf, int,
 	selector := window.VectorSelector.(*parser.VectorSelector)
 	matched := h.data.match(selector.LabelMatchers)
 	for i, own := range r.own {
-		if h.entries = h.entries[:0]; !own {
+		h.entries = h.entries[:0]
+		if !own {
 			continue
 		}
 		t := r.time(i) - selector.OriginalOffset.Milliseconds()

@@ -83,7 +83,8 @@ func (b *bench) do(ctx context.Context, run func(*bench, context.Context) error)
 	for _, undo := range slices.Backward(b.cleanups) {
 		err = errors.Join(err, undo())
 	}
-	if err = errors.Join(err, b.report(ctx)); err != nil {
+	err = errors.Join(err, b.report(ctx))
+	if err != nil {
 		return err
 	}
 	return os.RemoveAll(b.dir)
@@ -181,8 +182,10 @@ func (b *bench) time(ctx context.Context, s *system, round int, p phase) error {
 
 // timeInPlace moves no process. The answers of a system with a writer's record are kept, to be checked.
 func (b *bench) timeInPlace(ctx context.Context, s *system, round int, p phase) (err error) {
-	if p.log = load.Timings(); s.checked {
-		if p.log, err = load.CreateLog(filepath.Join(b.dir, fmt.Sprintf("answers-%s-%s-%d", s.name, p.name, round))); err != nil {
+	p.log = load.Timings()
+	if s.checked {
+		p.log, err = load.CreateLog(filepath.Join(b.dir, fmt.Sprintf("answers-%s-%s-%d", s.name, p.name, round)))
+		if err != nil {
 			return err
 		}
 	}
@@ -221,7 +224,8 @@ func (p *phase) figures(answers []load.Answer, rejected map[*load.Answer]bool) s
 	latencies, bad := make([]float64, len(answers)), 0
 	for i := range answers {
 		a := &answers[i]
-		if latencies[i] = float64(a.Ended-a.Intended) / 1000; a.Status != http.StatusOK || rejected[a] {
+		latencies[i] = float64(a.Ended-a.Intended) / 1000
+		if a.Status != http.StatusOK || rejected[a] {
 			latencies[i] = math.Inf(1)
 			bad++
 		}
@@ -231,7 +235,8 @@ func (p *phase) figures(answers []load.Answer, rejected map[*load.Answer]bool) s
 
 // percentile sorts values, and takes the nearest rank.
 func percentile(values []float64, percent int) float64 {
-	if slices.Sort(values); len(values) == 0 {
+	slices.Sort(values)
+	if len(values) == 0 {
 		return math.NaN()
 	}
 	return values[(len(values)*percent+99)/100-1]

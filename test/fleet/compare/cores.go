@@ -30,7 +30,8 @@ func splitCores() (c cores, err error) {
 	for cpu, seen := 0, 0; seen < n; cpu++ {
 		if c.all.IsSet(cpu) {
 			quarter := min(3, seen/(n/4))
-			if [...]*unix.CPUSet{&c.serving, &c.driver, &c.secondServing, &c.last}[quarter].Set(cpu); quarter >= 2 {
+			[...]*unix.CPUSet{&c.serving, &c.driver, &c.secondServing, &c.last}[quarter].Set(cpu)
+			if quarter >= 2 {
 				c.rest.Set(cpu)
 			}
 			seen++

@@ -132,7 +132,8 @@ func (b *bench) timeQuestions(ctx context.Context, set string, questions []fleet
 		}
 		ratios, ours, theirs = append(ratios, v/t), append(ours, t), append(theirs, v)
 		if t > v {
-			if slower++; v > slowMilliseconds {
+			slower++
+			if v > slowMilliseconds {
 				slowerOnSlow++
 			}
 		}
@@ -151,7 +152,8 @@ func (a asker) pass(ctx context.Context, requests []load.Request, into *askings)
 		var body bytes.Buffer
 		r.Stats = a.checked
 		answer := a.client.Ask(ctx, []string{a.query}, a.rewrite(r), &body)
-		if answer.Intended = answer.Sent; answer.Status != http.StatusOK {
+		answer.Intended = answer.Sent
+		if answer.Status != http.StatusOK {
 			return fmt.Errorf("%s answered %s with %d %s %.300s", a.name, r.Expr, answer.Status, answer.Failure, &body)
 		}
 		var response check.Response

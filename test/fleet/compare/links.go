@@ -76,7 +76,8 @@ func (b *bench) links(ctx context.Context) error {
 			continue
 		}
 		steps = append(steps, func() (err error) {
-			if systems[i], err = b.linked(ctx, i, binary, machines[2+i*linkedEngines:][:linkedEngines]); err == nil {
+			systems[i], err = b.linked(ctx, i, binary, machines[2+i*linkedEngines:][:linkedEngines])
+			if err == nil {
 				err = b.feed(ctx, systems[i], model, b.Hosts, start)
 			}
 			if err != nil {
@@ -181,7 +182,8 @@ func (b *bench) machines(n int) ([]*rig.Machine, error) {
 	b.cleanups = append(b.cleanups, lan.Close)
 	machines := make([]*rig.Machine, n)
 	for i := range machines {
-		if machines[i], err = lan.Add(); err != nil {
+		machines[i], err = lan.Add()
+		if err != nil {
 			return nil, err
 		}
 		b.cleanups = append(b.cleanups, machines[i].Close)

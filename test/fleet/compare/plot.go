@@ -38,7 +38,8 @@ func (c plotCommand) Run() error {
 					if err := errors.Join(errRate, errLatency); err != nil {
 						return fmt.Errorf("%s: %w", path, err)
 					}
-					if rates[rate] = true; lines[name] == nil {
+					rates[rate] = true
+					if lines[name] == nil {
 						lines[name] = map[float64][]float64{}
 					}
 					lines[name][rate] = append(lines[name][rate], latency)

@@ -48,7 +48,8 @@ func metricsQL(expr string) string {
 func (b *bench) rivals(ctx context.Context, hosts fleet.Model, start time.Time) (rules, streams *system, err error) {
 	var source *system
 	for i, s := range []**system{&source, &rules, &streams} {
-		if *s, err = b.victoria(ctx, [...]string{"victoria", "rules", "streams"}[i]); err != nil {
+		*s, err = b.victoria(ctx, [...]string{"victoria", "rules", "streams"}[i])
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -94,7 +95,8 @@ func (b *bench) replay(ctx context.Context, source, target *system, group []byte
 	}
 	_, err = file.Write(group)
 	binary, unbuilt := peers.Binary(peers.VMAlert)
-	if err = errors.Join(err, file.Close(), unbuilt); err != nil {
+	err = errors.Join(err, file.Close(), unbuilt)
+	if err != nil {
 		return err
 	}
 	_, err = rig.Command(ctx, binary, slices.Concat(vmalertFlags(source, target), flags, []string{
@@ -161,7 +163,8 @@ func (b *bench) rivalError(ctx context.Context, rival, terrace *system, mix load
 			answers[i] = map[point]float64{}
 			for _, series := range response.Data.Result {
 				delete(series.Metric, model.MetricNameLabel)
-				if delete(series.Metric, panel.Filter); series.Value != nil {
+				delete(series.Metric, panel.Filter)
+				if series.Value != nil {
 					series.Values = append(series.Values, *series.Value)
 				}
 				name := labels.FromMap(series.Metric).String()
@@ -182,7 +185,8 @@ func (b *bench) rivalError(ctx context.Context, rival, terrace *system, mix load
 		if len(mine) == 0 && len(answers[0]) > 0 && len(answers[1]) == 0 {
 			return fmt.Errorf("the %s have nothing for %s, so their timings would flatter them", rival.name, panel.Name)
 		}
-		if errs = append(errs, mine...); percentile(mine, 100) > 0.01 {
+		errs = append(errs, mine...)
+		if percentile(mine, 100) > 0.01 {
 			panelsOff++
 			log.Printf("the %s are off on %s by %.2g at the median, and %.2g at most", rival.name, panel.Name, percentile(mine, 50), percentile(mine, 100))
 		}

@@ -61,14 +61,16 @@ func (b *bench) rollout(ctx context.Context, s *system) error {
 		var answer struct{ Terrace check.Terrace }
 		r := load.Range(`sum(rate(http_requests_total[300s]))`, time.Now(), b.Day, time.Minute)
 		r.Source = "summary"
-		if client.Ask(ctx, []string{s.query}, r, &body); json.Unmarshal(body.Bytes(), &answer) != nil || answer.Terrace.Generation == nil {
+		client.Ask(ctx, []string{s.query}, r, &body)
+		if json.Unmarshal(body.Bytes(), &answer) != nil || answer.Terrace.Generation == nil {
 			return 0
 		}
 		return *answer.Terrace.Generation
 	}
 	old, dir := generation(), filepath.Join(b.dir, s.name)
 	before, err := s.spent()
-	if err = errors.Join(err, s.engines[0].Rebuild(ctx, "--certs", filepath.Join(dir+"-certs", "admin"), dir+".yaml")); err != nil {
+	err = errors.Join(err, s.engines[0].Rebuild(ctx, "--certs", filepath.Join(dir+"-certs", "admin"), dir+".yaml"))
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

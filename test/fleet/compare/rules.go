@@ -43,7 +43,8 @@ func rules(tables bool) []byte {
 		for _, w := range p.PlannedWindows() {
 			expr := p.Query(w, "")
 			name := ruleName(p.Name, expr)
-			if expr = metricsQL(expr); p.Filter != "" {
+			expr = metricsQL(expr)
+			if p.Filter != "" {
 				expr = strings.ReplaceAll(strings.TrimSuffix(expr, orZero), " by (", " by ("+p.Filter+", ")
 				expr = total.ReplaceAllString(expr, "$1 by ("+p.Filter+") (")
 			}
@@ -59,7 +60,8 @@ func rules(tables bool) []byte {
 func recorded(r load.Request) load.Request {
 	expr := ruleName(r.Panel, r.Expr)
 	if matcher := filter.FindString(r.Expr); matcher != "" {
-		if expr += "{" + strings.Replace(matcher, "=~", "=", 1) + "}"; strings.HasSuffix(r.Expr, orZero) {
+		expr += "{" + strings.Replace(matcher, "=~", "=", 1) + "}"
+		if strings.HasSuffix(r.Expr, orZero) {
 			expr = "sum(" + expr + ")" + orZero
 		}
 	}

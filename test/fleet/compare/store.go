@@ -117,7 +117,8 @@ func (b *bench) ingest(ctx context.Context, systems [2]*system, name string, fro
 	batches, each := make([]unplanned.Batch, count), to.Sub(from)/time.Duration(count)
 	for i := range batches {
 		start := from.Add(each * time.Duration(i))
-		if batches[i], err = unplanned.Record(ctx, b.full(), b.Hosts, start, start.Add(each)); err != nil {
+		batches[i], err = unplanned.Record(ctx, b.full(), b.Hosts, start, start.Add(each))
+		if err != nil {
 			return err
 		}
 	}

@@ -129,12 +129,14 @@ func (c customers) write(ctx context.Context, url string, host int, next, until 
 	body = s2.EncodeSnappy(nil, body)
 	for attempt := 0; attempt < 30; attempt++ {
 		var request *http.Request
-		if request, err = http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body)); err != nil {
+		request, err = http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+		if err != nil {
 			break
 		}
 		request.Header.Set("Content-Type", "application/x-protobuf")
 		request.Header.Set("Content-Encoding", "snappy")
-		if _, err = send(request); err == nil || !await.Sleep(ctx, time.Second) {
+		_, err = send(request)
+		if err == nil || !await.Sleep(ctx, time.Second) {
 			break
 		}
 	}
@@ -152,10 +154,12 @@ func (c customers) check(_ context.Context, logs []*load.Log) (*check.Report, er
 			}
 			var response check.Response
 			r := &check.Result{Answer: a, Verdict: check.Right, Envelope: &response.Envelope, Checked: true}
-			if err = json.Unmarshal(body, &response); err == nil {
+			err = json.Unmarshal(body, &response)
+			if err == nil {
 				r.Lag, err = c.judge(a, &response)
 			}
-			if results = append(results, r); err != nil {
+			results = append(results, r)
+			if err != nil {
 				r.Verdict, r.Detail = check.Wrong, err.Error()
 			}
 		}
@@ -168,7 +172,8 @@ func (c customers) judge(a *load.Answer, r *check.Response) (lag time.Duration, 
 	if err != nil || r.Terrace == nil || r.Terrace.EvaluatedAt == nil || len(r.Data.Result) != topK {
 		return 0, fmt.Errorf("not an answer with %d series: %s", topK, r.Error)
 	}
-	if lag = time.Duration(a.End-int64(*r.Terrace.EvaluatedAt*1000)) * time.Millisecond; lag < 0 || lag > time.Minute || r.Terrace.Error.Relative > 0.01 {
+	lag = time.Duration(a.End-int64(*r.Terrace.EvaluatedAt*1000)) * time.Millisecond
+	if lag < 0 || lag > time.Minute || r.Terrace.Error.Relative > 0.01 {
 		return lag, fmt.Errorf("%v behind, with an error of %v", lag, r.Terrace.Error.Relative)
 	}
 	for rank, series := range r.Data.Result {

@@ -37,7 +37,8 @@ func (s *stack) get() *bytes.Buffer {
 func (s *stack) put(b *bytes.Buffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b.Reset(); len(s.free) < keptBuffers || s.held < keptBytes {
+	b.Reset()
+	if len(s.free) < keptBuffers || s.held < keptBytes {
 		s.free, s.held = append(s.free, b), s.held+b.Cap()
 	}
 }

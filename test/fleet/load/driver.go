@@ -111,7 +111,8 @@ func (c *Client) ask(ctx context.Context, engines []string, r Request, body sink
 			break
 		}
 		body.Reset()
-		if a.Failure = err.Error(); ctx.Err() != nil {
+		a.Failure = err.Error()
+		if ctx.Err() != nil {
 			break
 		}
 	}

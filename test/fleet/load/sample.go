@@ -60,7 +60,8 @@ func CreateSample(dir string, budget int64, duration time.Duration) (*Log, error
 	l.sampler = &sampler{started: time.Now(), perSecond: float64(budget) / float64(len(shelfLimits)-1) / duration.Seconds()}
 	for n := range l.sampler.shelves {
 		s := &l.sampler.shelves[n]
-		if s.file, err = os.Create(shelfPath(dir, n)); err == nil {
+		s.file, err = os.Create(shelfPath(dir, n))
+		if err == nil {
 			// Without concurrency, the stream writes only during calls to it.
 			s.stream, err = zstd.NewWriter(s, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
 		}
@@ -100,7 +101,8 @@ func (l *Log) sample(a *Answer, body []byte) error {
 	known := func() (ok bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if a.Body, ok = l.known[key]; !ok {
+		a.Body, ok = l.known[key]
+		if !ok {
 			a.Body = Extent{-1, int64(len(body))}
 		}
 		return ok
@@ -151,7 +153,8 @@ func unshelve(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
+	err = os.Remove(file.Name())
+	if err == nil {
 		_, err = io.Copy(file, stream)
 	}
 	if err != nil {

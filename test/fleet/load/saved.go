@@ -50,7 +50,8 @@ func (c *column[T]) add(value T) {
 	if !known {
 		number, c.numbers[value] = len(c.Values), len(c.Values)
 	}
-	if c.Rows = append(c.Rows, int64(len(c.Values)-1-number)); !known {
+	c.Rows = append(c.Rows, int64(len(c.Values)-1-number))
+	if !known {
 		c.Values = append(c.Values, value)
 	}
 }
@@ -62,7 +63,8 @@ func (c *column[T]) next(ok *bool) (value T) {
 		return value
 	}
 	number := c.seen - 1 - int(c.Rows[0])
-	if c.Rows = c.Rows[1:]; number < 0 || number >= len(c.Values) {
+	c.Rows = c.Rows[1:]
+	if number < 0 || number >= len(c.Values) {
 		*ok = false
 		return value
 	}

@@ -52,7 +52,8 @@ func (v *Viewers) Draw(random *rand.Rand, now time.Time) Request {
 		} else {
 			v.asking = v.open(random)
 		}
-		if v.asking.at = now; random.IntN(meanRefreshes+1) > 0 {
+		v.asking.at = now
+		if random.IntN(meanRefreshes+1) > 0 {
 			v.waiting = append(v.waiting, v.asking)
 		}
 	}
@@ -62,7 +63,8 @@ func (v *Viewers) Draw(random *rand.Rand, now time.Time) Request {
 	if !p.Instant {
 		r = Range(r.Expr, now, who.length, who.step)
 	}
-	if r.Panel = who.kind + "/" + p.Name; who.all {
+	r.Panel = who.kind + "/" + p.Name
+	if who.all {
 		r.Panel = "all services, " + r.Panel
 	}
 	return r
@@ -71,7 +73,8 @@ func (v *Viewers) Draw(random *rand.Rand, now time.Time) Request {
 // open chooses a viewer's range and variables. Large services have more viewers. Most leave region and route at All.
 func (v *Viewers) open(random *rand.Rand) viewer {
 	who := viewer{span: viewerRanges[pick(random, len(viewerRanges), v.Longest, func(i int) time.Duration { return viewerRanges[i].length })]}
-	if who.kind = "first"; who.length > shortRange {
+	who.kind = "first"
+	if who.length > shortRange {
 		who.kind = "first, over 3h"
 	}
 	// choose gives one value, or two, or all of them. Grafana writes out All as a list.

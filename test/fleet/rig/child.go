@@ -51,7 +51,8 @@ func Spawn(command *exec.Cmd, logFile string) (*Child, error) {
 		return nil, err
 	}
 	defer log.Close()
-	if command.Stdout, command.Stderr = log, log; command.SysProcAttr == nil {
+	command.Stdout, command.Stderr = log, log
+	if command.SysProcAttr == nil {
 		command.SysProcAttr = DieWithParent()
 	}
 	if err := command.Start(); err != nil {

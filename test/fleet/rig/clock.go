@@ -78,7 +78,8 @@ func BuildWithSteppedClock(ctx context.Context, dir string, more ...Edit) (strin
 	}
 	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "terrace-stepped")
 	text, err := json.Marshal(struct{ Replace map[string]string }{replace})
-	if err = errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
+	err = errors.Join(err, os.WriteFile(overlay, text, 0o600))
+	if err != nil {
 		return "", err
 	}
 	_, err = Command(ctx, "go", "build", "-overlay", overlay, "-o", binary, "github.com/pellucid-freight/terrace/cmd/terrace")

@@ -112,7 +112,8 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Config: config, up: up, paused: map[string]bool{}}
-	if c.Endpoints, err = c.await(ctx, func(*Endpoints) bool { return true }); err != nil {
+	c.Endpoints, err = c.await(ctx, func(*Endpoints) bool { return true })
+	if err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
 	return c, nil

@@ -51,7 +51,8 @@ func (l *LAN) Add() (*Machine, error) {
 	l.machines++
 	m := &Machine{Address: lanPrefix + strconv.Itoa(1+l.machines), port: "port" + strconv.Itoa(l.machines)}
 	err := visit(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func(home *os.File) (err error) {
-		if m.namespace, err = os.Open(threadNet); err != nil {
+		m.namespace, err = os.Open(threadNet)
+		if err != nil {
 			return err
 		}
 		return errors.Join(tool("ip", "link", "set", "lo", "up"),
@@ -109,7 +110,8 @@ func visit(enter func() error, f func(home *os.File) error) error {
 		return err
 	}
 	defer home.Close()
-	if err = enter(); err == nil {
+	err = enter()
+	if err == nil {
 		err = f(home)
 	}
 	if stuck := unix.Setns(int(home.Fd()), unix.CLONE_NEWNET); stuck != nil {

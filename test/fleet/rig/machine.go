@@ -82,11 +82,13 @@ func Watch(ctx context.Context, every time.Duration, list func() ([]Process, err
 	for going := true; ; going = await.Sleep(ctx, every) {
 		processes, listErr := list()
 		now, err := readCounters()
-		if err = errors.Join(err, listErr); err != nil {
+		err = errors.Join(err, listErr)
+		if err != nil {
 			return err
 		}
 		from := m.sampled
-		if m.sample(processes); !from.IsZero() {
+		m.sample(processes)
+		if !from.IsZero() {
 			seconds := m.sampled.Sub(from).Seconds()
 			r := Reading{From: from, To: m.sampled, Roles: m.take(), Cores: runtime.NumCPU(), Busy: (now.busySeconds - before.busySeconds) / seconds, Memory: now.memory}
 			for name, line := range now.interfaces {
@@ -98,7 +100,8 @@ func Watch(ctx context.Context, every time.Duration, list func() ([]Process, err
 			}
 			err = give(r)
 		}
-		if before = now; err != nil || !going {
+		before = now
+		if err != nil || !going {
 			return err
 		}
 	}

@@ -35,7 +35,8 @@ type supervisor interface {
 
 // setURL gives the node its addresses.
 func (n *Node) setURL(url string) {
-	if n.URL, n.WriteURL = url, url+"/api/v1/write"; n.Role == "raw" {
+	n.URL, n.WriteURL = url, url+"/api/v1/write"
+	if n.Role == "raw" {
 		n.WriteURL += DirectWrite
 	}
 }

@@ -31,7 +31,8 @@ func Measure(ctx context.Context, endpointsFile string) (map[string]Usage, error
 		if err != nil {
 			return nil, err
 		}
-		if m.sample(e.Processes); !going {
+		m.sample(e.Processes)
+		if !going {
 			return m.take(), nil
 		}
 	}
@@ -56,7 +57,8 @@ func newMeter() *meter { return &meter{nodes: map[string]*meteredNode{}} }
 // sample reads the processes. One that is new since the last sample is charged all of its time.
 func (m *meter) sample(processes []Process) {
 	first := m.last == nil
-	if m.sampled = time.Now(); first {
+	m.sampled = time.Now()
+	if first {
 		m.last, m.since = map[int]float64{}, m.sampled
 	}
 	for _, p := range processes {

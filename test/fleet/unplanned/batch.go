@@ -83,7 +83,8 @@ func call(ctx context.Context, method, url string, body []byte) (int, []byte) {
 		return 0, []byte(err.Error())
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	body, err = io.ReadAll(response.Body)
+	if err != nil {
 		return 0, []byte(err.Error())
 	}
 	return response.StatusCode, body

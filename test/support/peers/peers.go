@@ -84,7 +84,8 @@ func cached(p Program, pins []byte, source func() (module string, err error)) (s
 	}
 	main, _, _ := strings.Cut(string(p), "@")
 	build.Args = append(build.Args, main)
-	if build.Dir, err = source(); err != nil {
+	build.Dir, err = source()
+	if err != nil {
 		return "", err
 	}
 	if out, err := build.CombinedOutput(); err != nil {

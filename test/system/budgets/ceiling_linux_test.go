@@ -180,7 +180,8 @@ func fillUp(t *testing.T, c *watched, series func(i int) prompb.TimeSeries) stri
 		var status int
 		var text string
 		require.NoError(t, cluster.Await("the write is decided", func() error {
-			if status, text = post(t, c.Agents[0].Write, "application/x-protobuf", body); status == http.StatusServiceUnavailable {
+			status, text = post(t, c.Agents[0].Write, "application/x-protobuf", body)
+			if status == http.StatusServiceUnavailable {
 				return fmt.Errorf("%s", text)
 			}
 			return nil

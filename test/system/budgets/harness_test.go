@@ -225,7 +225,8 @@ func (c *watched) write(agent, n int, series func(i int) prompb.TimeSeries) {
 	c.t.Helper()
 	var batch []prompb.TimeSeries
 	for i := range n {
-		if batch = append(batch, series(i)); len(batch) == 2000 || i == n-1 {
+		batch = append(batch, series(i))
+		if len(batch) == 2000 || i == n-1 {
 			c.Write(agent, batch...)
 			batch = batch[:0]
 		}

@@ -39,7 +39,8 @@ func (p *peak) read() error {
 		return fmt.Errorf("process %d has ended", p.pid)
 	}
 	before := p.files
-	if p.files = status.RssFile; before == 0 {
+	p.files = status.RssFile
+	if before == 0 {
 		before = p.files
 	}
 	p.bytes = max(p.bytes, status.RssAnon, status.VmHWM-min(before, p.files))

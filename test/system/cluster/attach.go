@@ -38,7 +38,8 @@ func Spawn(t testing.TB, args ...string) *rig.Child {
 	child, err := rig.Spawn(exec.CommandContext(context.Background(), Binary(t, "terrace"), args...), log)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		if assert.NoError(t, child.Stop(syscall.SIGKILL)); t.Failed() {
+		assert.NoError(t, child.Stop(syscall.SIGKILL))
+		if t.Failed() {
 			showLog(t, log)
 		}
 	})

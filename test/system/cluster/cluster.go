@@ -223,7 +223,8 @@ func Steady(start, end time.Time, labels ...string) prompb.TimeSeries {
 func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
 	for ctx := c.Context(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if status, text = c.sendOnce(ctx, agent, series...); status != 0 && status != http.StatusServiceUnavailable {
+		status, text = c.sendOnce(ctx, agent, series...)
+		if status != 0 && status != http.StatusServiceUnavailable {
 			return status, text
 		}
 	}

@@ -71,7 +71,8 @@ func TestDemoAnswersItsExampleAndResumes(t *testing.T) {
 		r := load.Instant(fleet.ExampleQuery, time.Now().Add(-30*time.Minute))
 		r.Source = "summary"
 		require.NotEmpty(t, c.Ask(r).Data.Result)
-		if require.NoError(t, c.Stop()); resumed == 0 {
+		require.NoError(t, c.Stop())
+		if resumed == 0 {
 			c.Resume()
 		}
 	}

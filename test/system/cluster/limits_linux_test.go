@@ -216,7 +216,8 @@ func tooManyPoints(c *Cluster) attempt {
 func holdTooManyConnections(t *testing.T, base string) {
 	const limit = 10_000
 	var files unix.Rlimit
-	if require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &files)); files.Cur < 2*limit {
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &files))
+	if files.Cur < 2*limit {
 		t.Log("connections: not tried, since too few files may be open")
 		return
 	}
@@ -227,7 +228,8 @@ func holdTooManyConnections(t *testing.T, base string) {
 		defer conn.Close()
 		_, err = io.WriteString(conn, "GET /-/healthy HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		require.NoError(t, err)
-		if status, err = bufio.NewReaderSize(conn, 64).ReadString('\n'); err != nil || !strings.Contains(status, "200") {
+		status, err = bufio.NewReaderSize(conn, 64).ReadString('\n')
+		if err != nil || !strings.Contains(status, "200") {
 			break
 		}
 	}

@@ -157,7 +157,8 @@ func TestNodesFollowAnEmptyCoreOnlyWhenTold(t *testing.T) {
 	var given []string
 	require.NoError(t, Await("status gives the remedy", func() error {
 		_, err := c.Terrace("status")
-		if given = advice.FindStringSubmatch(fmt.Sprint(err)); given == nil {
+		given = advice.FindStringSubmatch(fmt.Sprint(err))
+		if given == nil {
 			return errors.Join(errors.New("it says something else"), err)
 		}
 		return nil

@@ -118,7 +118,8 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 	var flag string
 	require.NoError(t, Await("status says what to do", func() error {
 		out, err := c.Terrace("status")
-		if flag = regexp.MustCompile(`--replace-store=\w+`).FindString(string(out)); flag == "" {
+		flag = regexp.MustCompile(`--replace-store=\w+`).FindString(string(out))
+		if flag == "" {
 			return fmt.Errorf("%s%w", out, err)
 		}
 		return nil

@@ -143,7 +143,8 @@ func (h *harness) newQuery(raw storage.Queryable, req query.Request, prepare fun
 	relative := 0.0
 	if err == nil {
 		ours.Value, ours.Warnings, relative = query.Plain(answer.Value), answer.Annotations, answer.RelativeError
-		if h.count(req, answer); fleet != nil {
+		h.count(req, answer)
+		if fleet != nil {
 			h.counts["via "+answer.Via.String()]++
 			if fleet.sources > 1 {
 				h.counts["via "+answer.Via.String()+", from several"]++

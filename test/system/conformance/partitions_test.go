@@ -134,7 +134,8 @@ func (c *split) Now() time.Time     { return time.UnixMilli(c.now) }
 func (c *split) Open(_ context.Context, s *plan.Summary) (query.View, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.opened = append(c.opened, s.Key); s.Key == c.lost {
+	c.opened = append(c.opened, s.Key)
+	if s.Key == c.lost {
 		return splitView{store: c.store}, nil
 	}
 	return splitView{c.store, pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(c.span(s)), AsOf: c.now}}}}, nil

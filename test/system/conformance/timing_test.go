@@ -30,7 +30,8 @@ func TestSubqueriesAndAt(t *testing.T) {
 	counts := map[string]int{}
 	for round := range 3200 {
 		req := query.Request{Query: g.query(), End: 1_500_000 + 60_000*random.Int64N(5), MaxLag: query.DefaultMaxLag}
-		if req.Start = req.End; random.IntN(3) > 0 {
+		req.Start = req.End
+		if random.IntN(3) > 0 {
 			req.Step = []int64{15_000, 20_000, 60_000, 300_000}[random.IntN(4)]
 			req.End -= req.End % req.Step
 			req.Start = req.End - req.Step*random.Int64N(600_000/req.Step)
@@ -50,7 +51,8 @@ func TestSubqueriesAndAt(t *testing.T) {
 		}
 		// Only a subquery can serve a range that is off the grid.
 		late := 7000 * random.Int64N(2)
-		if req.End += late; req.Step == 0 || random.IntN(4) == 0 {
+		req.End += late
+		if req.Step == 0 || random.IntN(4) == 0 {
 			req.Start += late
 		}
 		c.now = req.End

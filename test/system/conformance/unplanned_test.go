@@ -111,7 +111,8 @@ func askBoth(t *testing.T, e *query.Answerer, req query.Request) *query.Answer {
 	var answer *query.Answer
 	for i, origin := range []query.Origin{query.FromStore, req.Origin} {
 		req.Origin = origin
-		if answer, results[i].Err = e.Query(t.Context(), req); answer != nil {
+		answer, results[i].Err = e.Query(t.Context(), req)
+		if answer != nil {
 			results[i].Value = query.Plain(answer.Value)
 			require.True(t, origin != query.FromStore || answer.Via.String() == "store")
 		}
@@ -129,7 +130,8 @@ func TestUnplannedQueriesAgreeWithTheStore(t *testing.T) {
 	const never = math.MinInt64
 	for range 2500 {
 		req := query.Request{Query: g.unplanned(), End: untidyEnd - g.Int64N(600_000)}
-		if req.Start = req.End; g.IntN(3) > 0 {
+		req.Start = req.End
+		if g.IntN(3) > 0 {
 			req.Step = []int64{15_000, 7001, 60_000, 301_000}[g.IntN(4)]
 			req.Start -= g.Int64N(600_000)
 		}

@@ -167,7 +167,8 @@ func (s series) samples(start, end time.Time) []prompb.TimeSeries {
 		total := 0.0
 		for i := range counts {
 			counts[i] += float64(1 + rng.IntN(200))
-			if total += counts[i]; i >= len(out) || s.native {
+			total += counts[i]
+			if i >= len(out) || s.native {
 				continue
 			}
 			if constantName.MatchString(name) {

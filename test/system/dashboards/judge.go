@@ -59,7 +59,8 @@ func compare(got, want *check.Response, ranked bool) error {
 	for key, w := range wantValues {
 		g := gotValues[key]
 		slices.Sort(g)
-		if slices.Sort(w); !slices.EqualFunc(g, w, near) {
+		slices.Sort(w)
+		if !slices.EqualFunc(g, w, near) {
 			return fmt.Errorf("%s is %v, and from raw %v", key, g, w)
 		}
 	}

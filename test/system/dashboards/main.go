@@ -84,7 +84,8 @@ func expressions(read importer.Result) (all []*expression, examples []parser.Exp
 					aggregates = aggregates || is
 					return nil
 				})
-				if seen[r], e.requests = true, append(e.requests, r); aggregates && n == 0 && i < 2 {
+				seen[r], e.requests = true, append(e.requests, r)
+				if aggregates && n == 0 && i < 2 {
 					examples = append(examples, expr)
 				}
 			}
@@ -217,7 +218,8 @@ func (e *expression) ask(ctx context.Context, client *load.Client, engine string
 			return err
 		}
 		if err := compare(&got, &want, strings.Contains(r.Expr, "topk") || strings.Contains(r.Expr, "bottomk")); err != nil {
-			if e.wrong = fmt.Sprintf("%s: %v", about, err); agreeUnrounded(r, send) {
+			e.wrong = fmt.Sprintf("%s: %v", about, err)
+			if agreeUnrounded(r, send) {
 				e.wrong += "; what is rounded agrees, so this is a tie that the order of a sum tipped"
 			}
 		}

@@ -32,7 +32,8 @@ func TestEmptyBucketsCountAsTheyWereWritten(t *testing.T) {
 		all := series.Series{Labels: sent.ToLabels(new(labels.ScratchBuilder), nil)}
 		for i := range dataSpan / 15_000 {
 			h := &histogram.FloatHistogram{ZeroThreshold: 0.25, ZeroCount: 8, Count: 8}
-			if h.PositiveBuckets, h.NegativeBuckets = buckets(i); len(h.PositiveBuckets) > 0 {
+			h.PositiveBuckets, h.NegativeBuckets = buckets(i)
+			if len(h.PositiveBuckets) > 0 {
 				h.PositiveSpans, h.Count = []histogram.Span{{Offset: 1, Length: uint32(len(h.PositiveBuckets))}}, h.Count+h.PositiveBuckets[0]
 			}
 			if len(h.NegativeBuckets) > 0 {

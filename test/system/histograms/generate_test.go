@@ -61,7 +61,8 @@ func newGenerator(seed uint64) *generator {
 		g.threshold = pick(g, thresholds...)
 	}
 	if g.has[farBuckets] {
-		if g.centre = pick(g, -1070, -300, 300, 1021); g.centre < 0 {
+		g.centre = pick(g, -1070, -300, 300, 1021)
+		if g.centre < 0 {
 			g.threshold = 0
 		}
 	}

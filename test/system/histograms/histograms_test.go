@@ -105,16 +105,19 @@ func trySeeds(t *testing.T, first, n uint64) {
 					store = whole
 				}
 				var want, other, promise *answer
-				if want, err = exact(t.Context(), store, expr, start, end); err != nil {
+				want, err = exact(t.Context(), store, expr, start, end)
+				if err != nil {
 					break
 				}
 				// Prometheus has two answers for these. A count beyond the buckets is taken to lie before an empty one, or after it.
 				// Terrace's must lie between them, and be the one that the manual promises.
 				if interpolates && g.has[oddCounts] || slices.Contains(comparing, expr) && (g.has[emptyBuckets] || g.has[oddCounts]) {
-					if other, err = exact(t.Context(), whole, expr, start, end); err != nil {
+					other, err = exact(t.Context(), whole, expr, start, end)
+					if err != nil {
 						break
 					}
-					if promise, err = exact(t.Context(), ruled, expr, start, end); err != nil {
+					promise, err = exact(t.Context(), ruled, expr, start, end)
+					if err != nil {
 						break
 					}
 				}
@@ -128,7 +131,8 @@ func trySeeds(t *testing.T, first, n uint64) {
 							err = cmp.Or(got.differs(got.nearest(want, other)), got.differs(promise))
 						}
 					}
-					if assert.NoError(t, err, "-seed %d -seeds %d: %s from %s", first+max(i, 1)-1, min(i+1, 2), expr, got.source); got.source == "summary" {
+					assert.NoError(t, err, "-seed %d -seeds %d: %s from %s", first+max(i, 1)-1, min(i+1, 2), expr, got.source)
+					if got.source == "summary" {
 						fromSummaries.Add(1)
 						numbers.Add(int64(len(got.numbers)))
 					}

@@ -75,7 +75,8 @@ func (r *Run) NewTable(series []labels.Labels, bounded bool) (*table.Table, erro
 	if bounded {
 		points *= 3
 	}
-	if r.room -= points; r.room < 0 {
+	r.room -= points
+	if r.room < 0 {
 		return nil, promql.ErrTooManySamples("query execution")
 	}
 	class := bits.Len(uint(max(points, 1) - 1))

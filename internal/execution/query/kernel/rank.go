@@ -58,7 +58,8 @@ func (r *Run) pick(in *table.Table, chosen []int32, ends []int) (out *table.Tabl
 			series = append(series, in.Series[row])
 		}
 	}
-	if out, err = r.NewEmptyTable(series, in.Low != nil); err != nil {
+	out, err = r.NewEmptyTable(series, in.Low != nil)
+	if err != nil {
 		return nil, nil, err
 	}
 	from := 0
@@ -162,7 +163,8 @@ func (o *order) best(kept, members []int32, k int, bar float64) []int32 {
 		if o.sign*v < bar || table.IsAbsent(v) || last >= 0 && o.compare(row, last) > 0 {
 			continue
 		}
-		if kept = append(kept, row); len(kept) == 2*k {
+		kept = append(kept, row)
+		if len(kept) == 2*k {
 			slices.SortFunc(kept, o.compare)
 			kept, last = kept[:k], kept[k-1]
 			bar = dialect.Below(o.sign * o.column[last])

@@ -57,7 +57,8 @@ func NewChunk(t *table.Table, rows []int32, from, to int, tolerance float64) (c 
 	text := appendHeader(s.text[:0], c.first, c.step, c.steps)
 	round := rounder{tolerance: tolerance}
 	for _, row := range rows {
-		if s.row = gather(s.row[:0], t.Values[from:to], row); !slices.ContainsFunc(s.row, isPresent) {
+		s.row = gather(s.row[:0], t.Values[from:to], row)
+		if !slices.ContainsFunc(s.row, isPresent) {
 			continue
 		}
 		c.series, c.marks = append(c.series, t.Series[row]), append(c.marks, len(text))
@@ -65,7 +66,8 @@ func NewChunk(t *table.Table, rows []int32, from, to int, tolerance float64) (c 
 		text = append(binary.AppendUvarint(text, uint64(len(s.labels))), s.labels...)
 		round.fit(t.Series[row], s.row)
 		for _, v := range s.row {
-			if text = append(text, 0); isPresent(v) {
+			text = append(text, 0)
+			if isPresent(v) {
 				start := len(text)
 				text = round.append(text, v)
 				text[start-1] = byte(len(text) - start)
@@ -165,7 +167,8 @@ func (c *Chunk) appendPoints(buf []byte, at int, stamps []stamp) []byte {
 	buf = buf[:cap(buf)]
 	for i := range stamps {
 		size, s := int(text[at]), &stamps[i]
-		if at++; size == 0 {
+		at++
+		if size == 0 {
 			continue
 		}
 		*(*[stampRoom]byte)(buf[end:]) = s.text

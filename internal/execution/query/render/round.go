@@ -82,7 +82,8 @@ func (r *rounder) append(buf []byte, v float64) []byte {
 	// The built-in min and max take longer, as they allow for NaN.
 	largest := 2 * r.tolerance * size
 	if r.coarsest < largest {
-		if largest = r.coarsest; largest < finest*size {
+		largest = r.coarsest
+		if largest < finest*size {
 			largest = finest * size
 		}
 	}

@@ -139,7 +139,8 @@ func (t *Text) Matrix() promql.Matrix {
 		if err := json.Unmarshal(t.AppendSeries(nil, i), &series); err != nil {
 			panic(err)
 		}
-		if matrix[i].Metric = labels.FromMap(series.Metric); series.Value != nil {
+		matrix[i].Metric = labels.FromMap(series.Metric)
+		if series.Value != nil {
 			series.Values = []model.SamplePair{*series.Value}
 		}
 		for _, p := range series.Values {

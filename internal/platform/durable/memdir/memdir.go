@@ -125,7 +125,8 @@ func (f *file) ReadAt(p []byte, at int64) (int, error) {
 	f.dir.mu.Lock()
 	defer f.dir.mu.Unlock()
 	n := copy(p, f.data[min(int(at), len(f.data)):])
-	if f.dir.read += int64(n); n < len(p) {
+	f.dir.read += int64(n)
+	if n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil

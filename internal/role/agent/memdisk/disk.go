@@ -126,7 +126,8 @@ func (m mount) List() (names []string, err error) {
 func (m mount) Read(name string) (data []byte, err error) {
 	err = m.read(func() error {
 		f, ok := m.files[name]
-		if data = f.data; !ok {
+		data = f.data
+		if !ok {
 			return fs.ErrNotExist
 		}
 		return nil

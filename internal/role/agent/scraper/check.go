@@ -25,7 +25,8 @@ func (o *outbox) check(ctx context.Context) (end uint64, err error) {
 		series, _ := remotewrite.Decode(o.spool.bodyOf(scrape)) // One that is damaged or gone is found when it is to be sent.
 		if scrape.number >= o.checked {
 			var behind int
-			if series, behind, err = o.order.ahead(ctx, scrape.process, series, o.opts.Newest); err != nil {
+			series, behind, err = o.order.ahead(ctx, scrape.process, series, o.opts.Newest)
+			if err != nil {
 				break
 			} else if behind > 0 {
 				o.behind.Add(float64(behind))

@@ -46,7 +46,8 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	a := &appender{collector: c, began: time.Now(), external: externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
 	a.source = c.order.source()
 	name := a.source.Name
-	if a.lane = laneOf(ctx, name); !isChosen(ctx, name) {
+	a.lane = laneOf(ctx, name)
+	if !isChosen(ctx, name) {
 		a.reserved = name
 	}
 	a.naming = unique.Make(naming{a.source, a.reserved, a.external.String()})
@@ -239,7 +240,8 @@ func (a *appender) label(series labels.Labels) labels.Labels {
 	if external.IsEmpty() && !clashes {
 		return series
 	}
-	if builder.Reset(series); clashes {
+	builder.Reset(series)
+	if clashes {
 		moveAside(builder, a.reserved)
 	}
 	external.Range(func(l labels.Label) {

@@ -68,7 +68,8 @@ func (l *lanes) succeeded(sent []spooled, trial bool) {
 func (l *lanes) failed(sent []spooled, trial bool) {
 	all, untried := map[lane]bool{}, map[lane]bool{}
 	for _, scrape := range sent {
-		if all[scrape.lane] = true; !l.worked[scrape.lane] {
+		all[scrape.lane] = true
+		if !l.worked[scrape.lane] {
 			untried[scrape.lane] = true
 		}
 	}

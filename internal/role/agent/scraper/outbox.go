@@ -89,7 +89,8 @@ func (o *outbox) write(ctx context.Context, all []series.Series) ([]series.Refus
 	var behind int
 	if o.first.number >= o.checked {
 		var err error
-		if all, behind, err = o.order.ahead(ctx, o.first.process, all, o.opts.Newest); err != nil {
+		all, behind, err = o.order.ahead(ctx, o.first.process, all, o.opts.Newest)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +164,8 @@ func (o *outbox) run(ctx context.Context) {
 		end := uint64(math.MaxUint64)
 		if len(lanes.aside) > 0 {
 			var err error
-			if end, err = o.check(ctx); err != nil { // No write could succeed either.
+			end, err = o.check(ctx)
+			if err != nil { // No write could succeed either.
 				await.Sleep(ctx, retryPause)
 				continue
 			}
@@ -194,7 +196,8 @@ func (o *outbox) run(ctx context.Context) {
 			lanes.failed(sent, trial)
 		} else {
 			lanes.succeeded(sent, trial)
-			if o.spool.done(sent); tooLarge || answer.status >= http.StatusBadRequest {
+			o.spool.done(sent)
+			if tooLarge || answer.status >= http.StatusBadRequest {
 				o.rejected.Inc()
 			}
 		}
@@ -245,7 +248,8 @@ func (o *outbox) oldest(wanted func(lane) bool, end uint64) (body []byte, scrape
 		}
 		more, _ := snappy.DecodedLen(body) // Encode made it.
 		// A write sorts its samples by time. That would hide a clock that went back between two processes' scrapes.
-		if size += more; len(bodies) == 0 {
+		size += more
+		if len(bodies) == 0 {
 			first = scrape
 		} else if size > maxJoined || scrape.process != first.process || first.number < o.alone || first.number < o.checked && scrape.number >= o.checked {
 			return false

@@ -89,7 +89,8 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	opts.Limits.Series, opts.Limits.DecodedBytes = cmp.Or(opts.Limits.Series, maxSeries), cmp.Or(opts.Limits.DecodedBytes, maxBytes)
 	opts.Limits.BodyBytes = opts.Limits.DecodedBytes
 	order := newOrder(opts.Source)
-	if s.outbox, err = newOutbox(opts, order); err != nil {
+	s.outbox, err = newOutbox(opts, order)
+	if err != nil {
 		return nil, err
 	}
 	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
@@ -98,7 +99,8 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.targets = discovery.NewManager(ctx, opts.Log, opts.Metrics, sdMetrics, discovery.Name("scrape"), discovery.Updatert(targetDelay)); s.targets == nil {
+	s.targets = discovery.NewManager(ctx, opts.Log, opts.Metrics, sdMetrics, discovery.Name("scrape"), discovery.Updatert(targetDelay))
+	if s.targets == nil {
 		return nil, errors.New("could not register the metrics of target discovery")
 	}
 	options := &scrape.Options{
@@ -106,7 +108,8 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
 		HTTPClientOptions: []commonconfig.HTTPClientOption{wrapDial(func(dial dialFunc) dialFunc { return dialCharged(opts.Account, dial) })},
 	}
-	if s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics); err != nil {
+	s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics)
+	if err != nil {
 		return nil, err
 	}
 	return s, s.apply(jobs{Config: cfg})
@@ -161,7 +164,8 @@ func tryJob(job *config.ScrapeConfig) error {
 func (s *Scraper) apply(cfg jobs) error {
 	sources := make(map[string]discovery.Configs, len(cfg.ScrapeConfigs))
 	for _, job := range cfg.ScrapeConfigs {
-		if sources[job.JobName] = job.ServiceDiscoveryConfigs; !cfg.retired[job.JobName].IsZero() {
+		sources[job.JobName] = job.ServiceDiscoveryConfigs
+		if !cfg.retired[job.JobName].IsZero() {
 			sources[job.JobName] = nil
 		}
 		// A page is charged as it arrives, which says nothing if it is compressed or shares its connection.
@@ -191,13 +195,15 @@ func (s *Scraper) Reload() error {
 	}
 	cfg, err := load(s.opts.Config, s.opts.Log)
 	for i := 0; err == nil && i < len(cfg.ScrapeConfigs); i++ {
-		if err = tryJob(cfg.ScrapeConfigs[i]); err != nil {
+		err = tryJob(cfg.ScrapeConfigs[i])
+		if err != nil {
 			err = fmt.Errorf("%s: job %q: %w", s.opts.Config, cfg.ScrapeConfigs[i].JobName, err)
 		}
 	}
 	if err == nil {
 		// A file that the jobs need may have gone since it was tried.
-		if err = s.apply(s.inForce.succeed(cfg, time.Now())); err != nil {
+		err = s.apply(s.inForce.succeed(cfg, time.Now()))
+		if err != nil {
 			err = errors.Join(err, s.apply(s.inForce))
 		}
 	}

@@ -223,7 +223,8 @@ func TestTimestampsThatGoBackAreDropped(t *testing.T) {
 			_, stop := b.start(dir)
 			b.await(func() bool { return b.scrapes.Load() > 8 })
 			if when != "while it runs" {
-				if stop(); when == "after it is killed" {
+				stop()
+				if when == "after it is killed" {
 					dir = t.TempDir() // Nothing that it had written was synced.
 				}
 				back.Store(5500)

@@ -166,7 +166,8 @@ func (s *spool) write(scrape *spooled) error {
 // drop gives up the scrape at a place in the queue. The caller holds mu.
 func (s *spool) drop(i int, cause error) {
 	s.release(s.waiting[i])
-	if s.lost(cause); i == 0 {
+	s.lost(cause)
+	if i == 0 {
 		s.waiting[0], s.waiting = spooled{}, s.waiting[1:]
 	} else {
 		s.waiting = slices.Delete(s.waiting, i, i+1)

@@ -38,7 +38,8 @@ func zip(t testing.TB, text []byte, piece int, stored uint64) []byte {
 	z, n := NewWriter(&out), 0
 	for piece := range slices.Chunk(text, piece) {
 		write := z.Deflate
-		if n++; stored>>(n%64)&1 == 1 {
+		n++
+		if stored>>(n%64)&1 == 1 {
 			write = z.Store
 		}
 		require.NoError(t, write(piece))
@@ -110,7 +111,8 @@ func TestCodesAreCompleteAndShortEnough(t *testing.T) {
 type full struct{ room int }
 
 func (f *full) Write(p []byte) (int, error) {
-	if f.room -= len(p); f.room < 0 {
+	f.room -= len(p)
+	if f.room < 0 {
 		return 0, io.ErrShortWrite
 	}
 	return len(p), nil

@@ -95,7 +95,8 @@ func (d *deflater) points(at, end int) int {
 // split returns where the value of the point at at starts, and where the next point does. It returns 0 if there is no point.
 func split(text []byte, at, end int) (value, next int) {
 	const ones = 0x0101010101010101
-	if value = at + stampSize; value >= end || string(text[at:at+len(between)]) != between {
+	value = at + stampSize
+	if value >= end || string(text[at:at+len(between)]) != between {
 		return 0, 0
 	}
 	if text[value-1] != '"' {
@@ -115,7 +116,8 @@ func (d *deflater) other(at, end int) {
 	for text := d.text; at < end; at++ {
 		last := &d.byText[slot(word(text, at)<<16)]
 		from := int(*last)
-		if *last = uint32(at); !reaches(at, from) {
+		*last = uint32(at)
+		if !reaches(at, from) {
 			continue
 		}
 		// A shorter match costs more than its bytes do.

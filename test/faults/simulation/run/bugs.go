@@ -133,7 +133,7 @@ var rareBugs = []bug{
 		"internal/execution/query/parts.go", "part.worst += rounded * (1 + part.worst)", "_ = rounded",
 	}}},
 	{"TestAHolderIsLostInMidAnswer/pause", []edit{{
-		"internal/role/engine/hedge.go", "if next = time.After(h.after); h.patience > 0 {", "if next = nil; h.patience > 0 {",
+		"internal/role/engine/hedge.go", "next = time.After(h.after)\n				if h.patience > 0 {", "next = nil\n				if h.patience > 0 {",
 	}}},
 	{"TestAHolderIsLostInMidAnswer/neither", []edit{{
 		"internal/execution/query/render/chunk.go", "sha256.Sum256(c.text)", "sha256.Sum256(c.text[:min(len(c.text), 20)])",
