@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
-	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -122,17 +121,4 @@ func decodeDuration(ctx *kong.DecodeContext, into reflect.Value) error {
 	}
 	into.SetInt(int64(d))
 	return nil
-}
-
-// release is set by the linker in a release build.
-var release string
-
-func version() string {
-	if release != "" {
-		return "terrace " + release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return "terrace " + info.Main.Version
-	}
-	return "terrace"
 }
