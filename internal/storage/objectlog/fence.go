@@ -74,6 +74,8 @@ func (l *Log) barrier(ctx context.Context) error {
 }
 
 // confirmLater has the next look acknowledge a segment whose write has returned.
+//
+// Invariant 1 of docs/design.md rests on this order: a successor either reads the segment, or has its claim seen.
 func (l *Log) confirmLater(b *batch) {
 	l.mu.Lock()
 	l.round.batches = append(l.round.batches, b)

@@ -58,6 +58,8 @@ func newPageCache() pageCache {
 
 // Check says of each position whether the log contains it. The Machine has every position that is Contained. Those need
 // no look at the fence, so a deposed owner confirms them too. For one that is Lacking, a gap is durable first.
+//
+// Invariant 6 of docs/design.md: only the owner can say this, since a restored log uses sequence numbers again.
 func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, error) {
 	err := l.Err()
 	if err != nil {

@@ -14,6 +14,8 @@ const (
 
 // placement chooses the shards of new sources. A source goes to the home shard of its first writer, and never moves.
 // It is not stored, since it follows from the table of sources.
+//
+// Invariant 3 of docs/design.md: only the log's owner chooses, so every node finds a source in the same one shard.
 type placement struct {
 	logs  int
 	homes map[founder]int

@@ -225,6 +225,8 @@ func (t *trial) plainlyNew(samples []series.Sample, latest int64) bool {
 }
 
 // sift returns the samples of s that are new, given those that the write had of that series before.
+//
+// Invariant 1 of docs/design.md: the first value stays. A repeat is left out, and another value is refused.
 func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []series.Sample) ([]series.Sample, error) {
 	samples := slices.Clone(s.Samples)
 	slices.SortStableFunc(samples, byTime)

@@ -1,2 +1,2 @@
-// Package layout tests the house rules: that the code has the shape that docs/architecture.md describes.
+// Package layout tests the house rules: that the code has the shape that docs/design.md describes.
 package layout
