@@ -8,7 +8,7 @@ And of 300 heavy raw queries, some were refused only after 11 s.
 **Causes.** Evaluations from summaries entered their queue with no kind and no way to be stopped, so heavy ones held every slot. A query that reads no series took no turn at all.
 The queue for raw knew a cost only as a lower bound: 50 ms, then 2 s, and the truth when the first had ended. Each step refused another batch.
 
-**Fix.** Evaluations have a queue of their own, with [lanes by cost](../docs/scheduling.md#queries-from-summaries). One that outlasts its lane is stopped, frees what it made, and starts again.
+**Fix.** Evaluations have a queue of their own, with [lanes by cost](../docs/concepts/overload.md). One that outlasts its lane is stopped, frees what it made, and starts again.
 The scheduler decides within a query's first second, taking an unmeasured one for ten times what the client's newest long query has had, and counting the client's running work.
 
 **Not chosen.** Never refusing after the first second leaves the same queries to time out. Taking every unmeasured query for 10 s would refuse most of a dashboard's first load.

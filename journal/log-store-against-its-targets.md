@@ -1,6 +1,6 @@
 # The log store against its targets
 
-[The manual](../docs/store.md#figures) has the runs. Nothing has been tuned, and no agent uses the store yet, so a stand-in made each agent's calls.
+[The manual](figures-of-the-parts.md#the-store) has the runs. Nothing has been tuned, and no agent uses the store yet, so a stand-in made each agent's calls.
 
 | Target | Result | |
 |---|---|---|

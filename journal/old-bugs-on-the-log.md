@@ -1,6 +1,6 @@
 # Old bugs, tried on the log
 
-The [log store](../docs/store.md) replaced the mechanisms that had fixed most bugs of earlier releases. To see whether those bugs came back, their reproduction scripts were run again.
+The [log store](../docs/concepts/store.md) replaced the mechanisms that had fixed most bugs of earlier releases. To see whether those bugs came back, their reproduction scripts were run again.
 The scripts drive real processes. They number the bugs from K1 and N1, and 147 of them belong to such a number: 137 of those held at 8b12857.
 
 Each ran once in its final form, on a store in a folder with one log, at a load of 25 to 140 on a shared machine. None ran on a bucket.

@@ -62,7 +62,7 @@ Decoding cells without a branch was a wrong guess. Each cell then waits for the 
 
 ## Beside VictoriaMetrics
 
-[The manual](../docs/unplanned.md#beside-victoriametrics) has the figures, which are from before the last two changes. **Both targets for held-out queries are missed:** 1.4 to 1.6 times its speed for 2, and one slower query.
+[The manual](figures-of-the-parts.md#unplanned-queries-beside-victoriametrics) has the figures, which are from before the last two changes. **Both targets for held-out queries are missed:** 1.4 to 1.6 times its speed for 2, and one slower query.
 Asking all agents had given 0.7. Nothing was tuned on that set, but its times were seen once before those two changes.
 
 - A third of that set takes VictoriaMetrics under 10 ms, and Terrace 4 to 6. Such a query has two hops, and some 20 batches that each build their own panes.

@@ -56,7 +56,7 @@ with other work. A killed node is restarted at once. In B the stopped agents are
 This run, the speeds above and the first six planted bugs are older than commit 90c0088, when stand-ins did not yet race agents.
 Fourteen virtual machines with mutual TLS: the embedded store, 3 controllers, 2 aggregators, 3 engines, 24 agents on 4 machines, and
 one for the clients. For 7 minutes, 24 hosts of 1,500 series wrote while 30 queries a second arrived. The clients were
-[`terrace-fleet write`, `query` and `check`](../docs/testing.md#many-machines-or-other-systems), with `--audit 1 --skew 100ms`.
+[`terrace-fleet write`, `query` and `check`](../test/fleet/README.md#many-machines-or-other-systems), with `--audit 1 --skew 100ms`.
 
 | Faults | On |
 |---|---|

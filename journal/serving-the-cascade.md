@@ -5,7 +5,7 @@
 The system was designed against one group-by over 250,000 label combinations. With partitions it was still refused on one agent: the closest plan needed 13 MiB of 12, and 0.61 cores of 0.5.
 The refusal was right, since such a plan had been measured at 0.8 cores ([budgets](budgets-beyond-memory.md)). So the work had to shrink before its price could.
 
-The plan is the top 20 by rate over 5m, 1h and 24h, the count of pairs, and the 20 worst p99s, at steps of a minute. [Planning](../docs/planning.md#a-quarter-of-a-million-groups) has the final figures.
+The plan is the top 20 by rate over 5m, 1h and 24h, the count of pairs, and the 20 worst p99s, at steps of a minute. [Planning](figures-of-the-parts.md#a-quarter-of-a-million-groups) has the final figures.
 All here are single runs on a 32-core machine with a load of 25 to 400. They show what was wrong, and most changes were not timed by themselves.
 
 ## What was kept
