@@ -5,6 +5,7 @@
 package census
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -22,6 +23,12 @@ type Report struct {
 	Silent  Silent
 }
 
+// NewReport describes a shard by the progress of its overdue sources, and by what it knows of all.
+func NewReport(overdue []pane.Progress, all []Source) Report {
+	list := NewOverdue(overdue)
+	return Report{Overdue: list, Silent: NewSilent(all, list.Sources...)}
+}
+
 // Bytes estimates the memory that r takes once it is decoded.
 func (r Report) Bytes() int64 { return r.Overdue.bytes() + r.Silent.bytes() }
 
@@ -30,11 +37,16 @@ func (r Report) Bytes() int64 { return r.Overdue.bytes() + r.Silent.bytes() }
 func (r Report) Within(bytes int64) Report {
 	r.Silent = r.Silent.within(max(bytes/2, bytes-r.Overdue.bytes()))
 	r.Overdue = r.Overdue.within(bytes - r.Silent.bytes())
+	if r.Overdue.Unlisted.Sources > 0 {
+		r.Silent = r.Silent.unlisted()
+	}
 	return r
 }
 
 // Check fails if a report that came from another node is malformed.
-func (r Report) Check() error { return r.Overdue.check() }
+func (r Report) Check() error {
+	return cmp.Or(r.Overdue.check(), r.Silent.check(len(r.Overdue.Sources)))
+}
 
 // Shard is a report, and the region that it is from.
 type Shard struct {
@@ -46,15 +58,21 @@ type Shard struct {
 type Count struct {
 	// Behind sources have an overdue series that the query may read.
 	Behind int
-	// Silent sources had one of the query's metrics, and stopped too long ago to be behind.
+	// Silent sources are further ones, which stopped one of the query's metrics too long ago to be behind with it.
 	Silent int
+	// Overlap counts the sources in Behind that would otherwise be in Silent.
+	Overlap int `cbor:",omitempty"`
 	// Outages are those that some of the silent sources belong to.
 	Outages []Outage `cbor:",omitempty"`
 }
 
-// Max returns the more cautious of two counts for one answer, field by field.
+// Max returns the more cautious of two counts for one answer: the most sources behind, and the most silent ones less those that are among them.
 func (c Count) Max(other Count) Count {
-	c.Behind, c.Silent = max(c.Behind, other.Behind), max(c.Silent, other.Silent)
+	stopped := max(c.Silent+c.Overlap, other.Silent+other.Overlap)
+	if other.Behind > c.Behind || other.Behind == c.Behind && other.Overlap < c.Overlap {
+		c.Behind, c.Overlap = other.Behind, other.Overlap
+	}
+	c.Silent = stopped - c.Overlap
 	if len(other.Outages) > len(c.Outages) {
 		c.Outages = other.Outages
 	}
@@ -74,11 +92,12 @@ type Census struct {
 	outages *lru.Cache[[2]string, []Outage]
 }
 
-// placed is a list, the number of its first row, and its region.
+// placed is a list, the number of its first row, and its shard's region and silent sources.
 type placed struct {
 	Overdue
 	first  int
 	region string
+	silent Silent
 }
 
 // setKey is either a set of metrics and a time, or a matcher.
@@ -95,7 +114,7 @@ type rowSet []uint64
 func New(shards ...Shard) *Census {
 	c := &Census{regions: regionsOf(shards)}
 	for _, shard := range shards {
-		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows, shard.Region})
+		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows, shard.Region, shard.Silent})
 		c.rows += len(shard.Overdue.Sources)
 		c.bytes += shard.Bytes()
 	}
@@ -118,19 +137,69 @@ func (c *Census) Bytes() int64 { return c.bytes }
 
 // Count counts the sources that are behind or silent at t, for a query with the given selectors.
 func (c *Census) Count(t int64, selectors ...pane.Selector) Count {
-	var count Count
 	if len(selectors) == 0 {
-		return count
+		return Count{}
 	}
-	for _, word := range c.behind(t, selectors) {
-		count.Behind += bits.OnesCount64(word)
+	behind := c.behind(t, selectors)
+	count := c.silentBeside(behind, t, selectors)
+	count.Behind = c.size(behind, t)
+	return count
+}
+
+// Recount is Count, but with the sources that are behind in another census, less some of them that have caught up since.
+func (c *Census) Recount(other *Census, caughtUp []string, t int64, selectors ...pane.Selector) Count {
+	if len(selectors) == 0 || other == c && len(caughtUp) == 0 {
+		return c.Count(t, selectors...)
+	}
+	behind := other.behind(t, selectors)
+	names := other.namesOf(behind)
+	for _, name := range caughtUp {
+		delete(names, name)
+	}
+	count := c.silentBeside(c.rowsOf(names), t, selectors)
+	count.Behind = other.size(behind, t) - len(caughtUp)
+	return count
+}
+
+func (c *Census) namesOf(rows rowSet) map[string]bool {
+	names := map[string]bool{}
+	for _, list := range c.overdue {
+		for row, name := range list.Sources {
+			if rows.has(list.first + row) {
+				names[name] = true
+			}
+		}
+	}
+	return names
+}
+
+func (c *Census) rowsOf(names map[string]bool) rowSet {
+	rows := c.newSet()
+	for _, list := range c.overdue {
+		for row, name := range list.Sources {
+			if names[name] {
+				rows.add(list.first + row)
+			}
+		}
+	}
+	return rows
+}
+
+// size counts some rows that are behind at t, and the unlisted sources that are.
+func (c *Census) size(behind rowSet, t int64) (n int) {
+	for _, word := range behind {
+		n += bits.OnesCount64(word)
 	}
 	for i := range c.overdue {
 		if unlisted := c.overdue[i].Unlisted; has(unlisted.Span, t) {
-			count.Behind += unlisted.Sources
+			n += unlisted.Sources
 		}
 	}
+	return n
+}
 
+// silentBeside returns all of a count but Behind, given the rows that are behind.
+func (c *Census) silentBeside(behind rowSet, t int64, selectors []pane.Selector) (count Count) {
 	metrics := selectors[0].Metrics()
 	for _, selector := range selectors[1:] {
 		metrics = metrics.Union(selector.Metrics())
@@ -142,7 +211,26 @@ func (c *Census) Count(t int64, selectors ...pane.Selector) Count {
 			count.Outages = append(count.Outages, r.largest(c.outagesOf(r, metrics), metrics, t)...)
 		}
 	}
+	for i := range c.overdue {
+		count.Overlap += c.overdue[i].overlap(behind, metrics, pane.Span{To: t})
+	}
+	count.Silent -= count.Overlap
 	return count
+}
+
+// overlap counts the list's sources that are behind, and first fell silent for one of the metrics in a span.
+func (p *placed) overlap(behind rowSet, metrics pane.Metrics, since pane.Span) (n int) {
+	for _, g := range p.silent.Groups {
+		if len(g.Listed) == 0 || !g.isFirstOf(metrics) {
+			continue
+		}
+		for _, stop := range g.Listed {
+			if has(since, stop.Since) && behind.has(p.first+int(stop.Row)) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 func (c *Census) outagesOf(r region, metrics pane.Metrics) []Outage {

@@ -27,8 +27,10 @@ func (s Shortfall) IsOutage() bool { return s.IsLarge() && s.Missing() >= leastO
 // Shortfalls returns that of each region at t, for the series of a selector.
 func (c *Census) Shortfalls(t int64, selector pane.Selector) (all []Shortfall) {
 	found, metrics := c.behind(t, []pane.Selector{selector}), selector.Metrics()
-	behind := map[string]int{}
+	behind, overlap := map[string]int{}, map[string]int{}
 	for _, list := range c.overdue {
+		// A source is reported as silent a little ahead of time, while it is still behind.
+		overlap[list.region] += list.overlap(found, metrics, pane.Span{From: t - together + 1, To: math.MaxInt64})
 		for row := range list.Sources {
 			if found.has(list.first + row) {
 				behind[list.region]++
@@ -43,7 +45,7 @@ func (c *Census) Shortfalls(t int64, selector pane.Selector) (all []Shortfall) {
 		for _, outage := range r.largest(c.outagesOf(r, metrics), metrics, t) {
 			silent = max(silent, outage.Sources)
 		}
-		all = append(all, Shortfall{Region: r.name, Behind: behind[r.name], Silent: silent, Of: r.Live + silent})
+		all = append(all, Shortfall{Region: r.name, Behind: behind[r.name], Silent: silent - overlap[r.name], Of: r.Live + silent})
 	}
 	return all
 }

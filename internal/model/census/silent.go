@@ -25,7 +25,7 @@ const (
 	minute = int64(time.Minute / time.Millisecond)
 )
 
-// Silent counts the sources of one shard that stopped some metrics without ending their series. It names none of them.
+// Silent counts the sources of one shard that stopped some metrics without ending their series. It tells apart only those that are overdue too.
 type Silent struct {
 	// Live counts the shard's sources that still write some metric, whether punctually or behind.
 	Live   int           `cbor:",omitempty"`
@@ -39,6 +39,15 @@ type SilentGroup struct {
 	Earlier pane.Metrics `cbor:",omitempty"`
 	Kind    StopKind
 	Stops   []Stop
+	// Listed are those of the sources in Stops that the same report's Overdue lists.
+	Listed []ListedStop `cbor:",omitempty"`
+}
+
+// ListedStop is a row of Overdue, and the time from which that source counts as silent.
+type ListedStop struct {
+	_     struct{} `cbor:",toarray"`
+	Since int64
+	Row   int32
 }
 
 // StopKind keeps a source from counting twice.
@@ -58,14 +67,19 @@ type Stop struct {
 
 // Source is what a shard knows of one source.
 type Source struct {
+	Name string
 	// Live means that it still writes some metric.
 	Live bool
 	// Silent has the metrics that it left unended, and from when each counts as silent.
 	Silent map[pane.Metric]int64
 }
 
-// NewSilent counts the sources of a shard.
-func NewSilent(sources []Source) (silent Silent) {
+// NewSilent counts the sources of a shard. Overdue are the Sources of its Overdue.
+func NewSilent(sources []Source, overdue ...string) (silent Silent) {
+	rows := make(map[string]int32, len(overdue))
+	for row, name := range overdue {
+		rows[name] = int32(row)
+	}
 	groups := map[string]SilentGroup{}
 	for _, source := range sources {
 		if source.Live {
@@ -73,6 +87,10 @@ func NewSilent(sources []Source) (silent Silent) {
 		}
 		for _, g := range source.groups() {
 			key := fmt.Sprint(g.Kind, len(g.Metrics)) + " " + keyOf(g.Metrics) + keyOf(g.Earlier)
+			g.Listed = groups[key].Listed
+			if row, listed := rows[source.Name]; listed {
+				g.Listed = append(g.Listed, ListedStop{Since: g.Stops[0].Since, Row: row})
+			}
 			g.Stops = append(groups[key].Stops, g.Stops...)
 			groups[key] = g
 		}
@@ -96,7 +114,7 @@ func (s Source) groups() (groups []SilentGroup) {
 		since := s.Silent[left[n-1]]
 		kind := StopKind{Later: last != 0, Soon: since-last <= together, Live: s.Live}
 		metrics := slices.Sorted(slices.Values(left[:n]))
-		groups = append(groups, SilentGroup{metrics, earlier, kind, []Stop{{Since: since, Sources: 1}}})
+		groups = append(groups, SilentGroup{Metrics: metrics, Earlier: earlier, Kind: kind, Stops: []Stop{{Since: since, Sources: 1}}})
 		earlier = slices.Sorted(slices.Values(slices.Concat(earlier, metrics)))
 		left, last = left[n:], since
 	}
@@ -119,13 +137,25 @@ func joinStops(step int64, groups ...SilentGroup) (stops []Stop) {
 
 func (s Silent) bytes() (n int64) {
 	for _, g := range s.Groups {
-		n += int64(groupBytes + indexBytes*(len(g.Metrics)+len(g.Earlier)) + 16*len(g.Stops))
+		n += int64(groupBytes + indexBytes*(len(g.Metrics)+len(g.Earlier)) + 16*(len(g.Stops)+len(g.Listed)))
 	}
 	return n
 }
 
-// within returns s if it fits. Otherwise its sources count for all metrics, from the start of the minute in which they fell silent.
+// unlisted returns s without the rows of Overdue. A source may then count as silent though it is behind.
+func (s Silent) unlisted() Silent {
+	s.Groups = slices.Clone(s.Groups)
+	for i := range s.Groups {
+		s.Groups[i].Listed = nil
+	}
+	return s
+}
+
+// within gives up detail until s fits: first its rows. Then its sources count for all metrics, from the start of the minute in which they fell silent.
 func (s Silent) within(bytes int64) Silent {
+	if s.bytes() > bytes {
+		s = s.unlisted()
+	}
 	if s.bytes() <= bytes {
 		return s
 	}
@@ -143,6 +173,15 @@ func (s Silent) within(bytes int64) Silent {
 	}
 	s.Groups = bare
 	return s
+}
+
+func (s Silent) check(rows int) error {
+	for _, g := range s.Groups {
+		if slices.ContainsFunc(g.Listed, func(stop ListedStop) bool { return stop.Row < 0 || int(stop.Row) >= rows }) {
+			return errMalformed
+		}
+	}
+	return nil
 }
 
 // Outage is many sources of a region that fell silent together, and are still silent.
@@ -265,11 +304,16 @@ func (g SilentGroup) stoppedIn(span pane.Span) (n int) {
 	return n
 }
 
+// isFirstOf reports whether this is its sources' first stop of any of the metrics.
+func (g SilentGroup) isFirstOf(metrics pane.Metrics) bool {
+	counted := g.Kind.Later && g.Earlier.Meets(metrics)
+	return !counted && g.Metrics.Meets(metrics)
+}
+
 // silent counts the sources that are silent at t for one of the metrics, each at its first such stop.
 func (r region) silent(metrics pane.Metrics, t int64) (n int) {
 	for _, g := range r.Groups {
-		counted := g.Kind.Later && g.Earlier.Meets(metrics)
-		if !counted && g.Metrics.Meets(metrics) {
+		if g.isFirstOf(metrics) {
 			n += g.stoppedIn(pane.Span{To: t})
 		}
 	}

@@ -273,7 +273,7 @@ func (s *shard) census(through int64) census.Report {
 		}
 	}
 	s.mu.Unlock()
-	return census.Report{Overdue: census.NewOverdue(overdue), Silent: s.silences.count()}
+	return s.silences.report(overdue)
 }
 
 // activeAgents returns those that are asked for a source with samples in the last day. The caller holds the lock.

@@ -284,15 +284,15 @@ func (s *silences) endLookUp(unread map[plan.Source]int64, err error) {
 	}
 }
 
-// count returns the sources that were silent at the last round, or nearly.
-func (s *silences) count() census.Silent {
+// report describes some overdue sources, and those that were silent at the last round, or nearly.
+func (s *silences) report(overdue []pane.Progress) census.Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var sources []census.Source
-	for _, h := range s.sources {
+	for name, h := range s.sources {
 		if !h.removed {
-			sources = append(sources, census.Source{Live: h.until > s.now+silentAhead, Silent: h.silent})
+			sources = append(sources, census.Source{Name: string(name), Live: h.until > s.now+silentAhead, Silent: h.silent})
 		}
 	}
-	return census.NewSilent(sources)
+	return census.NewReport(overdue, sources)
 }

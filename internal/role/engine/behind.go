@@ -95,40 +95,37 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 	if newest := e.censusAt(math.MaxInt64); newest.outdated(selectors, at, asOf) {
 		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 		defer cancel()
-		count := newest.Count(at, selectors...)
-		count.Behind = e.rawCensus(ctx, selectors, newest).Count(at, selectors...).Behind
-		return count
+		return newest.Recount(e.rawCensus(ctx, selectors, newest).Census, nil, at, selectors...)
 	}
 	return e.countSince(e.censusAt(asOf), selectors, at)
 }
 
-// AbsentFromStore implements query.Census.
+// AbsentFromStore implements query.Census. The last round names the suspects, and the store says which of them have caught up since.
 func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64) census.Count {
-	last := e.censusAt(math.MaxInt64)
-	count := last.Count(at, selectors...)
-	count.Behind = e.behindInStore(ctx, last, selectors, at)
-	return count
-}
-
-// behindInStore counts the sources that are behind in the raw store. The last round names the suspects, and the store says
-// which of them have caught up since.
-func (e *Engine) behindInStore(ctx context.Context, last dated, selectors []pane.Selector, at int64) int {
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
+	round := e.censusAt(math.MaxInt64)
+	last := round
 	if last.outdated(selectors, at, e.clock.now().UnixMilli()) {
 		last = e.rawCensus(ctx, selectors, last)
 	}
+	return round.Recount(last.Census, e.caughtUp(ctx, last, selectors, at), at, selectors...)
+}
+
+// caughtUp returns the sources that are behind in a census, and are known not to be in the raw store.
+func (e *Engine) caughtUp(ctx context.Context, last dated, selectors []pane.Selector, at int64) (names []string) {
 	n := last.Count(at, selectors...).Behind
 	if n == 0 || n > mostRechecked {
-		return n
+		return nil
 	}
-	if err := e.rechecks.Enter(ctx); err != nil {
-		return n
+	err := e.rechecks.Enter(ctx)
+	if err != nil {
+		return nil
 	}
 	defer e.rechecks.Leave()
 	suspects := e.writtenSince(ctx, last.Behind(at, selectors...), last.asOf)
 	if len(suspects) == 0 {
-		return n
+		return nil
 	}
 	sources := make([]plan.Source, len(suspects))
 	for i, suspect := range suspects {
@@ -136,10 +133,18 @@ func (e *Engine) behindInStore(ctx context.Context, last dated, selectors []pane
 	}
 	progress, err := evaluate.Progress(ctx, e.reader(), e.follower.Catalog().SourceLabels, sources, min(at, e.clock.now().UnixMilli()), selectors...)
 	if err != nil {
-		return n
+		return nil
 	}
-	unread := n - len(suspects)
-	return unread + census.Of(pane.Through(pane.KeepBacklogs(suspects, progress, at), last.through)).Count(at, nil).Behind
+	stillBehind := map[string]bool{}
+	for _, p := range census.Of(pane.Through(pane.KeepBacklogs(suspects, progress, at), last.through)).Behind(at, nil) {
+		stillBehind[p.Source] = true
+	}
+	for _, source := range sources {
+		if !stillBehind[string(source)] {
+			names = append(names, string(source))
+		}
+	}
+	return names
 }
 
 // writtenSince returns the suspects that may have written since a time. The others cannot have caught up, and reading
