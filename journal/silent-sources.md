@@ -51,3 +51,17 @@ as the node mixin's do, writes the source for the length of its window, and then
 Silence now goes by metric. A source can then stop several times, so each group also has the metrics that its sources had stopped before, and a query counts a source at its first.
 The search in the store goes on past recorded names, until it finds a scrape that was left open. A source that is still live is searched only if one of its writers has never answered this aggregator.
 Searching all would read the fleet's whole day at each failover. So a new aggregator misses a metric that stopped while the source's agents went on.
+
+## Behind or silent, never both
+
+Counts with no names had a fault: a host that was late with one metric and had stopped another counted in both fields.
+Naming every silent source would send 40,000 names to each engine in each round, for a day after a metric is renamed. Only the overdue ones can count twice, and a report lists those already.
+So a group of silent sources also has the rows of its overdue members, at 16 bytes each, and a query subtracts those that it finds behind.
+
+Three more places had the same fault:
+
+| Place | Fault |
+|---|---|
+| The larger of two rounds' counts, field by field | A host that caught up between them was behind in one and silent in the other. |
+| A raw answer's second look at the store | It replaced only the count of those behind. It now names who caught up, and they count as silent again. |
+| The ruler's count of missing hosts | A host is reported as silent a minute ahead, while it is still behind. So 6 dead hosts of 100 counted as 12, which is an outage of their region. |
