@@ -48,7 +48,7 @@ func (a *Agent) load() error {
 		return fmt.Errorf("cannot read the agent's disk: %w", err)
 	}
 	a.mu.Lock()
-	a.holdings.showLatest()
+	a.holdings.initNewest()
 	a.mu.Unlock()
 	for _, watcher := range a.watchers {
 		watcher.Send()
@@ -63,7 +63,7 @@ func (a *Agent) openSamples() (Samples, error) {
 	var saved holdings
 	store, err := a.opts.Disk.OpenSamples(a.layout.SourceLabels)
 	if err == nil && store.Note() != nil {
-		saved, err = unseal[holdings](store.Note())
+		saved, err = decodeFile[holdings](store.Note())
 		if err != nil {
 			_ = store.Close() // It is about to be deleted.
 		}
@@ -137,7 +137,7 @@ func (a *Agent) adoptSourceLabels() error {
 }
 
 func (a *Agent) saveState() {
-	file, _ := seal(state{a.layout.SourceLabels}) // Strings always encode.
+	file, _ := encodeFile(state{a.layout.SourceLabels}) // Strings always encode.
 	saved, _ := a.opts.Disk.Read(stateFile)
 	if !bytes.Equal(saved, file) {
 		_ = a.opts.Disk.Replace(stateFile, file) // A failing disk shows with the first write.
@@ -165,7 +165,7 @@ func (a *Agent) runCheckpoints(ctx context.Context) {
 		}
 		if err != nil {
 			complaints.Do(func() { a.opts.Log.Warn("could not save the agent's samples", "err", err) })
-			await.Sleep(ctx, troublePause)
+			await.Sleep(ctx, retryPause)
 			a.checkpointer.Send()
 		}
 	}
@@ -195,7 +195,7 @@ func (a *Agent) checkpoint() error {
 	a.mu.Lock()
 	a.holdings.NextWAL = next
 	expired := a.holdings.expire(a.now())
-	note, err := seal(&a.holdings)
+	note, err := encodeFile(&a.holdings)
 	a.mu.Unlock()
 	if err == nil {
 		err = a.local.use(func(store Samples) error { return store.Sync(note) })

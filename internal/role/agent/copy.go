@@ -29,45 +29,45 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	if slices.ContainsFunc(kept, isEmpty) {
 		kept = slices.DeleteFunc(slices.Clone(kept), isEmpty)
 	}
-	tallies := tallyEach(a.layout.SourceLabels, kept, func(int, plan.Source) {})
+	stats := collectStats(a.layout.SourceLabels, kept, func(int, plan.Source) {})
 
 	held := make(map[plan.Source]*holding, len(receipts))
 	a.mu.Lock()
 	for _, receipt := range receipts {
 		confirmed := confirms(receipt)
-		h := a.holdings.hold(receipt.Source)
+		h := a.holdings.getOrCreate(receipt.Source)
 		if h == nil {
-			a.warnOfCrowding(tallies[receipt.Source].samples)
+			a.warnOfNoRoom(stats[receipt.Source].samples)
 			continue
 		}
 		held[receipt.Source] = h
-		spans := tallies[receipt.Source].spans()
-		h.written[0] += tallies[receipt.Source].samples
-		a.holdings.note(h, receipt.Position, spans, confirmed)
-		a.holdings.Retention.witness(spans.Hull().To)
+		spans := stats[receipt.Source].spans()
+		h.written[0] += stats[receipt.Source].samples
+		a.holdings.addEntry(h, receipt.Position, spans, confirmed)
+		a.holdings.Retention.observeSampleTime(spans.Hull().To)
 	}
 	a.mu.Unlock()
 
-	leftOut, err := a.addSamples(a.ofHeld(kept, tallies, held))
+	leftOut, err := a.addSamples(a.filterHeld(kept, stats, held))
 	if err != nil {
 		return err
 	}
-	_, lacking := tallyBySource(a.layout.SourceLabels, leftOut)
+	_, lacking := statsBySource(a.layout.SourceLabels, leftOut)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, receipt := range receipts {
 		h := held[receipt.Source]
 		if h != nil && lacking[receipt.Source].samples == 0 {
-			h.follow(receipt)
+			h.applyReceipt(receipt)
 		}
 	}
 	return nil
 }
 
-// ofHeld returns the series whose sources are held.
-func (a *Agent) ofHeld(all []series.Series, tallies map[plan.Source]tally, held map[plan.Source]*holding) []series.Series {
-	for source, t := range tallies {
+// filterHeld returns the series whose sources are held.
+func (a *Agent) filterHeld(all []series.Series, stats map[plan.Source]sampleStats, held map[plan.Source]*holding) []series.Series {
+	for source, t := range stats {
 		if t.samples > 0 && held[source] == nil {
 			return slices.DeleteFunc(slices.Clone(all), func(s series.Series) bool { return held[a.layout.SourceLabels.Of(s.Labels)] == nil })
 		}
@@ -79,7 +79,7 @@ func (a *Agent) ofHeld(all []series.Series, tallies map[plan.Source]tally, held 
 func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series, _ error) {
 	owned := false
 	for i := range batch {
-		read, changed := asRead(batch[i].Samples)
+		read, changed := normalizeSamples(batch[i].Samples)
 		if !changed {
 			continue
 		}
@@ -102,23 +102,23 @@ func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series, _ er
 			leftOut = append(leftOut, batch[i])
 			fitting[i].Samples = nil
 		}
-		a.warnOfCrowding(countSamples(leftOut))
+		a.warnOfNoRoom(countSamples(leftOut))
 		return store.Add(fitting)
 	})
 	return leftOut, err
 }
 
-func (a *Agent) warnOfCrowding(samples int) {
+func (a *Agent) warnOfNoRoom(samples int) {
 	a.metrics.uncopied.Add(float64(samples))
-	a.crowding.Do(func() {
+	a.noRoomWarnings.Do(func() {
 		a.opts.Log.Warn("some samples are in the raw store alone, and stand-ins summarise them", "err", errNoRoom)
 	})
 }
 
-// asRead returns samples as a read of the raw store shows them. If that differs from those given, they are a copy.
+// normalizeSamples returns samples as a read of the raw store shows them. If that differs from those given, they are a copy.
 //
 // A histogram has no empty buckets there, and of its reset hint only whether it is a gauge.
-func asRead(samples []series.Sample) (_ []series.Sample, owned bool) {
+func normalizeSamples(samples []series.Sample) (_ []series.Sample, owned bool) {
 	for i, s := range samples {
 		if s.H == nil {
 			continue

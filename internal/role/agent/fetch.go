@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// fetchPatience is how long a read may go without yielding a series.
-	fetchPatience = 30 * time.Second
+	// fetchIdleTimeout is how long a read may go without yielding a series.
+	fetchIdleTimeout = 30 * time.Second
 	// freeSeries is how many series of a shared source a read may bring, besides one for each sample that the agent has lately written.
 	freeSeries = 64
 	// declineFor is how long the agent leaves alone a source that was too much for it.
@@ -43,11 +43,11 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 	}
 	a.mu.Unlock()
 
-	// The holdings are sound, so all of these lie in one history with shown.
+	// The holdings are consistent, so all of these lie in one history with shown.
 	after := slices.MinFunc(wholes, func(a, b objectlog.Position) int { return cmp.Compare(a.Seq, b.Seq) })
 	headers, err := a.opts.Store.Headers(ctx, log, storeapi.HeadersRequest{Sources: sources, After: after, UpTo: upTo})
 	if err != nil {
-		return a.readFailed(log, sources, err)
+		return a.handleReadError(log, sources, err)
 	}
 	bySource := map[plan.Source][]header.Header{}
 	var last objectlog.Position
@@ -60,7 +60,7 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 	if last.Nonce != shown.Nonce {
 		contained, reply, err := a.confirm(ctx, log, shown, []objectlog.Position{last})
 		if err != nil {
-			return a.readFailed(log, sources, err)
+			return a.handleReadError(log, sources, err)
 		}
 		if !contained[last] {
 			return errChanged
@@ -73,7 +73,7 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 	// A checkpoint may have dropped an idle holding. One that has taken its place lacks records from before these headers.
 	unfit := func(source plan.Source) bool {
 		held := a.holdings.Sources[source]
-		return held == nil || !held.isSound() || held.Whole.Seq < after.Seq
+		return held == nil || !held.isConsistent() || held.Whole.Seq < after.Seq
 	}
 	if a.holdings.era != era || slices.ContainsFunc(sources, unfit) || !a.holdings.advance(log, shown, head) {
 		return errChanged
@@ -82,8 +82,8 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 		held := a.holdings.Sources[source]
 		unseen := slices.DeleteFunc(bySource[source], func(h header.Header) bool { return h.Position.Seq <= held.Whole.Seq })
 		if len(unseen) > 0 {
-			a.holdings.note(held, unseen[len(unseen)-1].Position, nil, true)
-			held.skip(unseen, a.opts.ID)
+			a.holdings.addEntry(held, unseen[len(unseen)-1].Position, nil, true)
+			held.applyHeaders(unseen, a.opts.ID)
 		}
 	}
 	return nil
@@ -91,17 +91,17 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 
 var errChanged = wire.Errorf(wire.NotReady, "the agent's samples have changed meanwhile; retry")
 
-// readFailed acts on the error of a call that named some sources, and returns it.
-func (a *Agent) readFailed(log int, sources []plan.Source, err error) error {
+// handleReadError acts on the error of a call that named some sources, and returns it.
+func (a *Agent) handleReadError(log int, sources []plan.Source, err error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
 	case isLost(err):
-		a.holdings.doubt(log)
+		a.holdings.markUnconfirmed(log)
 		a.watchers[log].Send()
 	case wire.Is(err, wire.Denied):
 		// The store does not say which source it withholds. The agent has surely written those that it wrote lately.
-		unwritten := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return a.holdings.share(source) > 0 })
+		unwritten := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return a.holdings.recentlyWritten(source) > 0 })
 		if len(unwritten) == 0 {
 			unwritten = sources
 		}
@@ -137,7 +137,7 @@ func (a *Agent) fetch(ctx context.Context, log int, sources []plan.Source, span 
 	f.begin()
 	err := f.read(ctx)
 	if err != nil {
-		return a.readFailed(log, sources, err)
+		return a.handleReadError(log, sources, err)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -159,13 +159,13 @@ func (f *fetch) begin() {
 	}
 	for _, source := range f.sources {
 		held := f.holdings.Sources[source]
-		// Only for a sound holding is a read that reflects shown sure to reflect Whole.
-		if held == nil || !held.isSound() {
+		// Only for a consistent holding is a read that reflects shown sure to reflect Whole.
+		if held == nil || !held.isConsistent() {
 			continue
 		}
 		f.losses[held] = held.losses
 		if held.Shared {
-			f.left[source] = freeSeries + f.holdings.share(source)
+			f.left[source] = freeSeries + f.holdings.recentlyWritten(source)
 		}
 	}
 }
@@ -173,14 +173,14 @@ func (f *fetch) begin() {
 func (f *fetch) read(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience := time.AfterFunc(fetchPatience, cancel)
+	patience := time.AfterFunc(fetchIdleTimeout, cancel)
 	defer patience.Stop()
 
 	store := f.opts.Store.Queryable(storeapi.ReadOptions{Sources: f.sources, AtLeast: storeapi.Cut{f.log: f.shown}, Observe: f.observe})
-	out := portions{take: f.add}
+	out := seriesBatcher{take: f.add}
 	err := eachSeries(ctx, store, f.span, func(s storage.Series) error {
 		patience.Stop()
-		defer patience.Reset(fetchPatience)
+		defer patience.Reset(fetchIdleTimeout)
 		err := f.admit(f.layout.SourceLabels.Of(s.Labels()))
 		if err != nil {
 			return err
@@ -215,12 +215,12 @@ func (f *fetch) admit(source plan.Source) error {
 	return errDeclined
 }
 
-// add puts a portion of the read into the journals, and then into the copy.
+// add puts a batch of the read into the journals, and then into the copy.
 func (f *fetch) add(batch []series.Series) error {
-	_, tallies := tallyBySource(f.layout.SourceLabels, batch)
+	_, stats := statsBySource(f.layout.SourceLabels, batch)
 	f.changing.MustEnter()
 	defer f.changing.Leave()
-	err := f.note(tallies)
+	err := f.addToJournals(stats)
 	if err != nil {
 		return err
 	}
@@ -232,14 +232,14 @@ func (f *fetch) add(batch []series.Series) error {
 	if len(leftOut) == 0 {
 		return nil
 	}
-	sources, _ := tallyBySource(f.layout.SourceLabels, leftOut)
+	sources, _ := statsBySource(f.layout.SourceLabels, leftOut)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.holdings.decline(sources...)
 	return errDeclined
 }
 
-func (f *fetch) note(tallies map[plan.Source]tally) error {
+func (f *fetch) addToJournals(stats map[plan.Source]sampleStats) error {
 	f.viewMu.Lock()
 	view := f.view
 	f.viewMu.Unlock()
@@ -248,12 +248,12 @@ func (f *fetch) note(tallies map[plan.Source]tally) error {
 	if f.holdings.era != f.era || !f.holdings.advance(f.log, f.shown, view.Position) {
 		return errChanged
 	}
-	for source, t := range tallies {
+	for source, t := range stats {
 		held := f.holdings.Sources[source]
 		if held == nil || view.Newest[source].IsZero() {
 			return errChanged
 		}
-		f.holdings.note(held, view.Newest[source], t.spans(), true)
+		f.holdings.addEntry(held, view.Newest[source], t.spans(), true)
 	}
 	return nil
 }

@@ -15,14 +15,14 @@ import (
 
 const (
 	gcPercent = 50
-	// An agent at rest collects once it has made restGarbage, between requests. During one, the collection
-	// would find its buffers live, and tax its every write of a pointer. It is left restRoom to get there.
-	restGarbage, restRoom = 2 << 20, 4 << 20
-	// An agent that allocates burstBytes within a settleInterval, and as much as it holds, is doing more than keeping up.
-	settleInterval = 10 * time.Second
-	burstBytes     = 12 << 20
-	// besidesBudget is how far past its budget garbage may take an agent.
-	besidesBudget = 44 << 20
+	// An agent at rest collects once it has made idleGarbage, between requests. During one, the collection
+	// would find its buffers live, and tax its every write of a pointer. It is left idleHeadroom to get there.
+	idleGarbage, idleHeadroom = 2 << 20, 4 << 20
+	// An agent that allocates burstBytes within a loadCheckInterval, and as much as it holds, is doing more than keeping up.
+	loadCheckInterval = 10 * time.Second
+	burstBytes        = 12 << 20
+	// garbageHeadroom is how far past its budget garbage may take an agent.
+	garbageHeadroom = 44 << 20
 )
 
 // TuneRuntime makes the process a modest guest on its host, until ctx ends. The Go runtime's own variables override it.
@@ -45,15 +45,15 @@ func readHeap() heap {
 	return heap{live: bytes(0), since: bytes(1) - bytes(0), allocated: bytes(2)}
 }
 
-// paceCollector leaves a small heap restRoom, and has the collector work harder near the budget. An agent with very
+// paceCollector leaves a small heap idleHeadroom, and has the collector work harder near the budget. An agent with very
 // many series holds more than that for good and would collect without end, so the limit stays above what is live,
 // as far as the ceiling allows.
 func paceCollector(budget, ceiling, live int64) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(int(max(gcPercent, 100*restRoom/max(live, restRoom))))
+		debug.SetGCPercent(int(max(gcPercent, 100*idleHeadroom/max(live, idleHeadroom))))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(min(max(budget+besidesBudget, live/4*5+16<<20), memory.CollectorLimit(ceiling)))
+		debug.SetMemoryLimit(min(max(budget+garbageHeadroom, live/4*5+16<<20), memory.CollectorLimit(ceiling)))
 	}
 }
 
@@ -68,7 +68,7 @@ func setProcessors(n int) {
 // so seldom that the runtime would keep it for many minutes.
 func followLoad(ctx context.Context, budget, ceiling int64) {
 	var before heap
-	for wasBusy := true; await.Sleep(ctx, settleInterval); {
+	for wasBusy := true; await.Sleep(ctx, loadCheckInterval); {
 		now := readHeap()
 		busy := now.allocated-before.allocated >= max(burstBytes, before.live)
 		switch {
@@ -79,7 +79,7 @@ func followLoad(ctx context.Context, budget, ceiling int64) {
 			runtime.GC() // a pool lets go of its buffers only in the second collection
 			debug.FreeOSMemory()
 			now = readHeap()
-		case now.since >= max(restGarbage, now.live/2) && os.Getenv("GOGC") == "":
+		case now.since >= max(idleGarbage, now.live/2) && os.Getenv("GOGC") == "":
 			runtime.GC()
 			now = readHeap()
 		}

@@ -50,20 +50,20 @@ type holding struct {
 // link is a record, and the source's record before it.
 type link struct{ previous, position objectlog.Position }
 
-// isSound reports whether, for all that the agent knows, the log has all samples of the copy.
-func (h *holding) isSound() bool { return len(h.Owed) == 0 && !h.Journal.inDoubt() }
+// isConsistent reports whether, for all that the agent knows, the log has all samples of the copy.
+func (h *holding) isConsistent() bool { return len(h.Owed) == 0 && !h.Journal.hasUnconfirmed() }
 
-// follow takes in one of the agent's own records, once the copy has its samples.
-func (h *holding) follow(receipt header.Receipt) {
+// applyReceipt takes in one of the agent's own records, once the copy has its samples.
+func (h *holding) applyReceipt(receipt header.Receipt) {
 	if len(h.ahead) == maxAhead {
 		h.ahead = slices.Delete(h.ahead, 0, 1)
 	}
 	h.ahead = append(h.ahead, link{receipt.Previous, receipt.Position})
-	h.passOwnRecords()
+	h.advanceOverOwnRecords()
 }
 
-// passOwnRecords moves Whole over the agent's own records that follow it. Their receipts may have come in any order.
-func (h *holding) passOwnRecords() {
+// advanceOverOwnRecords moves Whole over the agent's own records that follow it. Their receipts may have come in any order.
+func (h *holding) advanceOverOwnRecords() {
 	for {
 		next := slices.IndexFunc(h.ahead, func(l link) bool { return l.previous == h.Whole })
 		if next < 0 {
@@ -80,22 +80,22 @@ func (h *holding) passOwnRecords() {
 	}
 }
 
-// skip moves Whole over the headers that follow it, oldest first. The times of the records that the copy lacks leave Have.
-func (h *holding) skip(headers []header.Header, agent string) {
+// applyHeaders moves Whole over the headers that follow it, oldest first. The times of the records that the copy lacks leave Have.
+func (h *holding) applyHeaders(headers []header.Header, agent string) {
 	for _, next := range headers {
 		own := slices.Contains(h.ahead, link{next.Previous, next.Position})
 		if !own && len(next.Written) > 0 {
-			h.lose(next.Written.Times())
+			h.markIncomplete(next.Written.Times())
 			h.Shared = h.Shared || next.Writer.ID != "" && next.Writer.ID != agent
 		}
 		h.Whole = next.Position
 	}
 	h.ahead = slices.DeleteFunc(h.ahead, func(l link) bool { return l.position.Seq <= h.Whole.Seq })
-	h.passOwnRecords()
+	h.advanceOverOwnRecords()
 }
 
-// lose records that the copy may lack samples at some times.
-func (h *holding) lose(times pane.Spans) {
+// markIncomplete records that the copy may lack samples at some times.
+func (h *holding) markIncomplete(times pane.Spans) {
 	if len(times) == 0 {
 		return
 	}

@@ -33,7 +33,7 @@ type holdings struct {
 	bytes, room int64
 }
 
-// resume readies holdings that were saved, or are empty. All their entries are in doubt.
+// resume readies holdings that were saved, or are empty. All their entries are unconfirmed.
 func (h *holdings) resume(layout storeapi.Layout, room int64) {
 	h.layout, h.room = layout, room
 	h.newest = storeapi.Cut{}
@@ -47,12 +47,12 @@ func (h *holdings) resume(layout storeapi.Layout, room int64) {
 	for source, held := range h.Sources {
 		held.log = layout.LogOf(source)
 	}
-	h.measure()
+	h.updateBytes()
 }
 
-// showLatest makes each log's latest entry the one that calls show, so that the very first reveals a loss.
+// initNewest makes each log's latest entry the one that calls show, so that the very first reveals a loss.
 // It is for holdings that have no confirmed entry.
-func (h *holdings) showLatest() {
+func (h *holdings) initNewest() {
 	for _, held := range h.Sources {
 		for _, e := range held.Journal {
 			p, latest := e.Position, h.newest[held.log]
@@ -64,7 +64,7 @@ func (h *holdings) showLatest() {
 	}
 }
 
-func (h *holdings) measure() {
+func (h *holdings) updateBytes() {
 	h.bytes = 0
 	for source, held := range h.Sources {
 		h.bytes += bytesOf(source) + entryBytes*int64(len(held.Journal))
@@ -75,8 +75,8 @@ func bytesOf(source plan.Source) int64 { return sourceBytes + 4*int64(len(source
 
 func (h *holdings) isCrowded() bool { return h.room > 0 && h.bytes >= h.room }
 
-// hold returns the holding of a source, or nil if it is new and there is no room for it.
-func (h *holdings) hold(source plan.Source) *holding {
+// getOrCreate returns the holding of a source, or nil if it is new and there is no room for it.
+func (h *holdings) getOrCreate(source plan.Source) *holding {
 	held := h.Sources[source]
 	if held == nil && !h.isCrowded() {
 		// No record comes before the zero position, so the copy lacks none of those at any time.
@@ -87,8 +87,8 @@ func (h *holdings) hold(source plan.Source) *holding {
 	return held
 }
 
-// inLog returns the sources of a log whose holdings pass a test, sorted.
-func (h *holdings) inLog(log int, test func(*holding) bool) (sources []plan.Source) {
+// sourcesInLog returns the sources of a log whose holdings pass a test, sorted.
+func (h *holdings) sourcesInLog(log int, test func(*holding) bool) (sources []plan.Source) {
 	for source, held := range h.Sources {
 		if held.log == log && test(held) {
 			sources = append(sources, source)
@@ -117,8 +117,8 @@ func (h *holdings) advance(log int, shown, got objectlog.Position) bool {
 	return true
 }
 
-// doubt records that a log lacks a position that it was shown. Any of its entries may be lost.
-func (h *holdings) doubt(log int) {
+// markUnconfirmed records that a log lacks a position that it was shown. Any of its entries may be lost.
+func (h *holdings) markUnconfirmed(log int) {
 	delete(h.newest, log)
 	for _, held := range h.Sources {
 		for i := 0; held.log == log && i < len(held.Journal); i++ {
@@ -127,8 +127,8 @@ func (h *holdings) doubt(log int) {
 	}
 }
 
-// note adds an entry to a journal. It must come before the copy gains the entry's samples.
-func (h *holdings) note(held *holding, position objectlog.Position, spans pane.Spans, confirmed bool) {
+// addEntry adds an entry to a journal. It must come before the copy gains the entry's samples.
+func (h *holdings) addEntry(held *holding, position objectlog.Position, spans pane.Spans, confirmed bool) {
 	h.Retention.pin(position.Time, spans)
 	before := len(held.Journal)
 	held.Journal = append(held.Journal, entry{Position: position, Spans: spans, Whole: held.Whole, confirmed: confirmed})
@@ -136,21 +136,21 @@ func (h *holdings) note(held *holding, position objectlog.Position, spans pane.S
 	if h.isCrowded() {
 		most = crowdedEntries
 	}
-	held.Journal = held.Journal.shortened(most)
+	held.Journal = held.Journal.compact(most)
 	h.bytes += entryBytes * int64(len(held.Journal)-before)
 }
 
-// lose records that the copy may lack any source's samples at some times.
-func (h *holdings) lose(times pane.Span) {
+// markIncomplete records that the copy may lack any source's samples at some times.
+func (h *holdings) markIncomplete(times pane.Span) {
 	h.era++
 	for _, held := range h.Sources {
-		held.lose(pane.Set(times))
+		held.markIncomplete(pane.Set(times))
 	}
 }
 
-// oweRepairs makes owed what the copy has at the times of the blocks that an admin has given up since the last call.
+// oweRepairedBlocks makes owed what the copy has at the times of the blocks that an admin has given up since the last call.
 // The log still contains every position, so nothing else shows that loss.
-func (h *holdings) oweRepairs(log int, gaps []objectlog.Gap) {
+func (h *holdings) oweRepairedBlocks(log int, gaps []objectlog.Gap) {
 	var repairs []string
 	for _, gap := range gaps {
 		repairs = append(repairs, gap.ID)
@@ -186,8 +186,8 @@ func (h *holdings) wholeOf(source plan.Source) objectlog.Position {
 	return held.Whole
 }
 
-// share returns how many samples of a source the agent has written in the last two periods.
-func (h *holdings) share(source plan.Source) int {
+// recentlyWritten returns how many samples of a source the agent has written in the last two periods.
+func (h *holdings) recentlyWritten(source plan.Source) int {
 	held := h.Sources[source]
 	if held == nil {
 		return 0

@@ -32,8 +32,8 @@ type entry struct {
 // journal is the entries of one source, in the order in which they were made.
 type journal []entry
 
-// inDoubt reports whether the log's owner must be asked about any entry.
-func (j journal) inDoubt() bool {
+// hasUnconfirmed reports whether the log's owner must be asked about any entry.
+func (j journal) hasUnconfirmed() bool {
 	return slices.ContainsFunc(j, func(e entry) bool { return !e.confirmed })
 }
 
@@ -61,12 +61,12 @@ func (j journal) spans() (all pane.Spans) {
 	return all
 }
 
-// shortened merges neighbours in place until at most so many entries are left, unless some are in doubt.
+// compact merges neighbours in place until at most so many entries are left, unless some are unconfirmed.
 //
 // An entry is sent again whole, so each merge picks the pair that is shortest for its age. A loss then costs a resend
 // of little more than was lost, however far back it reaches. Wrong clocks only make for a worse choice.
-func (j journal) shortened(most int) journal {
-	if len(j) <= most || j.inDoubt() {
+func (j journal) compact(most int) journal {
+	if len(j) <= most || j.hasUnconfirmed() {
 		return j
 	}
 	const leastAge = 60_000
@@ -81,7 +81,7 @@ func (j journal) shortened(most int) journal {
 				best, least = i, cost
 			}
 		}
-		j[best].absorb(j[best+1])
+		j[best].merge(j[best+1])
 		j = slices.Delete(j, best+1, best+2)
 	}
 	if cap(j) > 2*journalEntries {
@@ -90,7 +90,7 @@ func (j journal) shortened(most int) journal {
 	return j
 }
 
-func (e *entry) absorb(o entry) {
+func (e *entry) merge(o entry) {
 	e.Position = later(e.Position, o.Position)
 	e.Whole = later(e.Whole, o.Whole)
 	e.Spans = coarsen(e.Spans.Union(o.Spans), maxSpans)

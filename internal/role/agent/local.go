@@ -17,8 +17,8 @@ const allUsers = math.MaxInt32
 
 var errWiping = wire.Errorf(wire.NotReady, "the agent's sample store is damaged, and is being rebuilt from the raw store")
 
-// local lends out the sample store, which is replaced when it turns out to be damaged.
-type local struct {
+// guardedSamples lends out the sample store, which is replaced when it turns out to be damaged.
+type guardedSamples struct {
 	// users is held in part to use store, and whole to replace it.
 	users *semaphore.Weighted
 	store Samples
@@ -28,15 +28,15 @@ type local struct {
 	found await.Signal
 }
 
-// newLocal has no store until the first replace.
-func newLocal(found await.Signal) *local {
-	l := &local{users: semaphore.NewWeighted(allUsers), found: found}
+// newGuardedSamples has no store until the first replace.
+func newGuardedSamples(found await.Signal) *guardedSamples {
+	l := &guardedSamples{users: semaphore.NewWeighted(allUsers), found: found}
 	l.damaged.Store(true)
 	return l
 }
 
 // use runs f with the store. It never waits: while the store is damaged or being replaced, it fails.
-func (l *local) use(f func(Samples) error) error {
+func (l *guardedSamples) use(f func(Samples) error) error {
 	if !l.users.TryAcquire(1) {
 		return errWiping
 	}
@@ -55,7 +55,7 @@ func (l *local) use(f func(Samples) error) error {
 }
 
 // replace closes the store once nobody uses it, and calls open for another, if it is not nil.
-func (l *local) replace(open func() (Samples, error)) error {
+func (l *guardedSamples) replace(open func() (Samples, error)) error {
 	_ = l.users.Acquire(context.Background(), allUsers) // only a context can fail it
 	defer l.users.Release(allUsers)
 	l.damaged.Store(true)
@@ -74,4 +74,4 @@ func (l *local) replace(open func() (Samples, error)) error {
 	return err
 }
 
-func (l *local) close() { _ = l.replace(nil) } // without open it cannot fail
+func (l *guardedSamples) close() { _ = l.replace(nil) } // without open it cannot fail

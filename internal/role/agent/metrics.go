@@ -35,7 +35,7 @@ func newMetrics(a *Agent) metrics {
 	gauge("sources_refilling", "Sources with history that was asked for, and is still being copied from the raw store.",
 		sources(func(h *holding) bool { return len(h.wanted) > 0 }))
 	gauge("sources_mending", "Sources with samples that the raw store may have lost, and that are still being checked or sent again.",
-		sources(func(h *holding) bool { return !h.isSound() }))
+		sources(func(h *holding) bool { return !h.isConsistent() }))
 	storeBytes := func() (memory, disk int64) {
 		_ = a.local.use(func(store Samples) error { // a store that is being replaced has none
 			memory, disk = store.Bytes()

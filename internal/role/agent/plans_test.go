@@ -30,7 +30,7 @@ func TestPartitionsThatWereSentLongAgoAreNotCounted(t *testing.T) {
 			wants = append(wants, pull.Want{Key: unit.Key})
 			results = append(results, pull.Result{Blocks: []*summary.Block{block}})
 		}
-		prepared.meter(g, wants, results)
+		prepared.recordLiveSize(g, wants, results)
 	}
 	require.Equal(t, (1+4)*block.Bytes(), prepared.used(), "the whole summary, and the last call for partitions")
 }

@@ -69,10 +69,10 @@ func readFrames[T any](file []byte) ([]T, error) {
 	return values, nil
 }
 
-// seal returns a file that holds one value, and unseal reads it.
-func seal[T any](value T) ([]byte, error) { return appendFrame([]byte(fileHeader), value) }
+// encodeFile returns a file that holds one value, and unseal reads it.
+func encodeFile[T any](value T) ([]byte, error) { return appendFrame([]byte(fileHeader), value) }
 
-func unseal[T any](file []byte) (value T, err error) {
+func decodeFile[T any](file []byte) (value T, err error) {
 	values, err := readFrames[T](file)
 	if err != nil || len(values) != 1 {
 		return value, errDamaged

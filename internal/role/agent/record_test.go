@@ -55,22 +55,22 @@ func FuzzReadFrames(f *testing.F) {
 // FuzzHoldings gives each input a right checksum, so that it reaches the decoder and what a start does with the result.
 func FuzzHoldings(f *testing.F) {
 	spans := pane.Spans{{From: 1, To: 2}}
-	note, err := seal(holdings{
+	note, err := encodeFile(holdings{
 		Sources:   map[plan.Source]*holding{"host=a": {Whole: somePosition, Have: spans, Owed: spans, Journal: journal{{Position: somePosition, Spans: spans}}}},
 		Retention: retention{From: 1, Thinned: 2, Metrics: []string{"m"}},
 	})
 	require.NoError(f, err)
 	f.Add(note[len(fileHeader)+frameHeader:])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		saved, err := unseal[holdings](appendBody([]byte(fileHeader), body))
+		saved, err := decodeFile[holdings](appendBody([]byte(fileHeader), body))
 		if err != nil {
 			return
 		}
 		saved.resume(storeapi.Layout{Store: "s", Logs: 2}, 0)
-		saved.showLatest()
+		saved.initNewest()
 		saved.expire(1 << 40)
 		for _, held := range saved.Sources {
-			require.Equal(t, len(held.Journal) > 0, held.Journal.inDoubt(), "no file can vouch for an entry")
+			require.Equal(t, len(held.Journal) > 0, held.Journal.hasUnconfirmed(), "no file can vouch for an entry")
 			held.applyVerdicts(map[objectlog.Position]bool{somePosition: false})
 		}
 		saved.newestOwed(0, 1<<40)

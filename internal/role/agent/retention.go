@@ -20,8 +20,8 @@ const (
 	retentionMargin = hour
 	// readMargin also allows for what an election of replicas reads before a window.
 	readMargin = 2 * hour
-	// mendable is how long after a write the agent can still send its samples again.
-	mendable = plan.AgentsKeep + retentionMargin
+	// resendWindow is how long after a write the agent can still send its samples again.
+	resendWindow = plan.AgentsKeep + retentionMargin
 	// rateSpan is the time over which the samples that a plan reads are counted.
 	rateSpan = int64(5 * time.Minute / time.Millisecond)
 )
@@ -41,8 +41,8 @@ type retention struct {
 
 	// witnessedAt is a moment of the monotonic clock by which it had.
 	witnessedAt time.Time
-	// afforded is the oldest time that the disk budget has room for, or 0. It is found anew after a restart or for another plan.
-	afforded int64
+	// diskBudgetFrom is the oldest time that the disk budget has room for, or 0. It is found anew after a restart or for another plan.
+	diskBudgetFrom int64
 }
 
 // covers reports whether the holdings count for some metrics from a time on. No metrics stand for all.
@@ -54,8 +54,8 @@ func hasAll(kept, metrics []string) bool {
 	return len(metrics) > 0 && !slices.ContainsFunc(metrics, func(name string) bool { return !slices.Contains(kept, name) })
 }
 
-// witness takes in the time of a sample that the raw store took, and returns the latest that is known to have come.
-func (r *retention) witness(t int64) int64 {
+// observeSampleTime takes in the time of a sample that the raw store took, and returns the latest that is known to have come.
+func (r *retention) observeSampleTime(t int64) int64 {
 	now := time.Now()
 	if !r.witnessedAt.IsZero() {
 		r.Witnessed += now.Sub(r.witnessedAt).Milliseconds()
@@ -64,7 +64,7 @@ func (r *retention) witness(t int64) int64 {
 	return r.Witnessed
 }
 
-// pin keeps some samples for as long as a record of some time is mendable. It leaves out history that was older than that.
+// pin keeps some samples for as long as a record of some time may have to be resent. It leaves out history that was older than that.
 func (r *retention) pin(written int64, samples pane.Spans) {
 	if len(samples) == 0 {
 		return
@@ -72,7 +72,7 @@ func (r *retention) pin(written int64, samples pane.Spans) {
 	if r.Pins == nil {
 		r.Pins = map[int64]pane.Span{}
 	}
-	pin := pane.Span{From: max(samples[0].From, written-mendable), To: written}
+	pin := pane.Span{From: max(samples[0].From, written-resendWindow), To: written}
 	other, found := r.Pins[written/hour]
 	if found {
 		pin = pane.Span{From: min(pin.From, other.From), To: max(pin.To, other.To)}
@@ -85,7 +85,7 @@ func (r *retention) setKeep(k plan.Keep) bool {
 	if r.Keep.All == k.All && r.Keep.Longest == k.Longest && slices.Equal(r.Keep.Metrics, k.Metrics) {
 		return false
 	}
-	r.Keep, r.afforded = k, 0
+	r.Keep, r.diskBudgetFrom = k, 0
 	return true
 }
 
@@ -93,7 +93,7 @@ func (r *retention) setKeep(k plan.Keep) bool {
 type expiry struct {
 	before, thinBefore int64
 	metrics            []string
-	// pinned is the time from which samples are kept for mending, whatever the disk budget.
+	// pinned is the time from which samples are kept for resending, whatever the disk budget.
 	pinned int64
 }
 
@@ -101,10 +101,10 @@ type expiry struct {
 func (h *holdings) expire(wall int64) expiry {
 	r := &h.Retention
 	// Deleting cannot be undone, so the wall clock's word is not enough.
-	witnessed := r.witness(0)
+	witnessed := r.observeSampleTime(0)
 	now := min(wall, witnessed+retentionMargin/2)
-	whole := min(now-mendable, max(now-r.Keep.All-readMargin, r.afforded))
-	from := min(whole, max(now-r.Keep.Longest-readMargin, r.afforded))
+	whole := min(now-resendWindow, max(now-r.Keep.All-readMargin, r.diskBudgetFrom))
+	from := min(whole, max(now-r.Keep.Longest-readMargin, r.diskBudgetFrom))
 	thinned := int64(0)
 	if from < whole && len(r.Keep.Metrics) > 0 {
 		thinned = whole
@@ -112,17 +112,17 @@ func (h *holdings) expire(wall int64) expiry {
 
 	// Whatever is wanted again may have been deleted.
 	if r.From != 0 && from < r.From {
-		h.lose(pane.Span{From: -endOfTime, To: r.From - 1})
+		h.markIncomplete(pane.Span{From: -endOfTime, To: r.From - 1})
 	}
 	if r.Thinned != 0 && !hasAll(r.Metrics, r.Keep.Metrics) {
-		h.lose(pane.Span{From: -endOfTime, To: r.Thinned - 1})
+		h.markIncomplete(pane.Span{From: -endOfTime, To: r.Thinned - 1})
 	} else if r.Thinned != 0 && whole < r.Thinned {
-		h.lose(pane.Span{From: whole, To: r.Thinned - 1})
+		h.markIncomplete(pane.Span{From: whole, To: r.Thinned - 1})
 	}
 	r.From, r.Thinned, r.Metrics = from, thinned, r.Keep.Metrics
 
-	maps.DeleteFunc(r.Pins, func(_ int64, pin pane.Span) bool { return pin.To < now-mendable })
-	pinned := h.oldestMendable(now)
+	maps.DeleteFunc(r.Pins, func(_ int64, pin pane.Span) bool { return pin.To < now-resendWindow })
+	pinned := h.oldestResendable(now)
 	e := expiry{before: min(from, pinned), pinned: pinned}
 	if thinned != 0 {
 		e.thinBefore, e.metrics = min(thinned, pinned), r.Metrics
@@ -130,14 +130,14 @@ func (h *holdings) expire(wall int64) expiry {
 	for _, held := range h.Sources {
 		held.trim(e.before - hour) // The sample store deletes whole hours.
 	}
-	maps.DeleteFunc(h.Sources, func(_ plan.Source, held *holding) bool { return held.isIdle(now - mendable) })
-	h.measure()
+	maps.DeleteFunc(h.Sources, func(_ plan.Source, held *holding) bool { return held.isIdle(now - resendWindow) })
+	h.updateBytes()
 	return e
 }
 
-// oldestMendable returns the time of the oldest sample that is owed, or that a recent write may have had.
-func (h *holdings) oldestMendable(now int64) int64 {
-	oldest := now - mendable
+// oldestResendable returns the time of the oldest sample that is owed, or that a recent write may have had.
+func (h *holdings) oldestResendable(now int64) int64 {
+	oldest := now - resendWindow
 	for _, pin := range h.Retention.Pins {
 		oldest = min(oldest, pin.From)
 	}
@@ -163,14 +163,14 @@ func (a *Agent) trim(store Samples, e expiry) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := &a.holdings.Retention
-	if from == 0 || from <= max(r.From, r.afforded) {
+	if from == 0 || from <= max(r.From, r.diskBudgetFrom) {
 		return nil
 	}
-	if r.afforded == 0 {
+	if r.diskBudgetFrom == 0 {
 		a.opts.Log.Warn("the history that the plan calls for has outgrown --disk, so panes that reach further back are evaluated from the raw store; "+
 			"raise it, or shorten the longest queries", "kept_from", time.UnixMilli(from).UTC())
 	}
-	r.afforded = from
+	r.diskBudgetFrom = from
 	a.checkpointer.Send()
 	return nil
 }
@@ -189,7 +189,7 @@ func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 		return nil
 	}
 	var bytes int64
-	err := a.inTurn(schedule.With(ctx, schedule.Query), "", func(ctx context.Context, store Samples) error {
+	err := a.readScheduled(schedule.With(ctx, schedule.Query), "", func(ctx context.Context, store Samples) error {
 		bytes = 0
 		for _, part := range []struct {
 			metrics []string
@@ -209,7 +209,7 @@ func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 	})
 	if err == nil && bytes > a.opts.DiskBudget {
 		return wire.Errorf(wire.OverBudget, "the plan needs about %s of disk for %.0f days of the metrics that its long queries read, on an agent whose budget is %s; "+
-			"shorten those queries' windows or history, or raise the agent's --disk", size(bytes), math.Ceil(float64(k.Longest)/float64(24*hour)), size(a.opts.DiskBudget))
+			"shorten those queries' windows or history, or raise the agent's --disk", formatBytes(bytes), math.Ceil(float64(k.Longest)/float64(24*hour)), formatBytes(a.opts.DiskBudget))
 	}
 	return err
 }

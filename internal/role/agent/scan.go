@@ -13,8 +13,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// portionBytes bounds the samples that a fetch or a mend holds in memory.
-const portionBytes = 1 << 20
+// batchBytes bounds the samples that a fetch or a resend holds in memory.
+const batchBytes = 1 << 20
 
 var anyMetric = labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".*")
 
@@ -43,8 +43,8 @@ func eachSeries(ctx context.Context, store storage.Queryable, span pane.Span, vi
 	return set.Err()
 }
 
-// portions gathers series, and passes them on whenever they take portionBytes. It cuts a series that takes more.
-type portions struct {
+// seriesBatcher gathers series, and passes them on whenever they take batchBytes. It cuts a series that takes more.
+type seriesBatcher struct {
 	take func([]series.Series) error
 
 	pending []series.Series
@@ -53,7 +53,7 @@ type portions struct {
 }
 
 // add takes those of a series' samples that lie in some spans.
-func (p *portions) add(from storage.Series, spans pane.Spans) error {
+func (p *seriesBatcher) add(from storage.Series, spans pane.Spans) error {
 	hull, begun := spans.Hull(), false
 	p.it = from.Iterator(p.it)
 	for kind := p.it.Seek(hull.From); kind != chunkenc.ValNone && p.it.AtT() <= hull.To; kind = p.it.Next() {
@@ -68,7 +68,7 @@ func (p *portions) add(from storage.Series, spans pane.Spans) error {
 		last := &p.pending[len(p.pending)-1]
 		last.Samples = append(last.Samples, sample)
 		p.size += sample.Bytes()
-		if p.size < portionBytes {
+		if p.size < batchBytes {
 			continue
 		}
 		err := p.flush()
@@ -80,7 +80,7 @@ func (p *portions) add(from storage.Series, spans pane.Spans) error {
 	return p.it.Err()
 }
 
-func (p *portions) flush() error {
+func (p *seriesBatcher) flush() error {
 	pending := p.pending
 	p.pending, p.size = nil, 0
 	if len(pending) == 0 {

@@ -27,8 +27,8 @@ func TestLargeHistogramsAreCopiedAFewAtATime(t *testing.T) {
 	require.NoError(t, err)
 
 	taken, span := 0, pane.Span{From: 1, To: n}
-	out := portions{take: func(some []series.Series) error {
-		require.Less(t, series.Bytes(some...), portionBytes+wide.Size())
+	out := seriesBatcher{take: func(some []series.Series) error {
+		require.Less(t, series.Bytes(some...), batchBytes+wide.Size())
 		taken += countSamples(some)
 		return nil
 	}}

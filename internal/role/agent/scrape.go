@@ -60,7 +60,7 @@ func (a *Agent) savedSourceLabels() plan.SourceLabels {
 	if len(file) < len(fileHeader) {
 		return nil
 	}
-	saved, _ := unseal[state](slices.Concat([]byte(fileHeader), file[len(fileHeader):]))
+	saved, _ := decodeFile[state](slices.Concat([]byte(fileHeader), file[len(fileHeader):]))
 	return saved.SourceLabels
 }
 

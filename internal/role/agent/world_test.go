@@ -337,14 +337,14 @@ func (m *machine) gives(host string, t int64) bool {
 
 func noSamples(int64, int64) (storage.Querier, error) { return storage.NoopQuerier(), nil }
 
-// askSince asks for all panes from a time on, which starts a refill of what the agent lacks.
+// askSince asks for all panes from a time on, which starts a backfill of what the agent lacks.
 func (m *machine) askSince(host string, since int64) {
 	request := m.request(host, now())
 	request.Wants[0].Span = pane.Grid{scrape.Milliseconds()}.Snap(pane.Span{From: since, To: now() + 600_000})
 	_, _ = m.panes(request)
 }
 
-// requireGives gives the agent a moment to refill.
+// requireGives gives the agent a moment to backfill.
 func (m *machine) requireGives(host string, t int64) {
 	m.t.Helper()
 	if !m.gives(host, t) {

@@ -46,12 +46,12 @@ func (a *Agent) write(ctx context.Context, sent []series.Series) ([]series.Refus
 	}
 	stored := a.asStored(sent)
 	overlong := a.overlongSources(stored)
-	stored = without(stored, overlong)
+	stored = withoutRefused(stored, overlong)
 
-	defer a.appends.begin()()
+	defer a.pendingWrites.begin()()
 	reply, appendErr := a.append(ctx, stored, false)
 	// Some logs may have answered though others did not. Their records are kept, so that they need not be fetched.
-	err = a.keep(stored, reply)
+	err = a.saveToCopy(stored, reply)
 	switch {
 	case wire.Is(appendErr, wire.TooLarge):
 		return nil, remotewrite.TooLarge(appendErr)
@@ -110,7 +110,7 @@ func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for log := range reply.Verdicts {
-		a.holdings.doubt(log)
+		a.holdings.markUnconfirmed(log)
 		a.watchers[log].Send()
 	}
 	if err != nil && !mending {
@@ -119,9 +119,9 @@ func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (
 	return appended{Appended: reply, shown: shown}, err
 }
 
-// confirms reports whether a receipt is known to lie in one history with the other entries of its log.
+// confirmReceipt reports whether a receipt is known to lie in one history with the other entries of its log.
 // The caller holds mu.
-func (a *Agent) confirms(reply appended, receipt header.Receipt) bool {
+func (a *Agent) confirmReceipt(reply appended, receipt header.Receipt) bool {
 	log := receipt.Position.Log
 	confirmed := a.holdings.advance(log, reply.shown[log], receipt.Position)
 	if !confirmed {
@@ -130,15 +130,15 @@ func (a *Agent) confirms(reply appended, receipt header.Receipt) bool {
 	return confirmed
 }
 
-// keep adds to the copy what the logs took of a write, and returns once that is on the disk.
-func (a *Agent) keep(sent []series.Series, reply appended) error {
+// saveToCopy adds to the copy what the logs took of a write, and returns once that is on the disk.
+func (a *Agent) saveToCopy(sent []series.Series, reply appended) error {
 	if len(reply.Receipts) == 0 {
 		return nil
 	}
-	kept := without(sent, reply.Refusals)
+	kept := withoutRefused(sent, reply.Refusals)
 
 	a.changing.MustEnter()
-	err := a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirms(reply, receipt) })
+	err := a.addWritten(kept, reply.Receipts, func(receipt header.Receipt) bool { return a.confirmReceipt(reply, receipt) })
 	var sync func() error
 	if err == nil {
 		sync, err = a.wal.append(kept, reply.Receipts)
@@ -160,13 +160,13 @@ func (a *Agent) keep(sent []series.Series, reply appended) error {
 	return err
 }
 
-// appends tracks the writes that a log may have taken, and that the copy does not have yet.
-type appends struct {
+// pendingWrites tracks the writes that a log may have taken, and that the copy does not have yet.
+type pendingWrites struct {
 	mu      sync.Mutex
 	pending map[chan struct{}]bool
 }
 
-func (p *appends) begin() (end func()) {
+func (p *pendingWrites) begin() (end func()) {
 	done := make(chan struct{})
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -183,7 +183,7 @@ func (p *appends) begin() (end func()) {
 }
 
 // await returns once the writes that began before the call have ended, or after some time.
-func (p *appends) await(ctx context.Context, patience time.Duration) {
+func (p *pendingWrites) await(ctx context.Context, patience time.Duration) {
 	p.mu.Lock()
 	earlier := slices.Collect(maps.Keys(p.pending))
 	p.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 
 // shares returns a shard's view at the log's head, and the share of each contributor that has samples which an agent would still keep.
 func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error) {
-	s, err := onShard(ctx, id, a.visit, func(s *shard) (*shard, error) {
+	s, err := onShard(ctx, id, a.temporaryShard, func(s *shard) (*shard, error) {
 		head, err := a.store.Head(ctx, s.history.log)
 		if err != nil {
 			return nil, err
@@ -34,7 +34,7 @@ func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error
 	for _, c := range s.roster.contributors {
 		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
 		if len(recent) > 0 {
-			shares = append(shares, share{agent: c.agent, cut: c.cut, sources: neededOf(recent), metrics: c.metrics})
+			shares = append(shares, share{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics})
 		}
 	}
 	return s, shares, nil
@@ -60,7 +60,7 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 	return wire.Empty{}, each(ctx, len(shares), func(ctx context.Context, i int) error {
 		own := request.PrepareRequest
 		own.Plan = own.Plan.Excerpt(index.Select(shares[i].metrics))
-		return a.veto(ctx, shares[i].agent, own)
+		return a.prepareAgent(ctx, shares[i].agent, own)
 	})
 }
 
@@ -82,7 +82,7 @@ func byAgent(shares []share) (joined []share) {
 	return joined
 }
 
-func (a *Aggregator) veto(ctx context.Context, asked *agent, request pull.PrepareRequest) error {
+func (a *Aggregator) prepareAgent(ctx context.Context, asked *agent, request pull.PrepareRequest) error {
 	_, err := pull.AgentPrepare.Call(ctx, a.agents, asked.peer(), request)
 	if wire.Is(err, wire.OverBudget) {
 		return wire.Errorf(wire.OverBudget, "agent %s: %v", asked.id, err)
@@ -112,7 +112,7 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
-	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measurePatience}
+	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measureHedgeDelay}
 	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
 		total.Add(pull.MeasureReply{Profiles: shares[i].profile(index)})
 		numbers := slices.Collect(index.Select(shares[i].metrics).All())
@@ -149,7 +149,7 @@ const vetoTimeout = 4 * time.Second
 func (s *shard) measureOne(ctx context.Context, sh share, agents *crowd, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	sources := pull.SourcesOf(sh.sources)
 	standIn := func(ctx context.Context) (pull.MeasureReply, error) {
-		sizes, err := s.standIns.measure(ctx, s.scope(sh.cut, sources), summaries, s.now())
+		sizes, err := s.standIns.measure(ctx, s.scope(sh.cursor, sources), summaries, s.now())
 		return pull.MeasureReply{Sizes: sizes}, err
 	}
 	if sh.agent == nil {

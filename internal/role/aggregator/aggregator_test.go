@@ -18,7 +18,7 @@ import (
 func TestAnAggregatorTakesOnFewShardsThatAreNotItsOwn(t *testing.T) {
 	const own = 100
 	shards := []plan.Shard{{ID: own, Aggregators: []string{"other", "self"}}}
-	for id := range mostGuests + 1 {
+	for id := range maxUnassignedShards + 1 {
 		shards = append(shards, plan.Shard{ID: id, Aggregators: []string{"other"}})
 	}
 	a := &Aggregator{
@@ -27,10 +27,10 @@ func TestAnAggregatorTakesOnFewShardsThatAreNotItsOwn(t *testing.T) {
 	}
 	serve := func(id int) error { _, err := a.shard(t.Context(), id); return err }
 
-	for id := range mostGuests {
+	for id := range maxUnassignedShards {
 		require.NoError(t, serve(id))
 	}
-	require.ErrorContains(t, serve(mostGuests), "already serves 8 shards")
+	require.ErrorContains(t, serve(maxUnassignedShards), "already serves 8 shards")
 	require.NoError(t, serve(0), "a guest that it has")
 	require.NoError(t, serve(own))
 }
@@ -52,7 +52,7 @@ func TestTheStoreRefusesNewSourcesThatAnAggregatorHasNoRoomFor(t *testing.T) {
 		require.NotEmpty(w, appended.Refusals)
 		require.Contains(w, fmt.Sprint(appended.Refusals[0]), "memory ceiling of self")
 		w.round()
-		require.InDelta(w, 0.7*ceiling/rosterShare, w.shards[0].rosterBytes(), 2048, "the rest is kept for later hosts")
+		require.InDelta(w, 0.7*ceiling/sourceTableShare, w.shards[0].sourceTableBytes(), 2048, "the rest is kept for later hosts")
 		require.EqualValues(w, 3, w.sum())
 
 		w.memory = memory.New(4 * ceiling)

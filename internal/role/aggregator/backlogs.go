@@ -22,13 +22,13 @@ const (
 	backlogSearch = time.Second
 	// searchAtOnce is how many sources are read between looks at the clock.
 	searchAtOnce = 8
-	// mostFronts is how many of a source's late queues are followed.
-	mostFronts = 8
+	// maxBacklogQueues is how many of a source's late queues are followed.
+	maxBacklogQueues = 8
 )
 
 // backlog is what headers have shown of a source's late samples. The shard's lock guards it.
 type backlog struct {
-	fronts []front
+	queues []backlogQueue
 	// writer sent the last of them, and is nil for a direct write. At is when, by the store's clock.
 	writer *agent
 	at     int64
@@ -36,8 +36,8 @@ type backlog struct {
 	otherAt int64
 }
 
-// front is how far one queue of late samples has come.
-type front struct {
+// backlogQueue is how far one queue of late samples has come.
+type backlogQueue struct {
 	samples.Advance
 	metrics pane.Metrics
 	// counted means that the source's progress reflects its last move.
@@ -67,43 +67,43 @@ func (src *source) noteBacklog(writer *agent, h header.Header) {
 	}
 }
 
-// advance moves the front that a span of samples goes on from, or begins one.
+// advance moves the queue that a span of samples goes on from, or begins one.
 func (b *backlog) advance(span pane.Span, metrics pane.Metrics, arrived int64) {
-	f := front{metrics: metrics}
-	at := slices.IndexFunc(b.fronts, func(f front) bool {
+	f := backlogQueue{metrics: metrics}
+	at := slices.IndexFunc(b.queues, func(f backlogQueue) bool {
 		return span.From-samples.Silence < f.Newest() && f.Newest() < span.To+samples.Silence
 	})
 	if at >= 0 {
-		f = b.fronts[at]
-		b.fronts = slices.Delete(b.fronts, at, at+1)
+		f = b.queues[at]
+		b.queues = slices.Delete(b.queues, at, at+1)
 	}
-	if len(b.fronts) == mostFronts {
-		b.fronts = slices.Delete(b.fronts, 0, 1)
+	if len(b.queues) == maxBacklogQueues {
+		b.queues = slices.Delete(b.queues, 0, 1)
 	}
 	if !slices.Equal(f.metrics, metrics) {
 		f.metrics = f.metrics.Union(metrics)
 	}
 	f.Note(span.To, arrived)
 	f.counted = false
-	b.fronts = append(b.fronts, f)
+	b.queues = append(b.queues, f)
 }
 
-// isDue reports whether a census must look at the front. While PromQL still sees its samples, they count without it.
-func (f *front) isDue(now int64) bool {
+// isDue reports whether a census must look at the queue. While PromQL still sees its samples, they count without it.
+func (f *backlogQueue) isDue(now int64) bool {
 	return !f.counted && f.LiveUntil() >= now && f.Newest()+samples.Silence < now+samples.Patience
 }
 
 func (b *backlog) isDue(now int64) bool {
-	return b != nil && slices.ContainsFunc(b.fronts, func(f front) bool { return f.isDue(now) })
+	return b != nil && slices.ContainsFunc(b.queues, func(f backlogQueue) bool { return f.isDue(now) })
 }
 
 func (b *backlog) takeDue(now int64) (due []samples.Backlog) {
 	if b == nil {
 		return nil
 	}
-	for i, f := range b.fronts {
+	for i, f := range b.queues {
 		if f.isDue(now) {
-			b.fronts[i].counted = true
+			b.queues[i].counted = true
 			due = append(due, samples.Backlog{Newest: f.Newest(), Until: f.LiveUntil(), Metrics: f.metrics})
 		}
 	}
@@ -116,37 +116,37 @@ func (b *backlog) isOnlyOf(writer *agent, now int64) bool {
 	return b == nil || b.otherAt <= since && (b.writer == writer || b.at <= since)
 }
 
-// suspect is a source that may have backlogs beside those in its fresh progress.
-type suspect struct {
+// backlogCandidate is a source that may have backlogs beside those in its fresh progress.
+type backlogCandidate struct {
 	*source
 	backlogs []samples.Backlog
 	// witnessed means that the progress is from the one agent that gets its late samples.
 	witnessed bool
 }
 
-// takeSuspects returns those among some sources, the longest unsearched first. Agents gave the progress of those in vouched.
-func (s *shard) takeSuspects(fresh map[*source]*pane.Progress, vouched map[*source]bool, now int64) (suspects []suspect) {
+// takeBacklogCandidates returns those among some sources, the longest unsearched first. Agents gave the progress of those in vouched.
+func (s *shard) takeBacklogCandidates(fresh map[*source]*pane.Progress, fromAgent map[*source]bool, now int64) (candidates []backlogCandidate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for src, progress := range fresh {
 		known := samples.BacklogsOf(src.progress, now)
-		next := suspect{src, append(known, src.backlog.takeDue(now)...), vouched[src] && src.backlog.isOnlyOf(src.asked, now)}
+		next := backlogCandidate{src, append(known, src.backlog.takeDue(now)...), fromAgent[src] && src.backlog.isOnlyOf(src.asked, now)}
 		// An agent that restarts forgets a backlog, so the store must confirm that one has ended.
 		ended := len(known) > 0 && len(samples.BacklogsOf(progress, now)) == 0
 		if len(next.backlogs) > 0 && (ended || !next.witnessed) {
-			suspects = append(suspects, next)
+			candidates = append(candidates, next)
 		}
 	}
-	slices.SortFunc(suspects, func(a, b suspect) int {
+	slices.SortFunc(candidates, func(a, b backlogCandidate) int {
 		return cmp.Or(cmp.Compare(a.searched, b.searched), cmp.Compare(a.name, b.name))
 	})
-	return suspects
+	return candidates
 }
 
 // addBacklogs adds to some sources' fresh progress the backlogs that it does not show.
-func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, vouched map[*source]bool, now int64) {
+func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, fromAgent map[*source]bool, now int64) {
 	began := time.Now()
-	for batch := range slices.Chunk(s.takeSuspects(fresh, vouched, now), searchAtOnce) {
+	for batch := range slices.Chunk(s.takeBacklogCandidates(fresh, fromAgent, now), searchAtOnce) {
 		var found map[plan.Source]*pane.Progress
 		err := context.DeadlineExceeded
 		if time.Since(began) < backlogSearch {
@@ -166,14 +166,14 @@ func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh m
 }
 
 // readBacklogs returns some sources' progress in the raw store, with those of the suspected backlogs at which a series ends.
-func (s *shard) readBacklogs(ctx context.Context, cut objectlog.Position, suspects []suspect, now int64) (map[plan.Source]*pane.Progress, error) {
+func (s *shard) readBacklogs(ctx context.Context, cut objectlog.Position, candidates []backlogCandidate, now int64) (map[plan.Source]*pane.Progress, error) {
 	type place struct {
 		at   int64
 		name plan.Source
 	}
 	var places []place
 	backlogs := map[plan.Source][]samples.Backlog{}
-	for _, src := range suspects {
+	for _, src := range candidates {
 		backlogs[src.name] = src.backlogs
 		places = append(places, place{now, src.name})
 		for _, b := range src.backlogs {

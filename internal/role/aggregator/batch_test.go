@@ -34,7 +34,7 @@ func TestQuestionsWithLongNamesAreNotJoinedIntoOneLargeCall(t *testing.T) {
 	copies := slices.Repeat([]storeapi.Copy{{Source: plan.Source(strings.Repeat("x", plan.MaxSourceBytes))}}, 100)
 	h := &history{}
 	for range 80 {
-		h.waiting = append(h.waiting, &question{request: storeapi.ConfirmRequest{Copies: copies}})
+		h.waiting = append(h.waiting, &pendingConfirm{request: storeapi.ConfirmRequest{Copies: copies}})
 	}
 	for len(h.waiting) > 0 {
 		request, _, questions := h.nextCall()

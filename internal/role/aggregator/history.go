@@ -24,7 +24,7 @@ const (
 
 // history is the one history of a log in which all of a shard's state lies. It is safe for concurrent use.
 //
-// Every record that the shard's roster, panes or memos reflect is at or before the head, or one of the unconfirmed positions.
+// Every record that the shard's source table, panes or memos reflect is at or before the head, or one of the unconfirmed positions.
 // Each call to the log shows all of those, and one call is under way at a time. So each head contains the one before.
 type history struct {
 	store *storeapi.Client
@@ -33,25 +33,25 @@ type history struct {
 	room func() *header.Room
 
 	mu          sync.Mutex
-	head        confirmed
+	head        confirmedHead
 	unconfirmed []objectlog.Position
 	// lost is set once the log has disowned one of those. The shard is then of no more use.
 	lost error
 	// waiting are the questions for the next call, and calling is set while a goroutine makes calls.
-	waiting []*question
+	waiting []*pendingConfirm
 	calling bool
 }
 
-// confirmed is a head of the log.
-type confirmed struct {
+// confirmedHead is a head of the log.
+type confirmedHead struct {
 	position objectlog.Position
 	// number counts the heads before it in this history, and so orders them.
 	number          int
 	forgottenBefore int64
 }
 
-// question is one caller's part of a call.
-type question struct {
+// pendingConfirm is one caller's part of a call.
+type pendingConfirm struct {
 	request storeapi.ConfirmRequest
 	done    chan struct{}
 	// These are set before done is closed.
@@ -63,17 +63,17 @@ type question struct {
 func (h *history) begin(at objectlog.Position) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.head = confirmed{position: at, forgottenBefore: math.MinInt64}
+	h.head = confirmedHead{position: at, forgottenBefore: math.MinInt64}
 }
 
-func (h *history) newest() confirmed {
+func (h *history) newest() confirmedHead {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.head
 }
 
-// reflect takes in a position that something has been read at. It must be called before what was read is used.
-func (h *history) reflect(position objectlog.Position) {
+// addUnconfirmed takes in a position that something has been read at. It must be called before what was read is used.
+func (h *history) addUnconfirmed(position objectlog.Position) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if position != h.head.position && !slices.Contains(h.unconfirmed, position) {
@@ -131,7 +131,7 @@ func (h *history) usable(ctx context.Context, cut objectlog.Position, copies []s
 }
 
 func (h *history) ask(ctx context.Context, request storeapi.ConfirmRequest) ([]bool, error) {
-	q := &question{request: request, done: make(chan struct{})}
+	q := &pendingConfirm{request: request, done: make(chan struct{})}
 	h.mu.Lock()
 	h.waiting = append(h.waiting, q)
 	if !h.calling {
@@ -169,13 +169,13 @@ func (h *history) call() {
 }
 
 // nextCall takes the waiting questions that fit in one request. Its first positions are the history's own.
-func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, questions []*question) {
+func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, questions []*pendingConfirm) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	request.Cut = h.head.position
 	request.Positions = append([]objectlog.Position{h.head.position}, h.unconfirmed[:min(len(h.unconfirmed), storeapi.MaxListed/2)]...)
 	own = len(request.Positions)
-	var later []*question
+	var later []*pendingConfirm
 	var names batchSize
 	for _, q := range h.waiting {
 		otherCut := len(request.Copies) > 0 && len(q.request.Copies) > 0 && q.request.Cut != request.Cut
@@ -223,7 +223,7 @@ func (h *history) confirm(request storeapi.ConfirmRequest, own int) (reply store
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.head = confirmed{reply.Head, h.head.number + 1, reply.ForgottenBefore}
+	h.head = confirmedHead{reply.Head, h.head.number + 1, reply.ForgottenBefore}
 	h.unconfirmed = h.unconfirmed[own-1:]
 	return reply, nil
 }

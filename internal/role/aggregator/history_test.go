@@ -113,7 +113,7 @@ func TestTheArchiveOutlivesARestartUnlessTheLogLosesWhatItReflects(t *testing.T)
 				revert := w.raw.Snapshot()
 				repair := schedule.With(w.Context(), schedule.Repair)
 				s := w.shards[0]
-				require.True(w, s.resume(repair))
+				require.True(w, s.resumeArchive(repair))
 				w.raw.Write(sample("x", "h", w.at, 2, "n", "2"))
 				if name == "kept" {
 					w.round()

@@ -17,9 +17,9 @@ import (
 const (
 	// intakeDoubles is how often the share doubles, for the others may not return.
 	intakeDoubles = 10 * time.Second
-	// mostGuests bounds the shards served for which this aggregator is not listed, however long it has run.
+	// maxUnassignedShards bounds the shards served for which this aggregator is not listed, however long it has run.
 	// Each takes memory and time from its own.
-	mostGuests = 8
+	maxUnassignedShards = 8
 )
 
 // mayTake fails if this aggregator should leave a new shard to others. The caller holds the lock.
@@ -43,20 +43,20 @@ func (a *Aggregator) mayTake(id int) error {
 			alike++
 		}
 	}
-	if place(catalog.Shards[i]) < 0 && guests >= mostGuests {
+	if place(catalog.Shards[i]) < 0 && guests >= maxUnassignedShards {
 		return wire.Errorf(wire.Unavailable, "%s already serves %d shards of aggregators that are down; restore those", a.self.ID, guests)
 	}
 	// Its own shards and those of others have a share each, so that neither crowds the other out. Own shards are not spread quite evenly.
 	// After a restart the others' wait a while, since one that is taken over now must start again when its own aggregator is back.
 	doublings := min(time.Since(a.started)/intakeDoubles, 20)
-	if limit := a.share(catalog) << doublings; alike > limit || !own && (alike == limit || a.restarted && doublings == 0) {
+	if limit := a.fairShardCount(catalog) << doublings; alike > limit || !own && (alike == limit || a.restarted && doublings == 0) {
 		return wire.Errorf(wire.Unavailable, "%s has just started, and takes more shards in a few seconds", a.self.ID)
 	}
 	return nil
 }
 
-// share returns the shards for each aggregator if all were up: those of the cluster, or of this region if that is more.
-func (a *Aggregator) share(catalog *plan.Catalog) int {
+// fairShardCount returns the shards for each aggregator if all were up: those of the cluster, or of this region if that is more.
+func (a *Aggregator) fairShardCount(catalog *plan.Catalog) int {
 	within := func(in func(region string) bool) int {
 		shards, aggregators := 0, 1
 		for _, s := range catalog.Shards {
@@ -74,12 +74,12 @@ func (a *Aggregator) share(catalog *plan.Catalog) int {
 	return max(within(func(string) bool { return true }), within(func(region string) bool { return region == a.self.Region }))
 }
 
-// rosterShare divides the ceiling into what the sources of all shards may count.
-const rosterShare = 4
+// sourceTableShare divides the ceiling into what the sources of all shards may count.
+const sourceTableShare = 4
 
 // roomFor returns what a shard's sources may grow to. A flood in one shard leaves each of the others some room.
 func (a *Aggregator) roomFor(id int) *header.Room {
-	limit := a.account.Usage().Ceiling / rosterShare
+	limit := a.account.Usage().Ceiling / sourceTableShare
 	if limit == 0 {
 		return nil
 	}
@@ -88,13 +88,13 @@ func (a *Aggregator) roomFor(id int) *header.Room {
 	left := limit
 	for _, s := range a.shards {
 		if s.id != id {
-			left -= s.rosterBytes()
+			left -= s.sourceTableBytes()
 		}
 	}
 	return &header.Room{Shard: id, Bytes: max(left, limit/int64(2*max(1, len(a.shards)))), Aggregator: a.self.ID}
 }
 
-func (s *shard) rosterBytes() int64 {
+func (s *shard) sourceTableBytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.roster == nil {

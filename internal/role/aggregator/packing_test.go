@@ -8,7 +8,7 @@ import (
 
 // An engine reserves its link for the size that is expected. Blank history has no bytes, but its replies have some.
 func TestBlankHistoryDoesNotSwellTheExpectedSize(t *testing.T) {
-	var p packing
+	var p compressionRatio
 	for range 100 {
 		p.note(0, 300)
 	}

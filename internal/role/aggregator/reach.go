@@ -25,7 +25,7 @@ func (s *shard) watchReads(standIn func() []pull.Result) []pull.Result {
 	slow := time.AfterFunc(slowStandIn, func() { s.readsInDoubt.Store(true) })
 	defer slow.Stop()
 	results := standIn()
-	if slices.ContainsFunc(results, mendable) {
+	if slices.ContainsFunc(results, isRetryable) {
 		s.readsInDoubt.Store(true)
 	}
 	return results

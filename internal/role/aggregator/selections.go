@@ -10,7 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// Of a large plan, each host has the metrics of only a few summaries. The roster knows every metric that a source has had
+// Of a large plan, each host has the metrics of only a few summaries. The source table knows every metric that a source has had
 // up to its cut, so all other panes are blank, and need no call, merge or cache. journal/summaries-follow-metrics.md has the figures.
 
 // mostArchived bounds the summaries of one plan that a shard archives. Each bundle takes a file for every window.
@@ -41,16 +41,16 @@ func (x *indexes) of(p *plan.Plan) *plan.Index {
 }
 
 // selections are the summaries of one plan that a shard's sources can add to. They are immutable.
-// The roster forgets them when a contributor is replaced or gains a metric, in the step that moves its cut.
+// The source table forgets them when a contributor is replaced or gains a metric, in the step that moves its cut.
 type selections struct {
-	// each is in the order of the roster's contributors, and all is their union.
+	// each is in the order of the source table's contributors, and all is their union.
 	each []plan.Selection
 	all  plan.Selection
 	// archived are those that most contributors have, since evaluating them again costs most.
 	archived plan.Selection
 }
 
-// selectionsOf returns those of an installed plan, at the roster's cut. The caller holds the lock.
+// selectionsOf returns those of an installed plan, at the source table's cursor. The caller holds the lock.
 func (s *shard) selectionsOf(p *plan.Plan) *selections {
 	known := s.roster.selections[nameOf(p)]
 	if known != nil {

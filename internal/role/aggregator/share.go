@@ -13,11 +13,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// share is what one call asks of a contributor, as the roster had it at one cut.
+// share is what one call asks of a contributor, as the source table had it at one cut.
 type share struct {
 	// agent is nil if only a stand-in can answer.
 	agent   *agent
-	cut     objectlog.Position
+	cursor  objectlog.Position
 	edition samples.Edition
 	// sources are those with samples that the wants may depend on, and wants the indexes of the bundles that may.
 	sources []pull.Needed
@@ -33,7 +33,7 @@ type share struct {
 func (s *shard) shareOf(c *contributor, p *plan.Plan, wants []pull.Want, only map[plan.Source]bool) share {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sh := share{agent: c.agent, cut: c.cut, edition: c.editions.Current()}
+	sh := share{agent: c.agent, cursor: c.cursor, edition: c.editions.Current()}
 	var times pane.Spans
 	for _, bundle := range pull.Bundles(p, wants) {
 		if !slices.ContainsFunc(pull.Pick(wants, bundle), func(want pull.Want) bool { return c.meets(p, want) }) {
@@ -74,11 +74,11 @@ func (sh share) fetch(ctx context.Context, p *plan.Plan, wants []pull.Want, fetc
 }
 
 func (sh share) request(p *plan.Plan, wants []pull.Want) pull.PanesRequest {
-	return pull.PanesRequest{Agent: sh.agent.id, PlanID: p.ID, Cut: sh.cut, Sources: sh.sources, Wants: wants}
+	return pull.PanesRequest{Agent: sh.agent.id, PlanID: p.ID, Cut: sh.cursor, Sources: sh.sources, Wants: wants}
 }
 
-// take returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cut.
-func (s *shard) take(ctx context.Context, sh share, wants []pull.Want, reply pull.PanesReply, err error) []pull.Result {
+// acceptReply returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cut.
+func (s *shard) acceptReply(ctx context.Context, sh share, wants []pull.Want, reply pull.PanesReply, err error) []pull.Result {
 	declined := reply.Declined
 	if err == nil && len(declined) == 0 {
 		declined, err = s.unusable(ctx, sh, reply.Copies)
@@ -109,7 +109,7 @@ func (s *shard) unusable(ctx context.Context, sh share, copies []storeapi.Copy) 
 	if len(doubtful) == 0 {
 		return nil, nil
 	}
-	usable, err := s.history.usable(ctx, sh.cut, doubtful)
+	usable, err := s.history.usable(ctx, sh.cursor, doubtful)
 	for i, ok := range usable {
 		if !ok {
 			sources = append(sources, doubtful[i].Source)

@@ -27,8 +27,8 @@ const (
 	mostWatched = 4096
 )
 
-// habit is how one query has been drawn.
-type habit struct {
+// queryUsage is how one query has been drawn.
+type queryUsage struct {
 	// Drawn has the last time, the longest history, the last step that was off the grid, and the sum of the seconds.
 	plan.Drawn
 	draws int
@@ -36,14 +36,14 @@ type habit struct {
 	seen, refused time.Time
 }
 
-// habits are by expression.
-type habits map[string]*habit
+// queryUsages are by expression.
+type queryUsages map[string]*queryUsage
 
-func (all habits) note(reports rules.Reports) {
+func (all queryUsages) note(reports rules.Reports) {
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		for _, d := range reports[id].Drawn {
 			if all[d.Expr] == nil && len(all) < mostWatched {
-				all[d.Expr] = &habit{Drawn: plan.Drawn{Expr: d.Expr}}
+				all[d.Expr] = &queryUsage{Drawn: plan.Drawn{Expr: d.Expr}}
 			}
 			h := all[d.Expr]
 			if h == nil || d.Time/drawSpan <= h.Time/drawSpan {
@@ -59,35 +59,37 @@ func (all habits) note(reports rules.Reports) {
 }
 
 // inUse returns those of the planned queries that are still drawn, and forgets the others that are not.
-func (all habits) inUse(planned []plan.Query) (used []plan.Query) {
+func (all queryUsages) inUse(planned []plan.Query) (used []plan.Query) {
 	isPlanned := map[string]bool{}
 	for _, q := range planned {
 		isPlanned[q.Expr] = true
 		if all[q.Expr] == nil { // This leader has only now begun to watch.
-			all[q.Expr] = &habit{Drawn: plan.Drawn{Expr: q.Expr}, seen: time.Now()}
+			all[q.Expr] = &queryUsage{Drawn: plan.Drawn{Expr: q.Expr}, seen: time.Now()}
 		}
 		if time.Since(all[q.Expr].seen) < unusedAfter {
 			used = append(used, q)
 		}
 	}
-	maps.DeleteFunc(all, func(expr string, h *habit) bool { return !isPlanned[expr] && time.Since(h.seen) > forgetAfter })
+	maps.DeleteFunc(all, func(expr string, h *queryUsage) bool { return !isPlanned[expr] && time.Since(h.seen) > forgetAfter })
 	return used
 }
 
-// candidates returns the habits that should be tried beside some queries, the most time-consuming first.
-func (all habits) candidates(beside []plan.Query) (due []*habit) {
+// candidates returns the queries that should be tried beside some queries, the most time-consuming first.
+func (all queryUsages) candidates(beside []plan.Query) (due []*queryUsage) {
 	for expr, h := range all {
 		planned := slices.ContainsFunc(beside, func(q plan.Query) bool { return q.Expr == expr })
 		if !planned && h.draws >= leastDraws && time.Since(h.seen) < forgetAfter && time.Since(h.refused) > unusedAfter {
 			due = append(due, h)
 		}
 	}
-	slices.SortFunc(due, func(a, b *habit) int { return cmp.Or(cmp.Compare(b.Seconds, a.Seconds), cmp.Compare(a.Expr, b.Expr)) })
+	slices.SortFunc(due, func(a, b *queryUsage) int {
+		return cmp.Or(cmp.Compare(b.Seconds, a.Seconds), cmp.Compare(a.Expr, b.Expr))
+	})
 	return due[:min(len(due), max(0, mostAuto-len(beside)))]
 }
 
 // query asks for exact answers, since nobody has agreed to others.
-func (h *habit) query() plan.Query {
+func (h *queryUsage) query() plan.Query {
 	const day, slack = 24 * time.Hour, time.Minute
 	q := plan.Query{Name: h.Expr, Expr: h.Expr, Error: new(0.0), GraphOnly: true}
 	if len(h.Steps) > 0 {
@@ -101,7 +103,7 @@ func (h *habit) query() plan.Query {
 
 // planWhatIsDrawn is the duty that keeps the queries of the owner auto.
 func (c *controller) planWhatIsDrawn(ctx context.Context) {
-	all, changed := habits{}, time.Time{}
+	all, changed := queryUsages{}, time.Time{}
 	for await.Sleep(ctx, time.Second) {
 		state, leads := c.leading()
 		if !leads {
@@ -129,7 +131,7 @@ func (c *controller) planWhatIsDrawn(ctx context.Context) {
 }
 
 // stageAuto stages some queries with each candidate that leaves them all served from summaries.
-func (c *controller) stageAuto(ctx context.Context, queries []plan.Query, candidates []*habit) error {
+func (c *controller) stageAuto(ctx context.Context, queries []plan.Query, candidates []*queryUsage) error {
 	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Auto])
 	if err != nil {
 		return err
@@ -140,7 +142,7 @@ func (c *controller) stageAuto(ctx context.Context, queries []plan.Query, candid
 	for _, h := range candidates {
 		measured = append(measured, planner.Apart(h.query()))
 	}
-	g, err := c.groundwork(ctx, plan.Auto, measured)
+	g, err := c.gatherPlanInputs(ctx, plan.Auto, measured)
 	if err != nil || len(g.notes) > 0 { // Room that only seems spare must not be taken.
 		return err
 	}
@@ -168,7 +170,7 @@ func (c *controller) stageAuto(ctx context.Context, queries []plan.Query, candid
 	return c.stage(ctx, g, &d, rules.Cause{Reason: "drawn again and again", Owner: plan.AutoOwner})
 }
 
-func (g *groundwork) servesAll(queries []plan.Query) bool {
+func (g *planInputs) servesAll(queries []plan.Query) bool {
 	report, _ := g.plan(queries)
 	unserved := func(q planner.QueryReport) bool { return q.Served != planner.FromSummary }
 	return report.Fits && !slices.ContainsFunc(report.Queries, unserved) && beyondRetention(report.Plan, g.retention) == ""

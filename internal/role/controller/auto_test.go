@@ -45,7 +45,7 @@ func TestWhatIsDrawnAgainAndAgainIsPlannedInSpareRoom(t *testing.T) {
 
 func TestAnAutomaticQueryLeavesWhenItIsNoLongerDrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all, planned := habits{}, []plan.Query{{Expr: "used"}, {Expr: "unused"}}
+		all, planned := queryUsages{}, []plan.Query{{Expr: "used"}, {Expr: "unused"}}
 		require.Equal(t, planned, all.inUse(planned), "a new leader has seen no draw yet")
 		time.Sleep(unusedAfter / 2)
 		all.note(rules.Reports{"e": {Drawn: []plan.Drawn{{Expr: "used", Time: now()}}}})

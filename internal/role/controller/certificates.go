@@ -19,9 +19,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// visitAgents is the duty that calls each agent in turn, and each time those whose certificates were found near their end.
+// checkAgentCertificates is the duty that calls each agent in turn, and each time those whose certificates were found near their end.
 // A call shows the callee's certificate, and no other node calls an agent while there is no plan.
-func (c *controller) visitAgents(ctx context.Context) {
+func (c *controller) checkAgentCertificates(ctx context.Context) {
 	const every, atOnce = 5 * time.Second, 10
 	var rest []header.Agent
 	ending := map[wire.Identity]header.Agent{}
@@ -34,7 +34,7 @@ func (c *controller) visitAgents(ctx context.Context) {
 			reading, cancel := context.WithTimeout(ctx, storeTimeout)
 			_ = c.readWriters(reading) // What the logs last said will do.
 			cancel()
-			rest = slices.Collect(maps.Values(c.seen.facts().census(state.Catalog()).agents))
+			rest = slices.Collect(maps.Values(c.seen.facts().countFleet(state.Catalog()).agents))
 		}
 		visited := maps.Clone(ending)
 		for range min(atOnce, len(rest)) {

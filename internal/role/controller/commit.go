@@ -40,7 +40,7 @@ func (c *controller) commit(ctx context.Context, propose func(*rules.State) ([]b
 	}
 	defer c.committing.Leave()
 	// The log itself checks a record against the newest state. A refusal, or an edit that does nothing, needs a read for that.
-	state, newest := c.replica.current(), false
+	state, newest := c.catalogCopy.current(), false
 	for {
 		record, refusal := propose(state)
 		if (record == nil || refusal != nil) && newest {
@@ -52,7 +52,7 @@ func (c *controller) commit(ctx context.Context, propose func(*rules.State) ([]b
 				return err
 			}
 		}
-		state, err = c.replica.read(ctx)
+		state, err = c.catalogCopy.read(ctx)
 		if err != nil {
 			return err
 		}
@@ -76,12 +76,12 @@ func (c *controller) append(ctx context.Context, state *rules.State, record []by
 	if err != nil {
 		return err
 	}
-	c.replica.advance(state, next) // If another call came first, it has brought this record too.
+	c.catalogCopy.advance(state, next) // If another call came first, it has brought this record too.
 	return nil
 }
 
-// keepSnapshot is the duty that replaces the log's records with the state that they have built.
-func (c *controller) keepSnapshot(ctx context.Context) {
+// runSnapshots is the duty that replaces the log's records with the state that they have built.
+func (c *controller) runSnapshots(ctx context.Context) {
 	var covered rules.Tail
 	for await.Sleep(ctx, heartbeatEvery) {
 		state, leads := c.leading()

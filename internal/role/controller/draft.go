@@ -20,8 +20,8 @@ import (
 // firstNodesWait is how long a plan waits for the first engine and aggregator of a cluster that is starting.
 const firstNodesWait = 5 * time.Second
 
-// groundwork is what a plan is made against.
-type groundwork struct {
+// planInputs is what a plan is made against.
+type planInputs struct {
 	basis    rules.Basis
 	catalog  *plan.Catalog
 	topology planner.Topology
@@ -52,9 +52,9 @@ type draft struct {
 	bytes map[int]int64
 }
 
-// groundworkAsked is groundwork for a plan that a user asks for.
-func (c *controller) groundworkAsked(ctx context.Context, queries []plan.Query) (*groundwork, error) {
-	g, err := c.groundwork(ctx, plan.Large, queries)
+// planInputsForUser is gatherPlanInputs for a plan that a user asks for.
+func (c *controller) planInputsForUser(ctx context.Context, queries []plan.Query) (*planInputs, error) {
+	g, err := c.gatherPlanInputs(ctx, plan.Large, queries)
 	if err == nil {
 		g.retention = cmp.Or(g.catalog.Retention, plan.DefaultRetention)
 	}
@@ -99,16 +99,16 @@ func charge(ctx context.Context, bytes int64) error {
 	return nil
 }
 
-// groundwork reads the cluster, and measures what the queries might need.
-func (c *controller) groundwork(ctx context.Context, track plan.Track, queries []plan.Query) (*groundwork, error) {
+// gatherPlanInputs reads the cluster, and measures what the queries might need.
+func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, queries []plan.Query) (*planInputs, error) {
 	starting, cancel := context.WithTimeout(ctx, firstNodesWait)
 	defer cancel()
-	c.replica.await(starting, func(s *rules.State) bool { return canServe(s.Catalog()) }) // draft deals with what is still missing
-	state, err := c.takeStock(ctx)
+	c.catalogCopy.await(starting, func(s *rules.State) bool { return canServe(s.Catalog()) }) // draft deals with what is still missing
+	state, err := c.currentState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	g := &groundwork{basis: state.Basis(track), catalog: state.Catalog()}
+	g := &planInputs{basis: state.Basis(track), catalog: state.Catalog()}
 	g.newest = state.Installed(g.basis.Newest())
 	active := state.Installed(g.basis.Active)
 	if active != nil {
@@ -128,7 +128,7 @@ func (c *controller) groundwork(ctx context.Context, track plan.Track, queries [
 
 	up := *g.catalog
 	up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && n.Down })
-	fleet := c.seen.facts().census(g.catalog)
+	fleet := c.seen.facts().countFleet(g.catalog)
 	g.topology = planner.TopologyOf(&up, len(fleet.agents), c.agentBudget(measured.AgentBudget))
 	g.topology.Sources, g.topology.AgentCores = max(g.topology.Sources, fleet.sources), c.options.AgentCores
 	g.topology.Taken = state.Taken(track, len(queries))
@@ -143,10 +143,10 @@ func canServe(catalog *plan.Catalog) bool {
 	return len(rules.Engines(catalog)) > 0 && slices.ContainsFunc(catalog.Nodes, func(n plan.Node) bool { return n.Tier == plan.Aggregator })
 }
 
-// takeStock returns a catalog with the shards of every write before the call, and the numbers that nodes have heard of.
+// currentState returns a catalog with the shards of every write before the call, and the numbers that nodes have heard of.
 // A plan for a part of the fleet might not fit the whole, so it fails unless every log answers.
-func (c *controller) takeStock(ctx context.Context) (*rules.State, error) {
-	err := c.lookAtStore(ctx, storeTimeout)
+func (c *controller) currentState(ctx context.Context) (*rules.State, error) {
+	err := c.refreshStoreView(ctx, storeTimeout)
 	if err != nil {
 		return nil, storeError(err)
 	}
@@ -155,7 +155,7 @@ func (c *controller) takeStock(ctx context.Context) (*rules.State, error) {
 		return nil, err
 	}
 	err = c.changeAsLeader(ctx, func(ch *rules.Change) { ch.NumberPast(c.reports.within(rules.DownAfter).Highest()) })
-	return c.replica.current(), err
+	return c.catalogCopy.current(), err
 }
 
 // agentBudget returns the summary memory that a plan must fit on every agent, or 0 if that is unknown.
@@ -171,7 +171,7 @@ func (c *controller) agentBudget(measured int64) int64 {
 }
 
 // plan plans queries with two copies of each summary. If those do not fit for want of an engine that has left, it plans with one.
-func (g *groundwork) plan(queries []plan.Query) (report *planner.Report, oneCopy bool) {
+func (g *planInputs) plan(queries []plan.Query) (report *planner.Report, oneCopy bool) {
 	measured := planner.NewMeasured(g.candidates, g.sizes).WithProfiles(g.profiles)
 	report = planner.Plan(queries, g.topology, measured, g.running)
 	if report.Fits || !g.lacksAnEngine() {
@@ -187,7 +187,7 @@ func (g *groundwork) plan(queries []plan.Query) (report *planner.Report, oneCopy
 }
 
 // lacksAnEngine reports whether the newest generation takes more than its share of the engines, because one has left.
-func (g *groundwork) lacksAnEngine() bool {
+func (g *planInputs) lacksAnEngine() bool {
 	if g.newest == nil {
 		return false
 	}
@@ -197,7 +197,7 @@ func (g *groundwork) lacksAnEngine() bool {
 }
 
 // draft makes a plan and lets the nodes veto it. It changes nothing.
-func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Intent) (draft, error) {
+func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Intent) (draft, error) {
 	report, oneCopy := g.plan(effective(intent))
 	engines, notes := rules.Engines(g.catalog), g.notes
 	reused := slices.IndexFunc(g.reusable, func(in *rules.Installed) bool { return report.Adopt(in.Plan) })
@@ -209,7 +209,7 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 	case report.Fits && beyondRetention(report.Plan, g.retention) != "":
 		report.Fits, report.Reason = false, beyondRetention(report.Plan, g.retention)
 	case report.Fits:
-		report.Plan.SetGeneration(c.replica.current().Next())
+		report.Plan.SetGeneration(c.catalogCopy.current().Next())
 		report.Plan.SetID(newID())
 		veto, unasked := prepare(ctx, c.node.Transport, g.catalog, report.Plan)
 		notes = slices.Concat(notes, unasked)
@@ -257,7 +257,7 @@ func readers(report *planner.Report) [][]int {
 }
 
 // stage commits a draft if it fits, and notes its number. The record also has the edits that go with it.
-func (c *controller) stage(ctx context.Context, g *groundwork, d *draft, cause rules.Cause, with ...func(*rules.Change) error) error {
+func (c *controller) stage(ctx context.Context, g *planInputs, d *draft, cause rules.Cause, with ...func(*rules.Change) error) error {
 	if d.record == nil {
 		c.metrics.plans.WithLabelValues("rejected").Inc()
 		return nil

@@ -29,7 +29,7 @@ func (c *controller) installEdit(ctx context.Context, a *attempt) (admin.Planned
 		return admin.Planned{}, err
 	}
 	c.warn(ctx, "Cannot stage the small plan", c.advanceSmallPlan(ctx)) // Its duty tries again.
-	state := c.replica.current()
+	state := c.catalogCopy.current()
 	generation := state.GenerationFor(a.Owner)
 	outcome.Generation, outcome.Waits = cmp.Or(generation, state.Next()), generation == 0
 	outcome.OnlyNew = len(unfolded) < len(a.Queries)
@@ -70,7 +70,7 @@ func (c *controller) admit(ctx context.Context, a *attempt, queries []plan.Query
 		queries = a.Queries
 	}
 	queries = planner.FoldCopies(queries)
-	g, err := c.groundworkAsked(ctx, queries)
+	g, err := c.planInputsForUser(ctx, queries)
 	if err != nil {
 		return admin.Planned{}, err
 	}
@@ -80,7 +80,7 @@ func (c *controller) admit(ctx context.Context, a *attempt, queries []plan.Query
 		return d.Planned, err
 	}
 	a.Use = d.record.Use
-	err = a.foresee()
+	err = a.computeAfter()
 	if err != nil || len(d.record.Plan.Summaries) == 0 || a.after.FoldUse().Admissible() {
 		return d.Planned, err
 	}

@@ -74,8 +74,8 @@ func (c *controller) afterEachChange(ctx context.Context, need string, step func
 	}
 }
 
-// keepSmallPlan is the duty that stages the installs which have waited behind a rollout, and drops what a fold has taken over.
-func (c *controller) keepSmallPlan(ctx context.Context) {
+// maintainSmallPlan is the duty that stages the installs which have waited behind a rollout, and drops what a fold has taken over.
+func (c *controller) maintainSmallPlan(ctx context.Context) {
 	c.afterEachChange(ctx, "the small plan is out of date", func() error { return c.advanceSmallPlan(ctx) })
 }
 
@@ -85,7 +85,7 @@ func (c *controller) advanceSmallPlan(ctx context.Context) error {
 		return err
 	}
 	defer end()
-	state := c.replica.current()
+	state := c.catalogCopy.current()
 	wanted, newest := state.SmallPlan(), state.Newest(plan.Small)
 	switch {
 	case state.Catalog().Restage != 0, newest == nil && len(wanted.Needs) == 0:
@@ -104,7 +104,7 @@ func (c *controller) advanceSmallPlan(ctx context.Context) error {
 
 func (c *controller) stageSmallPlan(ctx context.Context, state *rules.State, wanted rules.SmallPlan) error {
 	intent := state.SmallIntent(wanted)
-	g, err := c.groundwork(ctx, plan.Small, intent.Queries)
+	g, err := c.gatherPlanInputs(ctx, plan.Small, intent.Queries)
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (c *controller) stageSmallPlan(ctx context.Context, state *rules.State, wan
 }
 
 // servesMoreInWholeRoom reports whether a draft leaves a query to raw only for want of the room that other plans have.
-func (g *groundwork) servesMoreInWholeRoom(d draft) bool {
+func (g *planInputs) servesMoreInWholeRoom(d draft) bool {
 	served := func(r *planner.Report) (count int) {
 		for _, q := range r.Queries {
 			if q.Served == planner.FromSummary || q.Served == planner.FromAgents {
@@ -145,7 +145,7 @@ func (g *groundwork) servesMoreInWholeRoom(d draft) bool {
 // foldWhenDue is the duty that takes the edits into the large plan.
 func (c *controller) foldWhenDue(ctx context.Context) {
 	c.afterEachChange(ctx, "a fold is due", func() error {
-		state := c.replica.current()
+		state := c.catalogCopy.current()
 		reason := state.FoldDue(now())
 		if reason == "" {
 			return nil
@@ -163,7 +163,7 @@ func (c *controller) fold(ctx context.Context, state *rules.State, reason string
 	}
 	defer end()
 	intent := state.Intent()
-	g, err := c.groundwork(ctx, plan.Large, intent.Queries)
+	g, err := c.gatherPlanInputs(ctx, plan.Large, intent.Queries)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (c *controller) fold(ctx context.Context, state *rules.State, reason string
 
 // newestFirst suspects every query of an intent, and blames those that an earlier generation lacks. That may be nil.
 func newestFirst(intent rules.Intent, earlier *rules.Installed) demotion {
-	d, had := demotion{blamed: map[int]int{}, excuse: "it no longer fits: "}, map[planner.Need]bool{}
+	d, had := demotion{blamed: map[int]int{}, reason: "it no longer fits: "}, map[planner.Need]bool{}
 	if earlier != nil {
 		for _, need := range planner.Needs(earlier.Queries) {
 			had[need] = true

@@ -46,7 +46,7 @@ func (c *controller) catalog(ctx context.Context, r controlapi.CatalogRequest) (
 }
 
 func (c *controller) stateFor(ctx context.Context, r controlapi.CatalogRequest) (*rules.State, error) {
-	state, trouble := c.replica.current(), c.replica.trouble()
+	state, trouble := c.catalogCopy.current(), c.catalogCopy.checkFresh()
 	switch {
 	case r.Current:
 	case r.Have.IsZero() && isOwn(state): // Any copy is better than none, as while the store is down.
@@ -55,16 +55,16 @@ func (c *controller) stateFor(ctx context.Context, r controlapi.CatalogRequest) 
 		return state, trouble
 	}
 	if r.Have != state.Published() && r.Have.Store == c.store.StoreID() {
-		err := c.show(ctx, r.Have)
+		err := c.confirmPosition(ctx, r.Have)
 		if err != nil {
 			return nil, err
 		}
 	}
-	return c.replica.read(ctx)
+	return c.catalogCopy.read(ctx)
 }
 
-// show returns once the log contains a position, or has a gap for it, or can say nothing of it.
-func (c *controller) show(ctx context.Context, position objectlog.Position) error {
+// confirmPosition returns once the log contains a position, or has a gap for it, or can say nothing of it.
+func (c *controller) confirmPosition(ctx context.Context, position objectlog.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_, err := c.store.Confirm(ctx, objectlog.Catalog, storeapi.ConfirmRequest{Positions: []objectlog.Position{position}})
@@ -79,11 +79,11 @@ func (c *controller) stateWith(ctx context.Context, r controlapi.PlanRequest) (*
 	has := func(s *rules.State) bool {
 		return s.Installed(r.Generation) != nil && s.Installed(r.Generation).Plan.ID == r.ID
 	}
-	state := c.replica.current()
+	state := c.catalogCopy.current()
 	if has(state) {
 		return state, nil
 	}
-	state, err := c.replica.read(ctx)
+	state, err := c.catalogCopy.read(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (c *controller) plan(ctx context.Context, r controlapi.PlanRequest) (*plan.
 }
 
 func (c *controller) queries(ctx context.Context, ids []uint64) ([]controlapi.Kept, error) {
-	state, err := c.replica.read(ctx)
+	state, err := c.catalogCopy.read(ctx)
 	if err != nil {
 		return nil, err
 	}

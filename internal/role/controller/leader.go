@@ -26,15 +26,15 @@ var (
 
 // leading returns the copy, and whether it is fresh and names this controller as the leader.
 func (c *controller) leading() (*rules.State, bool) {
-	state := c.replica.current()
-	return state, state.Leader() == c.self && c.replica.trouble() == nil
+	state := c.catalogCopy.current()
+	return state, state.Leader() == c.self && c.catalogCopy.checkFresh() == nil
 }
 
-// vigil is how long a controller has been watching for something without a break.
-type vigil struct{ began, last time.Time }
+// uninterruptedTimer is how long a controller has been watching for something without a break.
+type uninterruptedTimer struct{ began, last time.Time }
 
-// look returns how long the vigil has lasted. One that was interrupted begins again.
-func (v *vigil) look() time.Duration {
+// elapsed returns how long the timer has run. One that was interrupted begins again.
+func (v *uninterruptedTimer) elapsed() time.Duration {
 	if time.Since(v.last) > longestStall {
 		v.began = time.Now()
 	}
@@ -42,33 +42,33 @@ func (v *vigil) look() time.Duration {
 	return time.Since(v.began)
 }
 
-// keepLeader is the duty that writes the leader's heartbeats, or takes its place.
+// runElection is the duty that writes the leader's heartbeats, or takes its place.
 // A controller that no node reaches does neither, so one that they do reach will lead.
-func (c *controller) keepLeader(ctx context.Context) {
+func (c *controller) runElection(ctx context.Context) {
 	var (
 		beat     objectlog.Position
 		beatAt   time.Time
-		silence  vigil
+		silence  uninterruptedTimer
 		calls    uint64
-		uncalled vigil
+		uncalled uninterruptedTimer
 		// A controller that starts may succeed an earlier process with its id at once. It does so only once, in case that is a clone.
 		starting = true
 	)
 	for await.Sleep(ctx, retryAfter) && !c.stopping.Load() {
-		state := c.replica.current()
-		if c.replica.trouble() != nil {
-			silence = vigil{}
+		state := c.catalogCopy.current()
+		if c.catalogCopy.checkFresh() != nil {
+			silence = uninterruptedTimer{}
 			continue
 		}
 		if state.Beat() != beat {
 			c.appendFailure.Store(nil) // The log takes records.
-			beat, beatAt, silence = state.Beat(), time.Now(), vigil{}
+			beat, beatAt, silence = state.Beat(), time.Now(), uninterruptedTimer{}
 		}
-		leader, silent := state.Leader(), silence.look()
+		leader, silent := state.Leader(), silence.elapsed()
 		if c.calls.Load() != calls || len(state.Catalog().Nodes) == 0 {
-			calls, uncalled = c.calls.Load(), vigil{}
+			calls, uncalled = c.calls.Load(), uninterruptedTimer{}
 		}
-		unreachable := uncalled.look() >= takeoverAfter
+		unreachable := uncalled.elapsed() >= takeoverAfter
 		var err error
 		switch {
 		case unreachable:
@@ -106,7 +106,7 @@ func (c *controller) takeOver(ctx context.Context, silent *rules.State) error {
 		}
 		return nil
 	})
-	if c.replica.current().Leader() == c.self {
+	if c.catalogCopy.current().Leader() == c.self {
 		c.log.Info("Leading", "after", silent.Leader().ID)
 		c.reported.Send()
 	}
@@ -138,14 +138,14 @@ func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], 
 	forward := wire.Method[Request, Reply]{Name: m.Name + "/forwarded"} // It is not passed on again.
 	forward.Handle(ownCluster{c}, func(ctx context.Context, request Request) (none Reply, _ error) {
 		c.calls.Add(1)
-		if c.replica.current().Leader() != c.self {
+		if c.catalogCopy.current().Leader() != c.self {
 			return none, wire.Errorf(notLeader, "%s does not lead", c.self.ID)
 		}
 		return serve(ctx, request)
 	})
 	return func(ctx context.Context, request Request) (none Reply, _ error) {
 		c.calls.Add(1)
-		state := c.replica.current()
+		state := c.catalogCopy.current()
 		leader := state.Leader()
 		if leader == c.self {
 			return serve(ctx, request)
@@ -157,7 +157,7 @@ func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], 
 		calling, cancel := context.WithCancel(wire.WithStore(ctx, string(state.Store())))
 		defer cancel()
 		go func() {
-			c.replica.await(calling, func(s *rules.State) bool { return s.Leader() != leader })
+			c.catalogCopy.await(calling, func(s *rules.State) bool { return s.Leader() != leader })
 			cancel()
 		}()
 		reply, err := forward.Call(calling, c.node.Transport, wire.Peer{ID: leader.ID, URL: leader.URL}, request)
@@ -181,7 +181,7 @@ func awaitingLeader[Request, Reply any](c *controller, attempt handler[Request, 
 			if !errors.As(err, new(leaderError)) || time.Now().After(deadline) {
 				return reply, err
 			}
-			_, storeErr := c.replica.read(ctx)
+			_, storeErr := c.catalogCopy.read(ctx)
 			if storeErr != nil {
 				return reply, storeErr
 			}

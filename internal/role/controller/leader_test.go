@@ -72,7 +72,7 @@ func TestADeposedLeaderCommitsNothing(t *testing.T) {
 		deposed := c.controllers["c0"]
 		c.stop("c0")
 		c.cut("c0", false)
-		require.Equal(c, deposed.self, deposed.replica.current().Leader())
+		require.Equal(c, deposed.self, deposed.catalogCopy.current().Leader())
 		require.ErrorIs(c, deposed.recordNodes(c.Context(), nil, []string{"e0", "e1"}), errNotLeader)
 		require.Equal(c, successor, c.state().Leader())
 		require.Equal(c, published, c.state().Published())
@@ -89,7 +89,7 @@ func TestALeaderThatComesBackFollows(t *testing.T) {
 		c.cut("c0", false)
 		time.Sleep(time.Minute)
 		require.Equal(c, successor, c.state().Leader())
-		require.Equal(c, published, c.controllers["c0"].replica.current().Published())
+		require.Equal(c, published, c.controllers["c0"].catalogCopy.current().Published())
 	})
 }
 
@@ -219,7 +219,7 @@ func TestHeartbeatsAreCutIntoSnapshotsAndReachNoFollower(t *testing.T) {
 		c.start("c1")
 		time.Sleep(time.Minute)
 		for _, id := range []string{"c1", "c2"} {
-			state := c.controllers[id].replica.current()
+			state := c.controllers[id].catalogCopy.current()
 			require.Equal(c, before.Published(), state.Published())
 			require.Equal(c, before.Installed(1), state.Installed(1))
 		}
@@ -246,7 +246,7 @@ func TestAControllerStopsAtARecordThatItCannotRead(t *testing.T) {
 		c := newCluster(t)
 		c.stop(replicas...)
 		c.appendRecord([]byte("not a record of this format"), nil)
-		require.ErrorContains(t, c.controllers["c0"].replica.follow(t.Context(), c.controllers["c0"].log), "of the catalog's log")
+		require.ErrorContains(t, c.controllers["c0"].catalogCopy.follow(t.Context(), c.controllers["c0"].log), "of the catalog's log")
 	})
 }
 

@@ -43,7 +43,7 @@ func BenchmarkPlanningMemory(b *testing.B) {
 }
 
 func planAndEncode(b *testing.B, queries []plan.Query) {
-	g := groundwork{topology: planner.DefaultTopology(), candidates: planner.Candidates(queries, nil)}
+	g := planInputs{topology: planner.DefaultTopology(), candidates: planner.Candidates(queries, nil)}
 	g.sizes = make([]summary.Size, len(g.candidates))
 	report, _ := g.plan(queries)
 	outcome, err := admin.PlannedOf(report)

@@ -22,7 +22,7 @@ func (c *controller) registerMetrics() {
 			[]string{"outcome"}),
 	}
 	gauge := func(name, help string, value func(*rules.State) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return value(c.replica.current()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return value(c.catalogCopy.current()) })
 	}
 	count := func(conditions ...bool) (n float64) {
 		for _, holds := range conditions {
@@ -32,7 +32,7 @@ func (c *controller) registerMetrics() {
 		}
 		return n
 	}
-	gauge("leader", "Whether this controller leads.", func(s *rules.State) float64 { return count(s.Leader() == c.self && c.replica.trouble() == nil) })
+	gauge("leader", "Whether this controller leads.", func(s *rules.State) float64 { return count(s.Leader() == c.self && c.catalogCopy.checkFresh() == nil) })
 	gauge("serving", "Whether this controller has the catalog, and reaches its log.", func(*rules.State) float64 { return count(c.ready() == nil) })
 	gauge("active_generation", "The large plan's active generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis(plan.Large).Active) })
 	gauge("staged_generation", "The large plan's staged generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis(plan.Large).Staged) })

@@ -23,16 +23,16 @@ const (
 // watchNodes is the duty that registers the nodes which report, marks the silent ones as down, and advances a rollout.
 func (c *controller) watchNodes(ctx context.Context) {
 	// Silence counts only while this controller has been leading without a break.
-	var listening vigil
-	var back returning
+	var listening uninterruptedTimer
+	var back returningAggregators
 	for await.Sleep(ctx, changeGap) && await.SleepUnless(ctx, 500*time.Millisecond, c.reported) {
 		state, leads := c.leading()
 		if !leads {
-			listening = vigil{}
+			listening = uninterruptedTimer{}
 			continue
 		}
 		var silent []string
-		if listening.look() > rules.DownAfter {
+		if listening.elapsed() > rules.DownAfter {
 			silent = silentNodes(state.Catalog(), c.reports.within(rules.DownAfter))
 		}
 		c.warn(ctx, "Cannot record which nodes are up", c.recordNodes(ctx, back.admit(state, c.reports.within(recent)), silent))
@@ -74,7 +74,7 @@ func (c *controller) advanceRollout(ctx context.Context, track plan.Track) error
 			return rules.Assess(s.Installed(number).Plan, s.Catalog(), c.reports.within(recent))
 		})
 	}
-	state := c.replica.current()
+	state := c.catalogCopy.current()
 	if stepOf(state) == nil {
 		return nil
 	}
@@ -88,18 +88,18 @@ func (c *controller) advanceRollout(ctx context.Context, track plan.Track) error
 	})
 }
 
-// returning is how many aggregators have reported since they were marked as down, and when that last changed.
+// returningAggregators is how many aggregators have reported since they were marked as down, and when that last changed.
 //
 // After an outage of most aggregators, they return over some seconds. If each were marked as up when it reports, the first
 // would be given every shard, and each later one would take some away: every move starts a shard cold. So they are marked
 // together. Engines use them meanwhile, since the shards' lists name aggregators that are down too.
-type returning struct {
+type returningAggregators struct {
 	count int
 	since time.Time
 }
 
 // admit returns the nodes that should be registered now.
-func (r *returning) admit(s *rules.State, reports rules.Reports) (nodes []plan.Node) {
+func (r *returningAggregators) admit(s *rules.State, reports rules.Reports) (nodes []plan.Node) {
 	down, most := downAggregators(s.Catalog())
 	var back []plan.Node
 	for id, report := range reports {
@@ -113,7 +113,7 @@ func (r *returning) admit(s *rules.State, reports rules.Reports) (nodes []plan.N
 		}
 	}
 	if len(back) != r.count {
-		*r = returning{len(back), time.Now()}
+		*r = returningAggregators{len(back), time.Now()}
 	}
 	if len(back) == len(down) || time.Since(r.since) >= returnGap {
 		nodes = append(nodes, back...)
@@ -137,7 +137,7 @@ func downAggregators(catalog *plan.Catalog) (down []string, most bool) {
 }
 
 func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empty, error) {
-	state, err := c.replica.read(ctx)
+	state, err := c.catalogCopy.read(ctx)
 	if err != nil {
 		return wire.Empty{}, err
 	}
@@ -165,7 +165,7 @@ func (c *controller) removeAgent(ctx context.Context, state *rules.State, id str
 	if err != nil {
 		return storeError(err)
 	}
-	agent, known := storeFacts{writers: writers}.census(state.Catalog()).agents[id]
+	agent, known := storeFacts{writers: writers}.countFleet(state.Catalog()).agents[id]
 	if !known && state.HasForgotten(id) {
 		return nil
 	}

@@ -23,12 +23,12 @@ const (
 
 // describeStoppedAgents adds one problem for all regions that have an outage.
 // A few are late in any large fleet, and those are only counted.
-func (s survey) describeStoppedAgents(status *admin.Status, late map[string]bool) {
+func (s clusterView) describeStoppedAgents(status *admin.Status, late map[string]bool) {
 	if slices.ContainsFunc(s.store.logs, func(l admin.Log) bool { return l.Down }) {
 		return // That is why they do not write.
 	}
 	all, stopped := map[string]int{}, map[string][]string{}
-	for id, agent := range s.census.agents {
+	for id, agent := range s.counts.agents {
 		all[agent.Region]++
 		if late[id] && status.Time-agent.Wrote >= stoppedAfter.Milliseconds() {
 			stopped[agent.Region] = append(stopped[agent.Region], id)

@@ -16,8 +16,8 @@ import (
 
 // export goes by the copy as it is while the store is down. It has the owner auto only if that is named.
 func (c *controller) export(ctx context.Context, name string) (admin.Exported, error) {
-	err := c.replica.fetch(ctx, 0, lookTimeout)
-	state := c.replica.current()
+	err := c.catalogCopy.fetch(ctx, 0, storeViewTimeout)
+	state := c.catalogCopy.current()
 	if err != nil && !isOwn(state) {
 		return nil, storeError(err)
 	}

@@ -22,10 +22,10 @@ const (
 // reports is the last report of each node. Only the leader has them all.
 type reports struct {
 	mu   sync.Mutex
-	last map[string]heard
+	last map[string]receivedReport
 }
 
-type heard struct {
+type receivedReport struct {
 	report *controlapi.NodeReport
 	at     time.Time
 }
@@ -34,16 +34,16 @@ func (r *reports) add(report *controlapi.NodeReport) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.last == nil {
-		r.last = map[string]heard{}
+		r.last = map[string]receivedReport{}
 	}
-	r.last[report.Node.ID] = heard{report, time.Now()}
+	r.last[report.Node.ID] = receivedReport{report, time.Now()}
 }
 
 // within returns the reports that are at most so old.
 func (r *reports) within(age time.Duration) rules.Reports {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.last, func(_ string, h heard) bool { return time.Since(h.at) > rules.DownAfter })
+	maps.DeleteFunc(r.last, func(_ string, h receivedReport) bool { return time.Since(h.at) > rules.DownAfter })
 	fresh := rules.Reports{}
 	for id, h := range r.last {
 		if time.Since(h.at) <= age {
@@ -75,7 +75,7 @@ func (c *controller) relayReport(toLeader handler[controlapi.NodeReport, control
 
 // report commits nothing, so it works while the store is down. The duty that watches nodes acts on it.
 func (c *controller) report(_ context.Context, r controlapi.NodeReport) (controlapi.ReportReply, error) {
-	state := c.replica.current()
+	state := c.catalogCopy.current()
 	err := state.CheckNode(r.Node)
 	if err != nil {
 		return controlapi.ReportReply{}, err

@@ -11,26 +11,26 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 )
 
-// Void queries are staged again once every node has had rollCall to show its position and report, and all those
-// in the catalog have, or after longestRollCall.
-const rollCall, longestRollCall = 3 * time.Second, rules.DownAfter + 5*time.Second
+// Void queries are staged again once every node has had minReportWait to show its position and report, and all those
+// in the catalog have, or after maxReportWait.
+const minReportWait, maxReportWait = 3 * time.Second, rules.DownAfter + 5*time.Second
 
 // restageWhenNeeded is the duty that gives the installed queries a new generation, after a gap or an upgrade.
 func (c *controller) restageWhenNeeded(ctx context.Context) {
 	var (
 		gap     string
-		waiting vigil
+		waiting uninterruptedTimer
 	)
 	for await.Sleep(ctx, 250*time.Millisecond) {
 		state, leads := c.leading()
 		catalog := state.Catalog()
 		if !leads || catalog.Restage == 0 || catalog.Gap != gap || !canServe(catalog) {
 			c.planFailures.clear("restage")
-			gap, waiting = catalog.Gap, vigil{}
+			gap, waiting = catalog.Gap, uninterruptedTimer{}
 			continue
 		}
-		waited := waiting.look()
-		if waited < rollCall || waited < longestRollCall && !c.reports.within(recent).Whole(catalog) {
+		waited := waiting.elapsed()
+		if waited < minReportWait || waited < maxReportWait && !c.reports.within(recent).Whole(catalog) {
 			continue
 		}
 		reason := fmt.Sprintf("generation %d is void", catalog.Restage)
@@ -39,6 +39,6 @@ func (c *controller) restageWhenNeeded(ctx context.Context) {
 			c.warn(ctx, "Cannot stage the queries again", err)
 			c.planFailures.note("restage", reason, err)
 		}
-		waiting = vigil{}
+		waiting = uninterruptedTimer{}
 	}
 }

@@ -20,8 +20,8 @@ import (
 const (
 	// countedFor is how long an agent or a source counts after its last write.
 	countedFor = 51 * time.Hour
-	// lookTimeout bounds a look at the store for a status, which goes by the last one for a log that does not answer.
-	lookTimeout = 2 * time.Second
+	// storeViewTimeout bounds a look at the store for a status, which goes by the last one for a log that does not answer.
+	storeViewTimeout = 2 * time.Second
 )
 
 // storeView is what each log of the raw store last said.
@@ -106,11 +106,11 @@ func (c *controller) readLogs(ctx context.Context) error {
 	return err
 }
 
-// lookAtStore asks every log about itself and its writers, and reads the catalog. It returns the first failure.
-func (c *controller) lookAtStore(ctx context.Context, timeout time.Duration) error {
+// refreshStoreView asks every log about itself and its writers, and reads the catalog. It returns the first failure.
+func (c *controller) refreshStoreView(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	readCatalog := func(ctx context.Context) error { return c.replica.fetch(ctx, 0, timeout) }
+	readCatalog := func(ctx context.Context) error { return c.catalogCopy.fetch(ctx, 0, timeout) }
 	reads := []func(context.Context) error{c.readLogs, c.readWriters, readCatalog}
 	failures := make([]error, len(reads))
 	var calls sync.WaitGroup
@@ -177,8 +177,8 @@ func (f storeFacts) shardWriters() map[int]header.ShardWriters {
 	return all
 }
 
-// census counts the sources and the agents that write them.
-type census struct {
+// fleetCounts counts the sources and the agents that write them.
+type fleetCounts struct {
 	// agents has the newest record of each by its id, less those that are removed.
 	agents map[string]header.Agent
 	// shards has the sources of each, and the agents of which it is the first shard.
@@ -186,9 +186,9 @@ type census struct {
 	sources int
 }
 
-func (f storeFacts) census(catalog *plan.Catalog) census {
+func (f storeFacts) countFleet(catalog *plan.Catalog) fleetCounts {
 	all := f.shardWriters()
-	counted := census{agents: map[string]header.Agent{}, shards: map[int]admin.Tally{}}
+	counted := fleetCounts{agents: map[string]header.Agent{}, shards: map[int]admin.Tally{}}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		tally := admin.Tally{Sources: all[id].Sources}
 		for _, agent := range all[id].Agents {
@@ -222,7 +222,7 @@ func (c *controller) placeShards(ctx context.Context) error {
 	reading, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_ = c.readHeads(reading)
-	state := c.replica.current()
+	state := c.catalogCopy.current()
 	shards := c.seen.facts().shards(state.Catalog().Shards)
 	if state.HasShards(shards) {
 		return nil
@@ -259,7 +259,7 @@ func (c *controller) watchLogs(ctx context.Context) {
 
 func (c *controller) recordRetention(ctx context.Context) error {
 	retention := c.seen.facts().retention()
-	if retention == 0 || retention == c.replica.current().Catalog().Retention {
+	if retention == 0 || retention == c.catalogCopy.current().Catalog().Retention {
 		return nil
 	}
 	return c.changeAsLeader(ctx, func(ch *rules.Change) { ch.SetRetention(retention) })

@@ -19,7 +19,7 @@ func (c *controller) installWhole(ctx context.Context, a *attempt) (admin.Planne
 	}
 	defer end()
 	basis, intent := a.before.Basis(plan.Large), a.intent()
-	g, err := c.groundworkAsked(ctx, intent.Queries)
+	g, err := c.planInputsForUser(ctx, intent.Queries)
 	if err != nil {
 		return admin.Planned{}, err
 	}
@@ -34,7 +34,7 @@ func (c *controller) installWhole(ctx context.Context, a *attempt) (admin.Planne
 	if d.reuses {
 		d.Generation = d.record.Plan.Generation
 		d.record.Mends = a.before.Installed(d.Generation).Mends
-		return d.Planned, c.keep(ctx, a, d.record)
+		return d.Planned, c.reuseGeneration(ctx, a, d.record)
 	}
 	err = c.stage(ctx, g, &d, rules.Cause{Reason: a.reason, Owner: a.Owner}, func(ch *rules.Change) error { return a.record(ch, ch.Next()) })
 	return d.Planned, err
@@ -99,8 +99,8 @@ func renamed(g *rules.Installed, intent rules.Intent) (*rules.Installed, error) 
 	return &record, err
 }
 
-// keep records an install that a generation in use serves.
-func (c *controller) keep(ctx context.Context, a *attempt, g *rules.Installed) error {
+// reuseGeneration records an install that a generation in use serves.
+func (c *controller) reuseGeneration(ctx context.Context, a *attempt, g *rules.Installed) error {
 	return c.change(ctx, func(ch *rules.Change) error {
 		err := a.record(ch, g.Plan.Generation)
 		if err != nil {

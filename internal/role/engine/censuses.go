@@ -59,8 +59,8 @@ func (r *censusRoom) release() {
 	_ = r.hold.Add(r.kept - r.hold.Bytes()) // Only bare counts can be more than was reserved, and the account measures those.
 }
 
-// record keeps a round's census. The caller holds the lock.
-func (c *collector) record(newest dated) {
+// recordCensus keeps a round's census. The caller holds the lock.
+func (c *collector) recordCensus(newest dated) {
 	c.censuses = append(slices.Clone(c.censuses[max(0, len(c.censuses)+1-keptCensuses):]), newest)
 	c.censusRoom.kept = 0
 	for _, kept := range c.censuses {

@@ -26,7 +26,7 @@ type clock struct {
 func newClock(wall func() time.Time) *clock {
 	c := &clock{wall: wall, origin: time.Now()}
 	c.atOrigin.Store(wall().UnixNano())
-	c.atOrigin.Add(int64(c.wallOpinion()))
+	c.atOrigin.Add(int64(c.wallOffset()))
 	return c
 }
 
@@ -37,8 +37,8 @@ func (c *clock) at(moment time.Time) time.Time {
 	return time.Unix(0, c.atOrigin.Load()).Add(moment.Sub(c.origin))
 }
 
-// opinion returns the least correction that agrees with a peer's clock, read between sent and now.
-func (c *clock) opinion(sent time.Time, peer int64) time.Duration {
+// peerOffset returns the least correction that agrees with a peer's clock, read between sent and now.
+func (c *clock) peerOffset(sent time.Time, peer int64) time.Duration {
 	least, most := time.UnixMilli(peer).Sub(c.now()), time.UnixMilli(peer).Sub(sent)
 	if least <= clockSlack && most >= -clockSlack {
 		return 0
@@ -46,21 +46,21 @@ func (c *clock) opinion(sent time.Time, peer int64) time.Duration {
 	return min(max(least, 0), most)
 }
 
-// wallOpinion is opinion for the wall clock, with no slack. The goroutine may be held up between two readings,
+// wallOffset is peerOffset for the wall clock, with no slack. The goroutine may be held up between two readings,
 // and that must not pass for a difference of the clocks.
-func (c *clock) wallOpinion() time.Duration {
+func (c *clock) wallOffset() time.Duration {
 	before := c.now()
 	wall := c.wall()
 	return min(max(wall.Sub(c.now()), 0), wall.Sub(before))
 }
 
-// prompt reports whether a reply came soon enough to tell the time by. A slow one agrees with too many clocks.
-func (c *clock) prompt(sent time.Time) bool { return c.now().Sub(sent) <= clockSlack }
+// isPrompt reports whether a reply came soon enough to tell the time by. A slow one agrees with too many clocks.
+func (c *clock) isPrompt(sent time.Time) bool { return c.now().Sub(sent) <= clockSlack }
 
-// vote moves the clock to the median of the peers' opinions and the wall clock's, and returns by how much.
+// vote moves the clock to the median of the peers' offsets and the wall clock's, and returns by how much.
 // A tie leaves it where it is. One goroutine votes.
-func (c *clock) vote(opinions []time.Duration) time.Duration {
-	shift, agreed := c.tally(opinions)
+func (c *clock) vote(offsets []time.Duration) time.Duration {
+	shift, agreed := c.medianOffset(offsets)
 	c.atOrigin.Add(int64(shift))
 	if agreed {
 		c.confirmed.Store(true)
@@ -69,27 +69,27 @@ func (c *clock) vote(opinions []time.Duration) time.Duration {
 }
 
 // confirmEarly confirms the clock if a vote would confirm it as it is. It never moves it, so any goroutine may call it.
-func (c *clock) confirmEarly(opinions []time.Duration) {
-	shift, agreed := c.tally(opinions)
+func (c *clock) confirmEarly(offsets []time.Duration) {
+	shift, agreed := c.medianOffset(offsets)
 	if agreed && shift.Abs() < time.Millisecond {
 		c.confirmed.Store(true)
 	}
 }
 
-// tally returns how far a vote would move the clock, and whether some peer would then agree with it.
-func (c *clock) tally(opinions []time.Duration) (shift time.Duration, agreed bool) {
-	if len(opinions) == 0 {
+// medianOffset returns how far a vote would move the clock, and whether some peer would then agree with it.
+func (c *clock) medianOffset(offsets []time.Duration) (shift time.Duration, agreed bool) {
+	if len(offsets) == 0 {
 		return 0, false
 	}
-	own := c.wallOpinion()
-	all := append(slices.Clone(opinions), own)
+	own := c.wallOffset()
+	all := append(slices.Clone(offsets), own)
 	slices.Sort(all)
 	low, high := all[(len(all)-1)/2], all[len(all)/2]
 	shift = min(max(low, 0), high)
 	if (own - shift).Abs() <= clockSlack {
 		shift = own // Of the clocks that agree, only this one is read without a round trip.
 	}
-	return shift, slices.ContainsFunc(opinions, func(o time.Duration) bool { return (o - shift).Abs() <= clockSlack })
+	return shift, slices.ContainsFunc(offsets, func(o time.Duration) bool { return (o - shift).Abs() <= clockSlack })
 }
 
 // check fails until the clock is confirmed. An answer would state as_of by it.

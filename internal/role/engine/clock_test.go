@@ -38,12 +38,12 @@ func TestClockFollowsTheMajority(t *testing.T) {
 			time.Sleep(time.Minute)
 			skew = c.stepped
 			require.Equal(t, c.atStart, time.Until(clock.now()), "%s: a step must not show before the vote", name)
-			var opinions []time.Duration
+			var offsets []time.Duration
 			for _, peer := range c.peers {
-				opinions = append(opinions, clock.opinion(clock.now(), time.Now().Add(peer).UnixMilli()))
+				offsets = append(offsets, clock.peerOffset(clock.now(), time.Now().Add(peer).UnixMilli()))
 			}
 			require.Error(t, clock.check(), name)
-			clock.vote(opinions)
+			clock.vote(offsets)
 			require.Equal(t, c.unconfirmed, clock.check() != nil, name)
 			require.Equal(t, c.want, time.Until(clock.now()), name)
 		})
@@ -54,7 +54,7 @@ func TestTheClockIsRightThoughMostAreAhead(t *testing.T) {
 	xfail.Always(t, "as_of is off if most clocks are wrong alike")
 	synctest.Test(t, func(t *testing.T) {
 		clock := newClock(time.Now)
-		ahead := clock.opinion(clock.now(), time.Now().Add(5*time.Minute).UnixMilli())
+		ahead := clock.peerOffset(clock.now(), time.Now().Add(5*time.Minute).UnixMilli())
 		clock.vote([]time.Duration{ahead, ahead})
 		require.Zero(t, time.Until(clock.now()))
 	})

@@ -100,7 +100,7 @@ func (v *remoteView) DemandRound(after int64) {
 	}
 	*last = sentDemand{after, time.Now()}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), outlive)
+		ctx, cancel := context.WithTimeout(context.Background(), abandonedCallTimeout)
 		defer cancel()
 		_, _ = roundMethod.Call(ctx, e.peers, v.peer, after) // The query sees the outcome in the holder's coverage.
 	}()

@@ -46,7 +46,7 @@ func (c *collector) tellLag(context.Context, wire.Empty) (time.Duration, error) 
 // watchForFresher keeps e.outpaced up to date until ctx ends.
 func (e *Engine) watchForFresher(ctx context.Context) {
 	for await.Sleep(ctx, compareLagEvery) {
-		e.outpaced.Store(new(e.findFresher(ctx)))
+		e.behindPeer.Store(new(e.findFresher(ctx)))
 	}
 }
 

@@ -106,7 +106,7 @@ func (c *collector) holdings(ids []summaryID) (holdings, error) {
 
 // holdingOf also returns the share of the history that can be served. The caller holds the lock.
 func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
-	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Landings: c.landingsOf(l), Settled: c.settled}
+	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Landings: c.landingsOf(l), Settled: c.landedBefore}
 	needed, since := l.history(c.through), c.clock.now().Add(-readyLag).UnixMilli()
 	if held := l.coarse.Intersect(pane.Set(needed)); len(held) > 0 {
 		h.Coverage.Coarse = pane.Run{Spans: held, AsOf: c.asOf}

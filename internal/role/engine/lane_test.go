@@ -21,7 +21,7 @@ func TestHistoryGoesBackWhileItsNewestTileIsNeverDone(t *testing.T) {
 		"empty history is asked for together": {staged: true, barren: true, batches: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := &lane{collector: &collector{through: 100*hour + hour/2}, barren: c.barren}
+			l := &lane{collector: &collector{through: 100*hour + hour/2}, lastDeepEmpty: c.barren}
 			missing, batches := pane.Spans{{From: 76*hour + 1, To: 100 * hour}}, 0
 			for ; len(missing) > 0 && batches < 100; batches++ {
 				missing = missing.Subtract(pane.Spans{l.nextTile(missing.Union(pane.Spans{sliver}), pane.Spans{sliver}, c.staged)})

@@ -17,8 +17,8 @@ import (
 // positions that stand for them all, from before a pane is stored until a round has confirmed them with its cut.
 // If the store lacks one, nothing says which panes it was for, and they all go.
 
-// keep adds positions to those that the next round confirms. The caller holds the lock.
-func (c *collector) keep(positions ...objectlog.Position) {
+// trackPositions adds positions to those that the next round confirms. The caller holds the lock.
+func (c *collector) trackPositions(positions ...objectlog.Position) {
 	for _, p := range positions {
 		if !p.IsZero() && !slices.Contains(c.reflected, p) {
 			c.reflected = append(c.reflected, p)
@@ -46,7 +46,7 @@ func (c *collector) confirmPositions(ctx context.Context, cut storeapi.Cut) erro
 	if err != nil {
 		return err
 	}
-	c.keepLastReads()
+	c.trackLastReads()
 	asked := c.positions()
 	if slices.ContainsFunc(asked, func(p objectlog.Position) bool { return p.Store != layout.Store }) {
 		return pull.ErrorOfVerdict(objectlog.OtherStore)
@@ -58,20 +58,20 @@ func (c *collector) confirmPositions(ctx context.Context, cut storeapi.Cut) erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reflected = slices.DeleteFunc(c.reflected, func(p objectlog.Position) bool { return slices.Contains(asked, p) })
-	c.keep(heads...)
+	c.trackPositions(heads...)
 	for log := range layout.Logs {
-		c.keep(cut[log])
+		c.trackPositions(cut[log])
 	}
 	return nil
 }
 
-// keepLastReads hands what reads have seen to the round. Otherwise the store would hear of a loss only at the next read,
+// trackLastReads hands what reads have seen to the round. Otherwise the store would hear of a loss only at the next read,
 // which may come long after an admin has cleared its gap.
-func (c *collector) keepLastReads() {
+func (c *collector) trackLastReads() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for log, seen := range c.lastReads.Range {
-		c.keep(seen.(objectlog.Position))
+		c.trackPositions(seen.(objectlog.Position))
 		c.lastReads.CompareAndDelete(log, seen)
 	}
 }

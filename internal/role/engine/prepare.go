@@ -12,8 +12,8 @@ import (
 // prepareEvery is far less than a large plan stays staged.
 const prepareEvery = time.Second
 
-// keepPreparing readies each plan for queries before it serves, until ctx ends.
-func (e *Engine) keepPreparing(ctx context.Context) {
+// runPrepares readies each plan for queries before it serves, until ctx ends.
+func (e *Engine) runPrepares(ctx context.Context) {
 	for await.Sleep(ctx, prepareEvery) {
 		e.Queries.Prepare(slices.Collect(maps.Values(e.follower.State().Plans)))
 	}

@@ -14,8 +14,8 @@ const (
 	// An engine reports every second. What it says of a generation's summaries is worked out anew once it is
 	// reportAge old for each whole thousand of them, but at most oldestReport.
 	reportAge, oldestReport = time.Second, 10 * time.Second
-	// rolloutHaste divides that while the controller waits for the generation.
-	rolloutHaste = 5
+	// rolloutSpeedup divides that while the controller waits for the generation.
+	rolloutSpeedup = 5
 	// reportedAtOnce is how many are looked at without letting go of the lock. A landing that waits for it holds up queries.
 	reportedAtOnce = 256
 )
@@ -61,7 +61,7 @@ func (c *collector) reportLife(g *generation, summaries int) time.Duration {
 	life := min(time.Duration(summaries/1000)*reportAge, oldestReport)
 	listed := c.listed(g.plan.Generation)
 	if listed.State == plan.Staged || listed.Partial {
-		return life / rolloutHaste
+		return life / rolloutSpeedup
 	}
 	return life
 }

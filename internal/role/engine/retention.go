@@ -22,26 +22,26 @@ func (e *Engine) pastRetention(t int64) error {
 		annotations.PromQLInfo, model.Duration(time.Duration(retention)*time.Millisecond))
 }
 
-// noticing adds a notice to each read of samples.
-type noticing struct {
+// warningQuerier adds a notice to each read of samples.
+type warningQuerier struct {
 	storage.Querier
 	notice error
 }
 
-func (q noticing) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+func (q warningQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := q.Querier.Select(ctx, sorted, hints, matchers...)
 	if hints != nil && hints.Func == "series" { // a look-up without a start means whatever there is
 		return set
 	}
-	return noticed{set, q.notice}
+	return warningSeriesSet{set, q.notice}
 }
 
-type noticed struct {
+type warningSeriesSet struct {
 	storage.SeriesSet
 	notice error
 }
 
-func (s noticed) Warnings() annotations.Annotations {
+func (s warningSeriesSet) Warnings() annotations.Annotations {
 	notes := annotations.New()
 	notes.Merge(s.SeriesSet.Warnings())
 	return notes.Add(s.notice)

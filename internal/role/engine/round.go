@@ -37,7 +37,7 @@ func (c *collector) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.adopt(ctx, c.follower.State())
+	c.applyCatalog(ctx, c.follower.State())
 
 	bounded, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), roundTimeout)
 	defer cancel()
@@ -46,11 +46,11 @@ func (c *collector) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opinions := c.controllerOpinion()
-	if c.clock.prompt(sent) {
-		opinions = append(opinions, c.clock.opinion(sent, heads[0].Clock))
+	offsets := c.controllerOffset()
+	if c.clock.isPrompt(sent) {
+		offsets = append(offsets, c.clock.peerOffset(sent, heads[0].Clock))
 	}
-	c.clock.confirmEarly(opinions)
+	c.clock.confirmEarly(offsets)
 	c.update(func() { c.noteHeads(heads) })
 	cut := storeapi.CutOf(heads)
 	err = c.confirmPositions(bounded, cut)
@@ -59,11 +59,11 @@ func (c *collector) round(ctx context.Context) error {
 	}
 
 	defer c.censusRoom.release()
-	reports, opinions, err := c.askShards(bounded, heads, through, opinions)
+	reports, offsets, err := c.askShards(bounded, heads, through, offsets)
 	if pull.IsLost(err) {
 		return err
 	}
-	shift := c.clock.vote(opinions)
+	shift := c.clock.vote(offsets)
 	if shift.Abs() > clockSlack {
 		c.roundSoon()
 		return fmt.Errorf("this engine's clock was %v off the cluster's; correcting for it", -shift.Round(time.Millisecond))
@@ -77,9 +77,9 @@ func (c *collector) round(ctx context.Context) error {
 	c.update(func() {
 		c.asOf, c.completed, c.through, c.cut = began.Add(shift).UnixMilli(), number, through, cut
 		c.reopenBundles()
-		c.record(dated{c.asOf, through, absent})
+		c.recordCensus(dated{c.asOf, through, absent})
 		c.closeGaps(knownGaps, heads)
-		c.settle()
+		c.expireLandings()
 		c.confirm()
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.
@@ -90,18 +90,18 @@ func (c *collector) round(ctx context.Context) error {
 	return nil
 }
 
-// controllerOpinion returns what a controller's clock makes of this engine's, or nothing if none has answered promptly.
-func (c *collector) controllerOpinion() []time.Duration {
+// controllerOffset returns what a controller's clock makes of this engine's, or nothing if none has answered promptly.
+func (c *collector) controllerOffset() []time.Duration {
 	before := c.clock.now()
 	theirs, ok := c.follower.PromptClock()
 	if !ok {
 		return nil
 	}
-	return []time.Duration{c.clock.opinion(before, theirs.UnixMilli())}
+	return []time.Duration{c.clock.peerOffset(before, theirs.UnixMilli())}
 }
 
-// askShards brings each shard's cursor up to its log's head. It adds the aggregators' opinions of the clock to those given.
-func (c *collector) askShards(ctx context.Context, heads []header.Head, through int64, opinions []time.Duration) ([]census.Shard, []time.Duration, error) {
+// askShards brings each shard's cursor up to its log's head. It adds the aggregators' clock offsets to those given.
+func (c *collector) askShards(ctx context.Context, heads []header.Head, through int64, offsets []time.Duration) ([]census.Shard, []time.Duration, error) {
 	var shards []header.Shard
 	for _, head := range heads {
 		shards = append(shards, head.Shards...)
@@ -115,7 +115,7 @@ func (c *collector) askShards(ctx context.Context, heads []header.Head, through 
 		asked.Go(func() {
 			sent := c.clock.now()
 			reply, aggregator, err := c.puller.Changes(ctx, pull.ShardChangesRequest{
-				Shard: s.ID, Region: s.Region, AtLeast: heads[s.ID%len(heads)].Position, After: c.after(s.ID), Stamp: c.stampOf(s.ID),
+				Shard: s.ID, Region: s.Region, AtLeast: heads[s.ID%len(heads)].Position, After: c.cursorOf(s.ID), Stamp: c.stampOf(s.ID),
 				Through: through, ReportBytes: reportBytes,
 			})
 			errs[i] = cmp.Or(err, reply.Sources.Check())
@@ -124,18 +124,18 @@ func (c *collector) askShards(ctx context.Context, heads []header.Head, through 
 			}
 			answers[i] = shardAnswer{s, aggregator, reply}
 			reports[i] = census.Shard{Region: s.Region, Report: reply.Sources}
-			opinion, prompt := c.clock.opinion(sent, reply.Clock), c.clock.prompt(sent)
+			offset, prompt := c.clock.peerOffset(sent, reply.Clock), c.clock.isPrompt(sent)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if prompt {
-				clocks[aggregator] = opinion
+				clocks[aggregator] = offset
 			}
 		})
 	}
 	allOpinions := func() []time.Duration {
 		c.mu.RLock()
 		defer c.mu.RUnlock()
-		return slices.AppendSeq(slices.Clone(opinions), maps.Values(clocks))
+		return slices.AppendSeq(slices.Clone(offsets), maps.Values(clocks))
 	}
 	// A shard that hangs must not keep a starting engine from answering. Replies after clockSlack have no vote anyway.
 	early := time.AfterFunc(clockSlack, func() { c.clock.confirmEarly(allOpinions()) })
@@ -149,8 +149,8 @@ func (c *collector) askShards(ctx context.Context, heads []header.Head, through 
 	return reports, allOpinions(), cmp.Or(errs...)
 }
 
-// after returns the cursor to ask a shard's changes from.
-func (c *collector) after(id int) *objectlog.Position {
+// cursorOf returns the cursor to ask a shard's changes from.
+func (c *collector) cursorOf(id int) *objectlog.Position {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if s := c.shards[id]; s != nil {
@@ -188,7 +188,7 @@ func (c *collector) apply(answers []shardAnswer) {
 		}
 		s.region = a.Region
 		s.move(a.aggregator, a.reply)
-		c.keep(a.reply.Cursor)
+		c.trackPositions(a.reply.Cursor)
 	}
 	if len(changed) == 0 {
 		return
@@ -196,7 +196,7 @@ func (c *collector) apply(answers []shardAnswer) {
 	c.written = max(c.written, changed.Times().Hull().To)
 	c.reopenBundles()
 	for l := range c.ledgers {
-		l.touch(changed, c.asOf)
+		l.markStale(changed, c.asOf)
 	}
 }
 
@@ -206,10 +206,10 @@ func (c *collector) trim(through int64) {
 	for l := range c.ledgers {
 		before := l.history(through - time.Minute.Milliseconds()).From
 		c.mu.Lock()
-		l.forget(pane.Span{From: math.MinInt64 / 2, To: before - 1})
+		l.drop(pane.Span{From: math.MinInt64 / 2, To: before - 1})
 		l.revisions = l.revisions.from(before)
 		for _, lost := range c.store.Lost(l.summary.Key) {
-			l.forget(lost)
+			l.drop(lost)
 			c.reopenBundles()
 		}
 		c.mu.Unlock()

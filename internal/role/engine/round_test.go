@@ -111,14 +111,14 @@ func TestNothingIsCopiedToAnEngineWhoseCursorsAreLost(t *testing.T) {
 		r.write("lost", 100)
 		twoRounds()
 		cursors := []objectlog.Position{*b.known().Floors[0].Cursor}
-		era, err := b.reach(t.Context(), cursors)
+		era, err := b.reachCursors(t.Context(), cursors)
 		require.NoError(t, err)
 
 		restore()
 		twoRounds()
 		_, err = b.export(t.Context(), exportRequest{Era: era})
 		require.ErrorContains(t, err, "dropped its panes")
-		_, err = b.reach(t.Context(), cursors)
+		_, err = b.reachCursors(t.Context(), cursors)
 		require.True(t, pull.IsLost(err), err)
 	})
 }

@@ -26,7 +26,7 @@ const readBacklog = 4096
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
 //   - Cuts and merges each have a quarter of the cores, and imports and reports of cardinality half.
 type admission struct {
-	writes, imports, surveys await.Gate
+	writes, imports, reports await.Gate
 	reads                    *schedule.Queue
 	server                   *remoteread.Server
 }
@@ -45,7 +45,7 @@ func newAdmission(folder bool, logger *slog.Logger) *admission {
 	return &admission{
 		writes:  await.NewGate(cores),
 		imports: await.NewGate(max(1, cores/2)),
-		surveys: await.NewGate(max(1, cores/2)),
+		reports: await.NewGate(max(1, cores/2)),
 		reads:   reads,
 		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
 	}

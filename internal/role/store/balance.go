@@ -18,25 +18,25 @@ import (
 )
 
 const (
-	// The pause between two surveys doubles from the first to the longest, for as long as no log moves.
-	firstSurveyPause, longestSurveyPause = 500 * time.Millisecond, 30 * time.Second
-	// surveyRequests is how many logs a survey reads at once.
-	surveyRequests = 32
+	// The pause between two passes of balance doubles from the first to the longest, for as long as no log moves.
+	minBalancePause, maxBalancePause = 500 * time.Millisecond, 30 * time.Second
+	// statusReadsAtOnce is how many logs readStatuses reads at once.
+	statusReadsAtOnce = 32
 	// releaseTimeout bounds the handing over of a log. After that its successor must wait for silence.
 	releaseTimeout = 8 * time.Second
-	// weighTimeout is how long a node waits to learn whether another can take its logs.
-	weighTimeout = time.Second
+	// askLoadTimeout is how long a node waits to learn whether another can take its logs.
+	askLoadTimeout = time.Second
 )
 
-// survey reads the status of every log. Raw nodes know each other only from this: they have no list of members.
-func (k *keeper) survey() (map[int]objectlog.Status, error) {
+// readStatuses reads the status of every log. Raw nodes know each other only from this: they have no list of members.
+func (k *logManager) readStatuses() (map[int]objectlog.Status, error) {
 	var mu sync.Mutex
 	statuses := map[int]objectlog.Status{}
 	var reads errgroup.Group
-	reads.SetLimit(surveyRequests)
+	reads.SetLimit(statusReadsAtOnce)
 	for _, log := range k.layout.AllLogs() {
 		reads.Go(func() error {
-			status, err := k.peek(log)
+			status, err := k.readStatus(log)
 			mu.Lock()
 			defer mu.Unlock()
 			statuses[log] = status
@@ -46,18 +46,18 @@ func (k *keeper) survey() (map[int]objectlog.Status, error) {
 	return statuses, reads.Wait()
 }
 
-// balance takes the logs that are free, and asks other nodes for this one's share, until the keeper ends.
+// balance takes the logs that are free, and asks other nodes for this one's share, until the manager ends.
 // It calls settled after each attempt at the free ones.
-func (k *keeper) balance(settled func(error)) {
+func (k *logManager) balance(attempted func(error)) {
 	var last map[int]objectlog.Status
-	for pause := firstSurveyPause; k.ctx.Err() == nil; pause = min(2*pause, longestSurveyPause) {
-		statuses, err := k.survey()
+	for pause := minBalancePause; k.ctx.Err() == nil; pause = min(2*pause, maxBalancePause) {
+		statuses, err := k.readStatuses()
 		// A log whose status cannot be read must not keep the others shut.
 		maps.DeleteFunc(statuses, func(_ int, status objectlog.Status) bool { return err != nil && status == objectlog.Status{} })
 		took, takeErr := k.takeFree(statuses)
-		settled(cmp.Or(err, takeErr))
+		attempted(cmp.Or(err, takeErr))
 		if err != nil || !maps.EqualFunc(statuses, last, sameEpoch) {
-			pause = firstSurveyPause
+			pause = minBalancePause
 		}
 		last = statuses
 		if took || err == nil && k.askForShare(statuses) {
@@ -70,7 +70,7 @@ func (k *keeper) balance(settled func(error)) {
 func sameEpoch(a, b objectlog.Status) bool { return a.Epoch == b.Epoch }
 
 // takeFree takes the free logs that there is room for, and waits for their replay. The error is that of a log which will not open.
-func (k *keeper) takeFree(statuses map[int]objectlog.Status) (took bool, failure error) {
+func (k *logManager) takeFree(statuses map[int]objectlog.Status) (took bool, failure error) {
 	untried := maps.Clone(statuses)
 	for {
 		tenures := k.beginFree(untried)
@@ -87,36 +87,36 @@ func (k *keeper) takeFree(statuses map[int]objectlog.Status) (took bool, failure
 	defer k.mu.Unlock()
 	for log, status := range statuses {
 		s := k.slots[log]
-		if s.tenure == nil && k.isFree(s, status) {
+		if s.ownership == nil && k.isFree(s, status) {
 			failure = cmp.Or(failure, s.failure)
 		}
 	}
 	return took, failure
 }
 
-// beginFree returns the tenures of free logs that are being replayed. The map's random order keeps nodes that start together apart.
-func (k *keeper) beginFree(statuses map[int]objectlog.Status) map[int]*tenure {
+// beginFree returns the ownerships of free logs that are being replayed. The map's random order keeps nodes that start together apart.
+func (k *logManager) beginFree(statuses map[int]objectlog.Status) map[int]*ownership {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	tenures := map[int]*tenure{}
+	tenures := map[int]*ownership{}
 	for log, status := range statuses {
 		s := k.slots[log]
-		before := s.tenure
+		before := s.ownership
 		if !k.isFree(s, status) || k.takeIfAble(log, status) != nil {
 			continue
 		}
 		if before == nil || before.replaying() {
-			tenures[log] = s.tenure
+			tenures[log] = s.ownership
 		}
 	}
 	return tenures
 }
 
-// otherHolders counts the logs of samples of each other node that holds any log.
-func (k *keeper) otherHolders(statuses map[int]objectlog.Status) map[objectlog.Owner]int {
+// otherOwners counts the logs of samples of each other node that holds any log.
+func (k *logManager) otherOwners(statuses map[int]objectlog.Status) map[objectlog.Owner]int {
 	counts := map[objectlog.Owner]int{}
 	for log, status := range statuses {
-		holder := holderOf(status)
+		holder := ownerOf(status)
 		count := counts[holder]
 		if log != objectlog.Catalog {
 			count++
@@ -129,12 +129,12 @@ func (k *keeper) otherHolders(statuses map[int]objectlog.Status) map[objectlog.O
 }
 
 // askForShare takes one log from the node that has most, if that has at least two more than this one.
-func (k *keeper) askForShare(statuses map[int]objectlog.Status) (took bool) {
+func (k *logManager) askForShare(statuses map[int]objectlog.Status) (took bool) {
 	own, err := k.load()
 	if err != nil || k.alone {
 		return false
 	}
-	counts := k.otherHolders(statuses)
+	counts := k.otherOwners(statuses)
 	mostFirst := slices.SortedFunc(maps.Keys(counts), func(a, b objectlog.Owner) int { return counts[b] - counts[a] })
 	for _, holder := range mostFirst {
 		if counts[holder] < own.Logs+2 {
@@ -142,14 +142,14 @@ func (k *keeper) askForShare(statuses map[int]objectlog.Status) (took bool) {
 		}
 		released, err := k.askForLog(holder, own)
 		if err == nil && released {
-			return true // The next survey finds it released to this node.
+			return true // The next pass finds it released to this node.
 		}
 	}
 	return false
 }
 
 // askForLog first sees that this node can write. Otherwise the log would have no owner until a takeover.
-func (k *keeper) askForLog(holder objectlog.Owner, own storeapi.Load) (released bool, _ error) {
+func (k *logManager) askForLog(holder objectlog.Owner, own storeapi.Load) (released bool, _ error) {
 	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
 	defer cancel()
 	err := k.store.Probe(ctx, k.self.ID)
@@ -160,7 +160,7 @@ func (k *keeper) askForLog(holder objectlog.Owner, own storeapi.Load) (released 
 }
 
 // load describes this node to one that might give it logs.
-func (k *keeper) load() (storeapi.Load, error) {
+func (k *logManager) load() (storeapi.Load, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.leaving {
@@ -170,8 +170,8 @@ func (k *keeper) load() (storeapi.Load, error) {
 	return storeapi.Load{Node: k.self, Logs: u.serving + u.replaying, FreeBytes: k.budget - u.expected(0)}, nil
 }
 
-// share releases this node's smallest log to another, if that has at least two fewer, room for it, and can be called.
-func (k *keeper) share(taker storeapi.Load) (released bool, _ error) {
+// handOverSmallest releases this node's smallest log to another, if that has at least two fewer, room for it, and can be called.
+func (k *logManager) handOverSmallest(taker storeapi.Load) (released bool, _ error) {
 	k.sharing.MustEnter()
 	defer k.sharing.Leave()
 	logs := k.serving()
@@ -189,21 +189,21 @@ func (k *keeper) share(taker storeapi.Load) (released bool, _ error) {
 	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
 	defer cancel()
 	// A node that can call out and cannot be called would hold the log until a takeover, and then ask again.
-	_, err := k.weigh(ctx, taker.Node)
+	_, err := k.askLoad(ctx, taker.Node)
 	if err != nil {
 		return false, wire.Errorf(wire.NotReady, "%s cannot call %s: %v", k.self.ID, taker.Node.ID, err)
 	}
 	return true, k.release(ctx, smallest, taker.Node)
 }
 
-// weigh asks another node whether it can take logs.
-func (k *keeper) weigh(ctx context.Context, node objectlog.Owner) (storeapi.Load, error) {
-	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
+// askLoad asks another node whether it can take logs.
+func (k *logManager) askLoad(ctx context.Context, node objectlog.Owner) (storeapi.Load, error) {
+	ctx, cancel := context.WithTimeout(ctx, askLoadTimeout)
 	defer cancel()
 	return storeapi.Weigh.Call(ctx, k.transport, storeapi.PeerOf(node), storeapi.Envelope[wire.Empty]{Store: k.layout.Store})
 }
 
-func (k *keeper) release(ctx context.Context, owned *ownedLog, successor objectlog.Owner) error {
+func (k *logManager) release(ctx context.Context, owned *ownedLog, successor objectlog.Owner) error {
 	owned.releasing.MustEnter()
 	defer owned.releasing.Leave()
 	log := owned.objects.Number()
@@ -216,16 +216,16 @@ func (k *keeper) release(ctx context.Context, owned *ownedLog, successor objectl
 	return nil
 }
 
-// leave hands every log over, each to the node that has fewest. The keeper takes none after that, but still says who owns them.
-func (k *keeper) leave() {
+// leave hands every log over, each to the node that has fewest. The manager takes none after that, but still says who owns them.
+func (k *logManager) leave() {
 	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
 	defer cancel()
 	k.mu.Lock()
 	k.leaving = true
-	var tenures []*tenure
+	var tenures []*ownership
 	for _, s := range k.slots {
-		if s.tenure != nil {
-			tenures = append(tenures, s.tenure)
+		if s.ownership != nil {
+			tenures = append(tenures, s.ownership)
 		}
 	}
 	k.mu.Unlock()
@@ -233,7 +233,7 @@ func (k *keeper) leave() {
 		return
 	}
 
-	heirs := k.findHeirs(ctx)
+	successors := k.findSuccessors(ctx)
 	var handovers sync.WaitGroup
 	for _, t := range tenures {
 		handovers.Go(func() {
@@ -241,31 +241,31 @@ func (k *keeper) leave() {
 			if err != nil {
 				return
 			}
-			heir := heirs.choose(owned)
-			if k.release(ctx, owned, heir) == nil && heir != (objectlog.Owner{}) {
-				k.nudge(ctx, heir, owned.objects.Number())
+			successor := successors.choose(owned)
+			if k.release(ctx, owned, successor) == nil && successor != (objectlog.Owner{}) {
+				k.pingOwner(ctx, successor, owned.objects.Number())
 			}
 		})
 	}
 	handovers.Wait()
 }
 
-// heirs are the nodes that can take the logs of one that stops.
-type heirs struct {
+// successors are the nodes that can take the logs of one that stops.
+type successors struct {
 	mu    sync.Mutex
 	loads []*storeapi.Load
 }
 
-func (k *keeper) findHeirs(ctx context.Context) *heirs {
-	h := new(heirs)
+func (k *logManager) findSuccessors(ctx context.Context) *successors {
+	h := new(successors)
 	if k.alone {
 		return h
 	}
-	statuses, _ := k.survey() // A log that finds no heir is free for whichever node is asked first.
+	statuses, _ := k.readStatuses() // A log that finds no successor is free for whichever node is asked first.
 	var calls sync.WaitGroup
-	for holder := range k.otherHolders(statuses) {
+	for holder := range k.otherOwners(statuses) {
 		calls.Go(func() {
-			load, err := k.weigh(ctx, holder)
+			load, err := k.askLoad(ctx, holder)
 			if err == nil {
 				h.mu.Lock()
 				defer h.mu.Unlock()
@@ -277,8 +277,8 @@ func (k *keeper) findHeirs(ctx context.Context) *heirs {
 	return h
 }
 
-// choose returns the heir of a log, or zero if none has room.
-func (h *heirs) choose(owned *ownedLog) objectlog.Owner {
+// choose returns the successor of a log, or zero if none has room.
+func (h *successors) choose(owned *ownedLog) objectlog.Owner {
 	bytes := owned.neededBytes()
 	h.mu.Lock()
 	defer h.mu.Unlock()

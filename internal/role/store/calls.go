@@ -28,7 +28,7 @@ func chargeReply(ctx context.Context, bytes int) error {
 }
 
 func (n *Node) describe(ctx context.Context, _ wire.Empty) (storeapi.Layout, error) {
-	k, err := n.currentKeeper()
+	k, err := n.currentManager()
 	if err != nil {
 		return storeapi.Layout{}, err
 	}
@@ -37,19 +37,19 @@ func (n *Node) describe(ctx context.Context, _ wire.Empty) (storeapi.Layout, err
 }
 
 func (n *Node) locate(ctx context.Context, e storeapi.Envelope[wire.Empty]) (objectlog.Owner, error) {
-	k, err := n.keeperOf(e.Store, e.Log)
+	k, err := n.managerOf(e.Store, e.Log)
 	if err != nil {
 		return objectlog.Owner{}, err
 	}
 	return k.locate(ctx, e.Log)
 }
 
-func (n *Node) weigh(ctx context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Load, error) {
-	k, err := n.keeperOf(e.Store, e.Log)
+func (n *Node) reportLoad(ctx context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Load, error) {
+	k, err := n.managerOf(e.Store, e.Log)
 	if err != nil {
 		return storeapi.Load{}, err
 	}
-	err = k.store.Probe(ctx, k.self.ID) // A node that cannot write must be no heir.
+	err = k.store.Probe(ctx, k.self.ID) // A node that cannot write must be no successor.
 	if err != nil {
 		return storeapi.Load{}, err
 	}
@@ -57,7 +57,7 @@ func (n *Node) weigh(ctx context.Context, e storeapi.Envelope[wire.Empty]) (stor
 }
 
 func (n *Node) share(ctx context.Context, e storeapi.Envelope[storeapi.Load]) (bool, error) {
-	k, err := n.keeperOf(e.Store, e.Log)
+	k, err := n.managerOf(e.Store, e.Log)
 	if err != nil {
 		return false, err
 	}
@@ -65,7 +65,7 @@ func (n *Node) share(ctx context.Context, e storeapi.Envelope[storeapi.Load]) (b
 	if err != nil {
 		return false, err
 	}
-	return k.share(e.Request)
+	return k.handOverSmallest(e.Request)
 }
 
 func head(ctx context.Context, log *samplelog.Log, _ wire.Empty) (header.Head, error) {

@@ -20,7 +20,7 @@ func TestAReadThatMeetsDamageHalfwayNamesTheBlockToRepair(t *testing.T) {
 		lost := point(host, now(), 1)
 		lost.Labels = labels.FromStrings("__name__", "old", "host", host)
 		a.write(lost)
-		require.NoError(t, w.nodes["a"].keeper.serving()[1].samples.Cut(t.Context()))
+		require.NoError(t, w.nodes["a"].manager.serving()[1].samples.Cut(t.Context()))
 		a.write(manySeries(host, 5000)...)
 		for _, key := range w.bucket.Keys("") {
 			if strings.Contains(key, "/chunks/") {

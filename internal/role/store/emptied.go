@@ -18,14 +18,14 @@ import (
 // somebody has put it to use.
 
 const (
-	// doubtLasts is how long a call from a node of another store counts. Such a node calls again sooner.
-	doubtLasts = 2 * time.Minute
+	// foreignCallTTL is how long a call from a node of another store counts. Such a node calls again sooner.
+	foreignCallTTL = 2 * time.Minute
 	// firstCallWithin is how long a node with an empty disk waits for such a call. A controller makes one each second.
 	firstCallWithin = 3 * time.Second
 )
 
-// standing is what a node knows of whether its store is the one that users mean.
-type standing struct {
+// useEvidence is what a node knows of whether its store is the one that users mean.
+type useEvidence struct {
 	// hasSamples and hasCatalog are set once seen. Only a controller of this very store can write its catalog.
 	hasSamples, hasCatalog atomic.Bool
 	// foreign is the last call from a node of another store, or nil.
@@ -39,54 +39,54 @@ type foreignCall struct {
 	at    time.Time
 }
 
-func (s *standing) isSure() bool { return s.hasSamples.Load() && s.hasCatalog.Load() }
-func (s *standing) isUsed() bool { return s.hasSamples.Load() || s.hasCatalog.Load() }
+func (s *useEvidence) isSure() bool { return s.hasSamples.Load() && s.hasCatalog.Load() }
+func (s *useEvidence) isUsed() bool { return s.hasSamples.Load() || s.hasCatalog.Load() }
 
-func (s *standing) isDoubted() bool {
+func (s *useEvidence) hasRecentForeignCall() bool {
 	call := s.foreign.Load()
-	return call != nil && time.Since(call.at) <= doubtLasts
+	return call != nil && time.Since(call.at) <= foreignCallTTL
 }
 
 // noteCaller remembers a caller that belongs to another store than own.
 func (n *Node) noteCaller(theirs, own objectlog.StoreID) {
 	if theirs != "" && theirs != own {
-		n.standing.foreign.Store(&foreignCall{theirs, time.Now()})
+		n.useEvidence.foreign.Store(&foreignCall{theirs, time.Now()})
 	}
 }
 
 // checkNotEmptied fails if the store has neither samples nor a catalog. It also fails if the store lacks one of them
 // while nodes of another store are calling it.
 func (n *Node) checkNotEmptied(ctx context.Context) error {
-	s := &n.standing
-	if s.isSure() || s.isUsed() && !s.isDoubted() && time.Now().After(s.listenUntil) {
+	s := &n.useEvidence
+	if s.isSure() || s.isUsed() && !s.hasRecentForeignCall() && time.Now().After(s.listenUntil) {
 		return nil
 	}
-	err := n.learnStanding(ctx)
+	err := n.collectUseEvidence(ctx)
 	if s.isSure() {
 		return nil
 	}
 	await.Sleep(ctx, time.Until(s.listenUntil))
 	switch {
-	case s.isUsed() && !s.isDoubted():
+	case s.isUsed() && !s.hasRecentForeignCall():
 		return ctx.Err()
 	case err != nil:
 		return err
-	case s.isDoubted():
+	case s.hasRecentForeignCall():
 		return wire.Errorf(wire.Unavailable, "this store is new, and nodes of the store %.40q are calling it; check its disk, or their --raw-url", s.foreign.Load().store)
 	}
 	return wire.Errorf(wire.Unavailable, "this store is new, and answers once it has a sample or a controller; if it had data, check its disk")
 }
 
-func (n *Node) learnStanding(ctx context.Context) error {
+func (n *Node) collectUseEvidence(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	logs, err := n.client.Status(ctx)
 	for _, log := range logs {
 		if log.Sources > 0 {
-			n.standing.hasSamples.Store(true)
+			n.useEvidence.hasSamples.Store(true)
 		}
 		if log.HasCatalog {
-			n.standing.hasCatalog.Store(true)
+			n.useEvidence.hasCatalog.Store(true)
 		}
 	}
 	return err

@@ -17,8 +17,8 @@ import (
 func (n *Node) serveQueries(s wire.HTTPServer) {
 	n.metrics.calls.WithLabelValues("panes", string(wire.Busy)) // An alert must see its first rise.
 	queries := evaluator{pushdown.NewNode(runtime.GOMAXPROCS(0))}
-	serve(n, s, pull.LogPanes, at(n, n.sampleLog, queries.panes))
-	serve(n, s, pull.LogChanges, at(n, n.sampleLog, changes))
+	serve(n, s, pull.LogPanes, withLog(n, n.sampleLog, queries.panes))
+	serve(n, s, pull.LogChanges, withLog(n, n.sampleLog, changes))
 }
 
 type evaluator struct{ *pushdown.Node }

@@ -73,7 +73,7 @@ func TestADrillIsAnotherStore(t *testing.T) {
 		a, disk := w.agent("agent"), t.TempDir()
 		a.restartAt(w, disk, "")
 		a.write(point("h", now(), 1))
-		settled := w.epochs()
+		attempted := w.epochs()
 		copied := buckettest.NewMemory()
 		_, err := objectlog.Restore(t.Context(), w.backUp(), copied, objectlog.RestoreOptions{Drill: true})
 		require.NoError(t, err)
@@ -85,7 +85,7 @@ func TestADrillIsAnotherStore(t *testing.T) {
 		a.restartAt(drill, disk, "")
 		_, err = a.try(t.Context(), point("h", now(), 2))
 		requireCode(t, wire.OtherStore, err)
-		assert.Equal(t, settled, w.epochs())
+		assert.Equal(t, attempted, w.epochs())
 		assert.Empty(t, w.gaps())
 	})
 }

@@ -94,7 +94,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, c := range append([]prometheus.Collector{m.calls, m.callSeconds, m.takes, m.replaySeconds, m.declined}, m.gauges...) {
 		c.Collect(out)
 	}
-	k, err := m.node.currentKeeper()
+	k, err := m.node.currentManager()
 	if err != nil {
 		return
 	}

@@ -61,8 +61,8 @@ type Node struct {
 	admission *admission
 	metrics   *metrics
 	// client reaches all logs for users' requests.
-	client   *storeapi.Client
-	standing standing
+	client      *storeapi.Client
+	useEvidence useEvidence
 
 	// ctx ends when the node does. Its cause is the failure, if there was one.
 	ctx     context.Context
@@ -70,8 +70,8 @@ type Node struct {
 	running sync.WaitGroup
 
 	mu sync.Mutex
-	// keeper is nil while no store is open.
-	keeper *keeper
+	// manager is nil while no store is open.
+	manager *logManager
 	// unready is why the node is not ready, or nil.
 	unready error
 	leaving bool
@@ -90,7 +90,7 @@ func Start(env Env, config Config) (*Node, error) {
 	}
 	n := &Node{env: env, config: config, binding: binding, unready: errors.New("opening the store")}
 	if binding.ID() == "" {
-		n.standing.listenUntil = time.Now().Add(firstCallWithin)
+		n.useEvidence.listenUntil = time.Now().Add(firstCallWithin)
 	}
 	n.client, err = storeapi.NewClient(storeapi.Config{
 		Addresses: []string{env.Self.Address}, HTTP: env.HTTP, Binding: binding, Account: env.Account, Local: n.localView,
@@ -192,7 +192,7 @@ func (n *Node) openStore() (*objectlog.Store, error) {
 
 // serve keeps a store's logs until the node stops or the store is restored.
 func (n *Node) serve(store *objectlog.Store) {
-	k := newKeeper(keeperEnv{
+	k := newLogManager(logManagerEnv{
 		self: n.env.Self, alone: n.isFolder(), budget: n.budget, open: n.openLog,
 		transport: wire.HTTPTransport{Client: n.env.HTTP}, metrics: n.metrics, logger: n.env.Logger,
 	}, store)
@@ -200,13 +200,13 @@ func (n *Node) serve(store *objectlog.Store) {
 	n.env.Logger.Info("Opened the store", "store", store.ID(), "logs", k.layout.Logs)
 	n.mu.Lock()
 	k.leaving = n.leaving
-	n.keeper, n.unready = k, errors.New("replaying its logs")
+	n.manager, n.unready = k, errors.New("replaying its logs")
 	n.mu.Unlock()
 
 	k.balance(n.setUnready)
 
 	n.mu.Lock()
-	n.keeper, n.unready = nil, context.Cause(k.ctx)
+	n.manager, n.unready = nil, context.Cause(k.ctx)
 	n.mu.Unlock()
 	k.close()
 }
@@ -254,14 +254,14 @@ func (n *Node) applyRetention(ctx context.Context, log *samplelog.Log) error {
 	return fmt.Errorf("--retention is %v, but the log keeps %v; change that with terrace store retention", wanted, present)
 }
 
-// currentKeeper fails with wire.NotReady while no store is open.
-func (n *Node) currentKeeper() (*keeper, error) {
+// currentManager fails with wire.NotReady while no store is open.
+func (n *Node) currentManager() (*logManager, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.keeper == nil {
+	if n.manager == nil {
 		return nil, wire.Errorf(wire.NotReady, "%s is not ready: %v", n.env.Self.ID, n.unready)
 	}
-	return n.keeper, nil
+	return n.manager, nil
 }
 
 // Ready returns nil once the node has opened its store and replayed the logs that were free.
@@ -288,7 +288,7 @@ func (n *Node) Wait(ctx context.Context) error {
 func (n *Node) Leave() {
 	n.mu.Lock()
 	n.leaving = true
-	k := n.keeper
+	k := n.manager
 	n.mu.Unlock()
 	if k != nil {
 		k.leave()

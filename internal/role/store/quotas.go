@@ -22,7 +22,7 @@ const shareTeamsEvery = 5 * time.Second
 func (n *Node) shareTeams() {
 	heard := map[int]map[string]int64{}
 	for await.Sleep(n.ctx, shareTeamsEvery) {
-		k, err := n.currentKeeper()
+		k, err := n.currentManager()
 		if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(k.serving())), (*ownedLog).hasQuotas) {
 			continue
 		}
@@ -76,10 +76,10 @@ func (n *Node) reportCardinality(ctx context.Context, log *samplelog.Log, limit 
 	if err != nil {
 		return cardinality.Report{}, err
 	}
-	err = n.admission.surveys.Enter(ctx)
+	err = n.admission.reports.Enter(ctx)
 	if err != nil {
 		return cardinality.Report{}, err
 	}
-	defer n.admission.surveys.Leave()
+	defer n.admission.reports.Leave()
 	return log.Cardinality(ctx, min(max(limit, 1), cardinality.MaxListed))
 }

@@ -21,8 +21,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
-// localPatience is how long a user's read waits for this node's own log, before it asks who the owner is.
-const localPatience = 2 * time.Second
+// localLogWait is how long a user's read waits for this node's own log, before it asks who the owner is.
+const localLogWait = 2 * time.Second
 
 func viewOf(snapshot *samplelog.Snapshot, named []plan.Source) storeapi.View {
 	end := snapshot.Head()
@@ -38,15 +38,15 @@ func viewOf(snapshot *samplelog.Snapshot, named []plan.Source) storeapi.View {
 
 // localView is the Local of the node's own client.
 func (n *Node) localView(ctx context.Context, log int, scope storeapi.Scope) (storeapi.LocalView, bool) {
-	k, err := n.currentKeeper()
+	k, err := n.currentManager()
 	if err != nil {
 		return storeapi.LocalView{}, false
 	}
-	owned := k.tenureOf(log).serving()
+	owned := k.ownershipOf(log).serving()
 	if owned == nil {
 		return storeapi.LocalView{}, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, localPatience)
+	ctx, cancel := context.WithTimeout(ctx, localLogWait)
 	defer cancel()
 	snapshot, err := scopedSnapshot(ctx, owned.samples, scope)
 	if err != nil {

@@ -19,32 +19,32 @@ import (
 func (n *Node) serveCalls(s wire.HTTPServer) {
 	storeapi.Describe.Handle(s, n.describe)
 	serve(n, s, storeapi.Locate, n.locate)
-	serve(n, s, storeapi.Weigh, n.weigh)
+	serve(n, s, storeapi.Weigh, n.reportLoad)
 	serve(n, s, storeapi.Share, n.share)
 
-	serve(n, s, storeapi.Confirm, at(n, n.anyLog, confirm))
-	serve(n, s, storeapi.Status, at(n, n.anyLog, n.status))
-	serve(n, s, storeapi.ClearGap, at(n, n.anyLog, clearGap))
+	serve(n, s, storeapi.Confirm, withLog(n, n.anyLog, confirm))
+	serve(n, s, storeapi.Status, withLog(n, n.anyLog, n.status))
+	serve(n, s, storeapi.ClearGap, withLog(n, n.anyLog, clearGap))
 
-	serve(n, s, storeapi.Append, at(n, n.sampleLog, n.append))
-	serve(n, s, storeapi.Head, at(n, n.sampleLog, head))
-	serve(n, s, storeapi.Headers, at(n, n.sampleLog, headers))
-	serve(n, s, storeapi.Sources, at(n, n.sampleLog, sources))
-	serve(n, s, storeapi.Writers, at(n, n.sampleLog, writers))
-	serve(n, s, storeapi.Find, at(n, n.sampleLog, findSources))
-	serve(n, s, storeapi.LookUp, at(n, n.sampleLog, n.lookUp))
-	serve(n, s, storeapi.Metadata, at(n, n.sampleLog, describeMetrics))
-	serve(n, s, storeapi.SetRetention, at(n, n.sampleLog, setRetention))
-	serve(n, s, storeapi.SetLimits, at(n, n.sampleLog, setLimits))
-	serve(n, s, storeapi.Teams, at(n, n.sampleLog, teams))
-	serve(n, s, storeapi.Cardinality, at(n, n.sampleLog, n.reportCardinality))
-	serve(n, s, storeapi.Import, at(n, n.sampleLog, n.importBatch))
-	serve(n, s, storeapi.RepairBlock, at(n, n.sampleLog, repairBlock))
+	serve(n, s, storeapi.Append, withLog(n, n.sampleLog, n.append))
+	serve(n, s, storeapi.Head, withLog(n, n.sampleLog, head))
+	serve(n, s, storeapi.Headers, withLog(n, n.sampleLog, headers))
+	serve(n, s, storeapi.Sources, withLog(n, n.sampleLog, sources))
+	serve(n, s, storeapi.Writers, withLog(n, n.sampleLog, writers))
+	serve(n, s, storeapi.Find, withLog(n, n.sampleLog, findSources))
+	serve(n, s, storeapi.LookUp, withLog(n, n.sampleLog, n.lookUp))
+	serve(n, s, storeapi.Metadata, withLog(n, n.sampleLog, describeMetrics))
+	serve(n, s, storeapi.SetRetention, withLog(n, n.sampleLog, setRetention))
+	serve(n, s, storeapi.SetLimits, withLog(n, n.sampleLog, setLimits))
+	serve(n, s, storeapi.Teams, withLog(n, n.sampleLog, teams))
+	serve(n, s, storeapi.Cardinality, withLog(n, n.sampleLog, n.reportCardinality))
+	serve(n, s, storeapi.Import, withLog(n, n.sampleLog, n.importBatch))
+	serve(n, s, storeapi.RepairBlock, withLog(n, n.sampleLog, repairBlock))
 	s.ServeOpen(storeapi.ReadMethod, n.serveRead)
 
-	serve(n, s, storeapi.AppendCatalog, at(n, n.catalogLog, appendCatalog))
-	serve(n, s, storeapi.FollowCatalog, at(n, n.catalogLog, followCatalog))
-	serve(n, s, storeapi.SnapshotCatalog, at(n, n.catalogLog, snapshotCatalog))
+	serve(n, s, storeapi.AppendCatalog, withLog(n, n.catalogLog, appendCatalog))
+	serve(n, s, storeapi.FollowCatalog, withLog(n, n.catalogLog, followCatalog))
+	serve(n, s, storeapi.SnapshotCatalog, withLog(n, n.catalogLog, snapshotCatalog))
 }
 
 type handler[Request, Reply any] = func(context.Context, storeapi.Envelope[Request]) (Reply, error)
@@ -75,8 +75,8 @@ func (n *Node) answer(method string, call func() error) error {
 	return err
 }
 
-// at returns a handler that finds the log which a request names, and passes both on.
-func at[Log, Request, Reply any](
+// withLog returns a handler that finds the log which a request names, and passes both on.
+func withLog[Log, Request, Reply any](
 	n *Node,
 	find func(context.Context, objectlog.StoreID, int) (Log, error),
 	handle func(context.Context, Log, Request) (Reply, error),
@@ -116,9 +116,9 @@ func (n *Node) beat(ctx context.Context, store objectlog.StoreID, log int) {
 	}
 }
 
-// keeperOf returns the keeper, if this node's store is the one that a call names and has such a log.
-func (n *Node) keeperOf(store objectlog.StoreID, log int) (*keeper, error) {
-	k, err := n.currentKeeper()
+// managerOf returns the manager, if this node's store is the one that a call names and has such a log.
+func (n *Node) managerOf(store objectlog.StoreID, log int) (*logManager, error) {
+	k, err := n.currentManager()
 	switch {
 	case err != nil:
 		return nil, err
@@ -133,7 +133,7 @@ func (n *Node) keeperOf(store objectlog.StoreID, log int) (*keeper, error) {
 }
 
 func (n *Node) anyLog(ctx context.Context, store objectlog.StoreID, log int) (*ownedLog, error) {
-	k, err := n.keeperOf(store, log)
+	k, err := n.managerOf(store, log)
 	if err != nil {
 		return nil, err
 	}

@@ -29,11 +29,11 @@ func takeoverWait(status objectlog.Status) time.Duration {
 	return takeoverAfter << min(max(status.Takeovers, 0), mostDoublings)
 }
 
-// watch times the silence of a log's holder, and takes the log if that lasts. It ends at the first sign of life.
+// watch times the silence of a log's owner, and takes the log if that lasts. It ends at the first sign of life.
 //
 // An owner writes only while it is being called, so the watcher calls it too. Silence then means that it is dead, or
 // cut off from the bucket, or that neither this node nor anyone else hears from it.
-func (k *keeper) watch(log int, first objectlog.Status) {
+func (k *logManager) watch(log int, first objectlog.Status) {
 	ctx, cancel := context.WithCancel(k.ctx)
 	defer cancel()
 	defer func() {
@@ -44,13 +44,13 @@ func (k *keeper) watch(log int, first objectlog.Status) {
 	}()
 	k.workers.Go(func() {
 		for await.Sleep(ctx, time.Second) {
-			k.nudge(ctx, holderOf(first), log)
+			k.pingOwner(ctx, ownerOf(first), log)
 		}
 	})
 
 	silentSince := time.Now()
 	for began := silentSince; await.Sleep(ctx, watchEvery); began = time.Now() {
-		status, err := k.probeAndPeek(ctx, log)
+		status, err := k.probeAndReadStatus(ctx, log)
 		if err == nil && (status.Epoch != first.Epoch || status.Beat != first.Beat) {
 			return
 		}
@@ -68,19 +68,19 @@ func (k *keeper) watch(log int, first objectlog.Status) {
 	}
 }
 
-// probeAndPeek reads a log's status once a write of this node's own has worked.
-func (k *keeper) probeAndPeek(ctx context.Context, log int) (objectlog.Status, error) {
+// probeAndReadStatus reads a log's status once a write of this node's own has worked.
+func (k *logManager) probeAndReadStatus(ctx context.Context, log int) (objectlog.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, slowRound)
 	defer cancel()
 	err := k.store.Probe(ctx, k.self.ID)
 	if err != nil {
 		return objectlog.Status{}, err
 	}
-	return k.peek(log)
+	return k.readStatus(log)
 }
 
-// nudge calls a node for a log. A successor then takes the log. An owner that answers is called again, and beats.
-func (k *keeper) nudge(ctx context.Context, holder objectlog.Owner, log int) {
+// pingOwner calls a node for a log. A successor then takes the log. An owner that answers is called again, and beats.
+func (k *logManager) pingOwner(ctx context.Context, holder objectlog.Owner, log int) {
 	ctx, cancel := context.WithTimeout(ctx, slowRound)
 	defer cancel()
 	request := storeapi.Envelope[storeapi.ConfirmRequest]{Store: k.layout.Store, Log: log, Unheard: true}
@@ -92,8 +92,8 @@ func (k *keeper) nudge(ctx context.Context, holder objectlog.Owner, log int) {
 	_, _ = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
 }
 
-// noteSilence takes a log whose holder has been silent for long enough, and reports whether the watch is over.
-func (k *keeper) noteSilence(log int, status objectlog.Status, silentFor time.Duration) (over bool) {
+// noteSilence takes a log whose owner has been silent for long enough, and reports whether the watch is over.
+func (k *logManager) noteSilence(log int, status objectlog.Status, silentFor time.Duration) (over bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := k.slots[log]
@@ -108,7 +108,7 @@ func (k *keeper) noteSilence(log int, status objectlog.Status, silentFor time.Du
 	return err == nil || time.Since(s.asked) >= watchFor
 }
 
-func (k *keeper) isWanted(log int) bool {
+func (k *logManager) isWanted(log int) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return time.Since(k.slots[log].asked) < watchFor
@@ -122,14 +122,14 @@ type usage struct {
 }
 
 // measure must be called with k.mu held.
-func (k *keeper) measure() (u usage) {
+func (k *logManager) measure() (u usage) {
 	for log, s := range k.slots {
-		if log == objectlog.Catalog || s.tenure == nil {
+		if log == objectlog.Catalog || s.ownership == nil {
 			continue
 		}
-		if s.tenure.replaying() {
+		if s.ownership.replaying() {
 			u.replaying++
-		} else if owned := s.tenure.serving(); owned != nil {
+		} else if owned := s.ownership.serving(); owned != nil {
 			u.serving++
 			u.bytes += owned.neededBytes()
 		}
@@ -144,7 +144,7 @@ func (u usage) expected(more int) int64 {
 }
 
 // hasRoomFor must be called with k.mu held. A node with no log takes one, and so learns how large they are.
-func (k *keeper) hasRoomFor(log int, status objectlog.Status) bool {
+func (k *logManager) hasRoomFor(log int, status objectlog.Status) bool {
 	// A successor's room was checked against the log's real size.
 	if log == objectlog.Catalog || k.alone || status.Successor == k.self {
 		return true

@@ -31,34 +31,34 @@ var (
 func TestNodesThatStartTogetherMakeOneStoreAndShareItsLogs(t *testing.T) {
 	inWorld(t, 16, threeNodes, func(t *testing.T, w *world) {
 		assert.Equal(t, []int{5, 5, 6}, slices.Sorted(maps.Values(w.shares())))
-		settled := w.epochs()
+		attempted := w.epochs()
 		time.Sleep(time.Hour)
-		assert.Equal(t, settled, w.epochs())
+		assert.Equal(t, attempted, w.epochs())
 	})
 }
 
 func TestAnyNodeLeadsToEachOwner(t *testing.T) {
 	inWorld(t, 6, threeNodes, func(t *testing.T, w *world) {
-		settled := w.epochs()
+		attempted := w.epochs()
 		for _, address := range w.addresses {
 			heads, err := w.client(wire.Engine, "engine", address).Heads(t.Context())
 			require.NoError(t, err)
 			assert.Len(t, heads, 6)
 			time.Sleep(time.Minute) // An idle owner writes nothing, and must not be taken for dead.
 		}
-		assert.Equal(t, settled, w.epochs())
+		assert.Equal(t, attempted, w.epochs())
 	})
 }
 
 func TestACallerThatAloneCannotReachAnIdleOwnerDeposesNobody(t *testing.T) {
 	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
-		settled := w.epochs()
+		attempted := w.epochs()
 		w.net.SetCut("engine", w.status(0).Owner.ID, true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := w.client(wire.Engine, "engine").Head(ctx, 0)
 		require.Error(t, err)
-		assert.Equal(t, settled, w.epochs())
+		assert.Equal(t, attempted, w.epochs())
 	})
 }
 
@@ -143,14 +143,14 @@ func TestAResumedOwnerAnswersNothingFromItsOldMemory(t *testing.T) {
 func TestNodesThatCannotReachEachOtherDoNotDeposeEachOther(t *testing.T) {
 	inWorld(t, 4, twoNodes, func(t *testing.T, w *world) {
 		finish := w.startWriters()
-		settled := w.epochs()
+		attempted := w.epochs()
 		w.net.SetCut("a", "b", true)
 		w.net.SetCut("engine", "a", true)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		_, err := w.client(wire.Engine, "engine").Heads(ctx) // It keeps asking b for the logs of a.
 		require.Error(t, err)
-		assert.Equal(t, settled, w.epochs())
+		assert.Equal(t, attempted, w.epochs())
 		assert.Less(t, finish(), time.Second)
 	})
 }
@@ -199,7 +199,7 @@ func TestAStalledBucketDeposesNobody(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 6, threeNodes, func(t *testing.T, w *world) {
 				finish := w.startWriters()
-				settled := w.epochs()
+				attempted := w.epochs()
 				ends := time.Now().Add(27 * time.Second)
 				for _, n := range w.nodes {
 					n.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
@@ -210,7 +210,7 @@ func TestAStalledBucketDeposesNobody(t *testing.T) {
 					})
 				}
 				time.Sleep(time.Minute)
-				assert.Equal(t, settled, w.epochs())
+				assert.Equal(t, attempted, w.epochs())
 				assert.Less(t, finish(), 32*time.Second)
 			})
 		})
@@ -350,10 +350,10 @@ func TestAnOwnerThatAnswersButCannotWriteLosesItsLogs(t *testing.T) {
 			return buckettest.Fault{}
 		})
 		time.Sleep(20 * time.Second)
-		settled := w.epochs()
+		attempted := w.epochs()
 		time.Sleep(5 * time.Minute)
 		assert.Equal(t, map[string]int{"b": 2}, w.shares())
-		assert.Equal(t, settled, w.epochs(), "it was handed a log again")
+		assert.Equal(t, attempted, w.epochs(), "it was handed a log again")
 		assert.Less(t, finish(), 20*time.Second)
 	})
 }

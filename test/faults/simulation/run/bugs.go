@@ -57,8 +57,8 @@ var bugs = []bug{
 	}}},
 	{"a write is acknowledged before the raw store has it", inAgent("write.go", "	case appendErr != nil:\n", "	case false:\n")},
 	{"a late sample's repair is skipped", []edit{{
-		"internal/role/engine/round.go", "l.touch(changed, c.asOf)",
-		"l.touch(pane.OfAll(changed.Times().Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}})...), c.asOf)",
+		"internal/role/engine/round.go", "l.markStale(changed, c.asOf)",
+		"l.markStale(pane.OfAll(changed.Times().Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}})...), c.asOf)",
 	}}},
 	{"a merger keeps panes past the floors that it merged them at", []edit{{
 		"internal/protocol/pull/cache.go", "return merged.Stamp.Revision >= asked.Since }", "return true }",
@@ -66,7 +66,7 @@ var bugs = []bug{
 	{"a refresh keeps panes that a late sample has changed", []edit{{
 		"internal/execution/query/refresh.go", "		touched <- times\n", "		touched <- times[:0]\n",
 	}}},
-	{"an agent passes over records that others wrote", inAgent("holding.go", "h.lose(next.Written.Times())", "")},
+	{"an agent passes over records that others wrote", inAgent("holding.go", "h.markIncomplete(next.Written.Times())", "")},
 	{"an answer from summaries does not warn of a gap", inEngine("heads.go", "gaps = append(gaps, query.Gap{Gap: gap})", "_ = gap")},
 	{"an agent mends nothing", inAgent("holding.go", "h.Owed = h.Owed.Union(e.Spans)", "")},
 	{"a new shard has changed nothing", inEngine("round.go", "	if c.begun {\n		return &", "	if false {\n		return &")},
@@ -81,7 +81,7 @@ var rareBugs = []bug{
 	}}},
 	{"TestACopyWaitsForItsSourceToHearOfARepair", copyFromBehind},
 	{"TestARepairOvertakesACopy", []edit{{
-		"internal/role/engine/ledger.go", "		part.overtaken = addRun(part.overtaken, run.Spans.Intersect(pane.Spans{span}), run.AsOf)\n", "		_ = run\n",
+		"internal/role/engine/ledger.go", "		part.invalidated = addRun(part.invalidated, run.Spans.Intersect(pane.Spans{span}), run.AsOf)\n", "		_ = run\n",
 	}}},
 	{"TestASourceRestartsFromAnOldDiskInMidCopy", []edit{{
 		"internal/role/engine/export.go", "if !sameEra {", "if !sameEra && false {",
@@ -98,22 +98,22 @@ var rareBugs = []bug{
 		"internal/protocol/pull/regions.go", "if touches(news.Changed, p, wants) {", "if false {",
 	}}},
 	{"TestALateHostCostsOnlyItsOwnShard/after_an_unseen_write", []edit{{
-		"internal/role/aggregator/archiving.go", "s.archive.move(sh, reply.Cursor, reply.Changed,", "s.archive.move(sh, reply.Cursor, nil,",
+		"internal/role/aggregator/archiving.go", "s.archive.advanceCursor(sh, reply.Cursor, reply.Changed,", "s.archive.advanceCursor(sh, reply.Cursor, nil,",
 	}}},
 	{"TestALateHostCostsOnlyItsOwnShard/after_a_restart", []edit{{
-		"internal/role/aggregator/archiving.go", "s.archive.move(sh, s.roster.cut, changed,", "s.archive.move(sh, s.roster.cut, nil,",
+		"internal/role/aggregator/archiving.go", "s.archive.advanceCursor(sh, s.roster.cut, changed,", "s.archive.advanceCursor(sh, s.roster.cut, nil,",
 	}}},
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/new_writer", queryAtOldCut},
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/dormant_writer", queryAtOldCut},
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/silent_host", queryAtOldCut},
-	{"TestADormantWriterWakes", inAgent("holding.go", "h.lose(next.Written.Times())", "")},
+	{"TestADormantWriterWakes", inAgent("holding.go", "h.markIncomplete(next.Written.Times())", "")},
 	{"TestALongerPlanServesARetiredSourcesTime", inAggregator("share.go", "!times.Hull().Intersect(src.span).Empty()",
 		"!times.Hull().Intersect(src.span).Empty() && src.span.To > s.now().UnixMilli()-51*3_600_000")},
 	{"TestAnAgentIsAskedBeforeItHearsOfItsOwnWrite", slices.Concat(
-		inAgent("provide.go", "behind := held.Whole.Seq < asked.Newest.Seq ||", "behind :="),
+		inAgent("available.go", "behind := held.Whole.Seq < asked.Newest.Seq ||", "behind :="),
 		inAggregator("share.go", "if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if i < 0 {"))},
-	{"TestAHostThatGainsAMetricIsInItsPanes/late", inAggregator("roster.go", "if len(c.metrics) != before {", "if before < 0 {")},
-	{"TestARoundShowsTheStoreWhatAReadHasSeen", inEngine("positions.go", "	c.keepLastReads()\n", "")},
+	{"TestAHostThatGainsAMetricIsInItsPanes/late", inAggregator("sourcetable.go", "if len(c.metrics) != before {", "if before < 0 {")},
+	{"TestARoundShowsTheStoreWhatAReadHasSeen", inEngine("positions.go", "	c.trackLastReads()\n", "")},
 	{"TestAnEngineForgetsThatAPeerWasSilent", []edit{{
 		"internal/platform/wire/watch.go", "> forgetAfter {", "> 1000*forgetAfter {",
 	}}},
@@ -133,7 +133,7 @@ var rareBugs = []bug{
 		"internal/execution/query/parts.go", "part.worst += rounded * (1 + part.worst)", "_ = rounded",
 	}}},
 	{"TestAHolderIsLostInMidAnswer/pause", []edit{{
-		"internal/role/engine/hedge.go", "next = time.After(h.after)\n				if h.patience > 0 {", "next = nil\n				if h.patience > 0 {",
+		"internal/role/engine/hedge.go", "next = time.After(h.after)\n				if h.timeout > 0 {", "next = nil\n				if h.timeout > 0 {",
 	}}},
 	{"TestAHolderIsLostInMidAnswer/neither", []edit{{
 		"internal/execution/query/render/chunk.go", "sha256.Sum256(c.text)", "sha256.Sum256(c.text[:min(len(c.text), 20)])",

@@ -11,15 +11,15 @@ var designBugs = []bug{
 	{"TestAnAgentMendsWhatOnlyItHas/a_late_sample", inAgent("holding.go",
 		"h.Owed = h.Owed.Union(e.Spans)", "h.Owed = h.Owed.Union(e.Spans.Intersect(pane.Spans{{From: e.Position.Time - 30_000, To: endOfTime}}))")},
 	// A copy has one position, up to which it is whole.
-	{"TestAnAgentMendsWhatOnlyItHas/after_a_ruler's_write", inAgent("copy.go", "a.holdings.note(h, receipt.Position, spans, confirmed)",
-		"if receipt.Previous == h.Whole { a.holdings.note(h, receipt.Position, spans, confirmed) } else { a.holdings.note(h, h.Whole, spans, confirmed) }")},
+	{"TestAnAgentMendsWhatOnlyItHas/after_a_ruler's_write", inAgent("copy.go", "a.holdings.addEntry(h, receipt.Position, spans, confirmed)",
+		"if receipt.Previous == h.Whole { a.holdings.addEntry(h, receipt.Position, spans, confirmed) } else { a.holdings.addEntry(h, h.Whole, spans, confirmed) }")},
 	// What was mended has no entry in the journal.
-	{"TestAnAgentMendsWhatOnlyItHas/twice", inAgent("mend.go", "tallies[receipt.Source].spans(), confirmed)", "tallies[receipt.Source].spans()[:0], confirmed)")},
+	{"TestAnAgentMendsWhatOnlyItHas/twice", inAgent("resend.go", "stats[receipt.Source].spans(), confirmed)", "stats[receipt.Source].spans()[:0], confirmed)")},
 
 	// An engine keeps only its cursors.
-	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inEngine("lane.go", "l.keep(reflects...)", "")},
+	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inEngine("lane.go", "l.trackPositions(reflects...)", "")},
 	// An aggregator forgets where a stand-in has read.
-	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.reflect(view.Position)", "")},
+	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.addUnconfirmed(view.Position)", "")},
 	// An agent's position is compared with the cut by number.
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("share.go",
 		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
@@ -69,7 +69,7 @@ var designBugs = []bug{
 	{"TestEitherControllerCanBeLost", inController("leader.go", ", silent >= takeoverAfter:", ", silent < 0:")},
 
 	// A source that has another writer is left to a stand-in.
-	{"TestARulerThatWritesEveryHostCostsNoStandIn", inAgent("provide.go", "		case behind:\n", `		case behind:
+	{"TestARulerThatWritesEveryHostCostsNoStandIn", inAgent("available.go", "		case behind:\n", `		case behind:
 			g.declined = append(g.declined, asked.Source)
 			continue
 		case false:

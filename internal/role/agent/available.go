@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// ownWritePatience is how long a request waits for receipts that are on their way, before it asks the store.
-	ownWritePatience = time.Second / 2
-	// A request waits up to promptPatience for a fetch of at most promptLength of sample times, in promptReads reads.
-	// Anything more is refilled in the background.
-	promptPatience = 2 * time.Second
-	promptLength   = minSlice
-	promptReads    = 4
+	// ownWriteWait is how long a request waits for receipts that are on their way, before it asks the store.
+	ownWriteWait = time.Second / 2
+	// A request waits up to inlineFetchTimeout for a fetch of at most inlineFetchLength of sample times, in inlineFetchReads reads.
+	// Anything more is backfilled in the background.
+	inlineFetchTimeout = 2 * time.Second
+	inlineFetchLength  = minSlice
+	inlineFetchReads   = 4
 )
 
 // need is the samples that one answer depends on. No metrics stand for all.
@@ -30,15 +30,15 @@ type need struct {
 	metrics []string
 }
 
-// ask is what a request wants of the copy.
-type ask struct {
+// requirement is what a request wants of the copy.
+type requirement struct {
 	cut     objectlog.Position
 	sources []pull.Needed
 	needs   []need
 }
 
-// grant is what the copy had for an ask at one moment.
-type grant struct {
+// availability is what the copy had for a requirement at one moment.
+type availability struct {
 	era uint64
 	// copies has one entry for each source that is not declined.
 	copies   []storeapi.Copy
@@ -47,7 +47,7 @@ type grant struct {
 	met []bool
 }
 
-// shortfall is what the copy lacks for an ask, by log.
+// shortfall is what the copy lacks for a requirement, by log.
 type shortfall struct {
 	// behind are the sources that lack records up to the cut.
 	behind map[int][]plan.Source
@@ -57,27 +57,27 @@ type shortfall struct {
 }
 
 var (
-	errMending   = wire.Errorf(wire.NotReady, "the agent is checking its samples against the raw store, or sending back what that has lost")
-	errBehind    = wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
-	errRefilling = wire.Errorf(wire.NotReady, "the agent lacks samples that this depends on, and leaves it to the raw store for now")
+	errResending   = wire.Errorf(wire.NotReady, "the agent is checking its samples against the raw store, or sending back what that has lost")
+	errBehind      = wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
+	errBackfilling = wire.Errorf(wire.NotReady, "the agent lacks samples that this depends on, and leaves it to the raw store for now")
 )
 
-// provide brings the copy up to an ask, as far as that is quick, and starts a refill of the rest.
-func (a *Agent) provide(ctx context.Context, q ask) (grant, error) {
-	g, short, err := a.survey(q)
+// ensureAvailable brings the copy up to a requirement, as far as that is quick, and starts a backfill of the rest.
+func (a *Agent) ensureAvailable(ctx context.Context, q requirement) (availability, error) {
+	g, short, err := a.checkAvailable(q)
 	if err != nil || len(short.behind)+len(short.lacking) == 0 {
 		return g, err
 	}
 	if len(short.behind) > 0 {
-		a.appends.await(ctx, ownWritePatience)
+		a.pendingWrites.await(ctx, ownWriteWait)
 	}
-	ctx, cancel := context.WithTimeout(ctx, promptPatience)
+	ctx, cancel := context.WithTimeout(ctx, inlineFetchTimeout)
 	defer cancel()
-	err = a.fetchPromptly(ctx, q)
+	err = a.fetchInline(ctx, q)
 	if errors.Is(err, errDeclined) { // That has cut short a read of other sources too.
-		err = a.fetchPromptly(ctx, q)
+		err = a.fetchInline(ctx, q)
 	}
-	g, short, surveyErr := a.survey(q)
+	g, short, surveyErr := a.checkAvailable(q)
 	switch {
 	case surveyErr != nil:
 		return g, surveyErr
@@ -88,19 +88,19 @@ func (a *Agent) provide(ctx context.Context, q ask) (grant, error) {
 	defer a.mu.Unlock()
 	for _, sources := range short.lacking {
 		for _, source := range sources {
-			a.want(a.holdings.Sources[source], short.times)
+			a.requestBackfill(a.holdings.Sources[source], short.times)
 		}
 	}
 	return g, nil
 }
 
-func (a *Agent) fetchPromptly(ctx context.Context, q ask) error {
+func (a *Agent) fetchInline(ctx context.Context, q requirement) error {
 	err := a.fetching.Enter(ctx)
 	if err != nil {
 		return err
 	}
 	defer a.fetching.Leave()
-	_, short, err := a.survey(q)
+	_, short, err := a.checkAvailable(q)
 	for log, sources := range short.behind {
 		for some := range slices.Chunk(sources, storeapi.MaxListed) {
 			err = errors.Join(err, a.catchUp(ctx, log, some, q.cut))
@@ -109,9 +109,9 @@ func (a *Agent) fetchPromptly(ctx context.Context, q ask) error {
 	if err != nil {
 		return err
 	}
-	_, short, err = a.survey(q)
-	reads := joinTo(short.times, promptReads)
-	if reads.Length() > promptLength {
+	_, short, err = a.checkAvailable(q)
+	reads := joinTo(short.times, inlineFetchReads)
+	if reads.Length() > inlineFetchLength {
 		return err
 	}
 	for log, sources := range short.lacking {
@@ -132,11 +132,11 @@ func joinTo(spans pane.Spans, most int) pane.Spans {
 	return coarsen(spans, most)
 }
 
-// survey compares the holdings with an ask. It has the history that they lack refilled.
-func (a *Agent) survey(q ask) (grant, shortfall, error) {
+// checkAvailable compares the holdings with a requirement. It has the history that they lack backfilled.
+func (a *Agent) checkAvailable(q requirement) (availability, shortfall, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	g := grant{era: a.holdings.era, met: make([]bool, len(q.needs))}
+	g := availability{era: a.holdings.era, met: make([]bool, len(q.needs))}
 	short := shortfall{behind: map[int][]plan.Source{}, lacking: map[int][]plan.Source{}}
 	var needed pane.Spans
 	for i, n := range q.needs {
@@ -146,13 +146,13 @@ func (a *Agent) survey(q ask) (grant, shortfall, error) {
 		}
 	}
 	for _, asked := range q.sources {
-		held := a.holdings.hold(asked.Source)
+		held := a.holdings.getOrCreate(asked.Source)
 		if held == nil {
 			g.declined = append(g.declined, asked.Source)
 			continue
 		}
-		if !held.isSound() {
-			return grant{}, shortfall{}, errMending
+		if !held.isConsistent() {
+			return availability{}, shortfall{}, errResending
 		}
 		// This only guesses. The aggregator has the log's owner judge a copy whose positions are not the ones asked for.
 		behind := held.Whole.Seq < asked.Newest.Seq || held.Whole.IsZero() && q.cut.IsZero()
@@ -164,9 +164,9 @@ func (a *Agent) survey(q ask) (grant, shortfall, error) {
 		case behind:
 			short.behind[held.log] = append(short.behind[held.log], asked.Source)
 			continue
-		case lacks.Length() > promptLength || len(lacks.Intersect(held.wanted)) > 0:
+		case lacks.Length() > inlineFetchLength || len(lacks.Intersect(held.wanted)) > 0:
 			// Later times go first, since the newest panes need them.
-			a.want(held, pane.Spans{{From: lacks[0].From, To: endOfTime}})
+			a.requestBackfill(held, pane.Spans{{From: lacks[0].From, To: endOfTime}})
 		case len(lacks) > 0:
 			short.lacking[held.log] = append(short.lacking[held.log], asked.Source)
 			short.times = short.times.Union(lacks)
@@ -180,19 +180,19 @@ func (a *Agent) survey(q ask) (grant, shortfall, error) {
 	return g, short, nil
 }
 
-// want has some times of a holding refilled. The caller holds mu.
-func (a *Agent) want(held *holding, times pane.Spans) {
+// requestBackfill has some times of a holding backfilled. The caller holds mu.
+func (a *Agent) requestBackfill(held *holding, times pane.Spans) {
 	if held != nil {
 		held.wanted = held.wanted.Union(times).Subtract(held.Have)
-		a.refiller.Send()
+		a.backfiller.Send()
 	}
 }
 
-// vouch completes a grant once the copy has been read, or fails if the read cannot be trusted.
+// validateRead completes an availability once the copy has been read, or fails if the read cannot be trusted.
 //
 // Each copy's Whole is from before the read, and its Newest from after. So the read had every record up to the
 // first and none past the second, whatever was written meanwhile.
-func (a *Agent) vouch(q ask, g grant) ([]storeapi.Copy, error) {
+func (a *Agent) validateRead(q requirement, g availability) ([]storeapi.Copy, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.holdings.era != g.era {
@@ -205,8 +205,8 @@ func (a *Agent) vouch(q ask, g grant) ([]storeapi.Copy, error) {
 	}
 	for i, c := range g.copies {
 		held := a.holdings.Sources[c.Source]
-		if held == nil || !held.isSound() {
-			return nil, errMending
+		if held == nil || !held.isConsistent() {
+			return nil, errResending
 		}
 		g.copies[i].Newest = held.Journal.newest()
 	}

@@ -19,15 +19,15 @@ import (
 )
 
 const (
-	// A log's status is read again once it is statusLife old, and a read of it may take peekTimeout.
-	statusLife  = 200 * time.Millisecond
-	peekTimeout = 5 * time.Second
+	// A log's status is read again once it is statusLife old, and a read of it may take statusTimeout.
+	statusLife    = 200 * time.Millisecond
+	statusTimeout = 5 * time.Second
 	// The pause after a failure to take a log doubles from the first to the longest. Each attempt leaves a claim for good.
 	firstRetake, longestRetake = 500 * time.Millisecond, 30 * time.Second
 )
 
-// keeperEnv is what a keeper needs of its node.
-type keeperEnv struct {
+// logManagerEnv is what a manager needs of its node.
+type logManagerEnv struct {
 	self objectlog.Owner
 	// alone is set for a folder, whose lock shows that no other owner is alive.
 	alone bool
@@ -39,20 +39,20 @@ type keeperEnv struct {
 	logger    *slog.Logger
 }
 
-// keeper decides which logs of a store this node owns. It lasts until the node stops or the store is restored.
+// logManager decides which logs of a store this node owns. It lasts until the node stops or the store is restored.
 //
 // Nothing here bears on safety. Whatever it decides, the fence of package objectlog lets one owner answer at a time.
 // takeover.go has the rules for deposing an owner, and balance.go those for handing logs over.
-type keeper struct {
-	keeperEnv
+type logManager struct {
+	logManagerEnv
 	store  *objectlog.Store
 	layout storeapi.Layout
 
-	// ctx ends with the keeper, and its cause says why.
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	workers sync.WaitGroup
-	peeks   singleflight.Group
+	// ctx ends with the manager, and its cause says why.
+	ctx         context.Context
+	end         context.CancelCauseFunc
+	workers     sync.WaitGroup
+	statusReads singleflight.Group
 	// sharing is held while a log is given to a node that asked for one.
 	sharing await.Gate
 
@@ -62,10 +62,10 @@ type keeper struct {
 	leaving bool
 }
 
-// slot is what the keeper knows of one log. keeper.mu guards it.
+// slot is what the manager knows of one log. logManager.mu guards it.
 type slot struct {
-	// tenure is set while this node takes or owns the log.
-	tenure *tenure
+	// ownership is set while this node takes or owns the log.
+	ownership *ownership
 	// status is what a read that began at statusAt found.
 	status   objectlog.Status
 	statusAt time.Time
@@ -74,7 +74,7 @@ type slot struct {
 	watched bool
 	// silentFor is how much of that silence has counted so far.
 	silentFor time.Duration
-	// deposed is set if the last tenure ended because another process took the log.
+	// deposed is set if the last ownership ended because another process took the log.
 	deposed bool
 	// failure is why the last attempt to take the log failed. The next waits until retakeAt.
 	failure     error
@@ -82,14 +82,14 @@ type slot struct {
 	retakePause time.Duration
 }
 
-func newKeeper(env keeperEnv, store *objectlog.Store) *keeper {
+func newLogManager(env logManagerEnv, store *objectlog.Store) *logManager {
 	settings := store.Settings()
-	k := &keeper{
-		keeperEnv: env,
-		store:     store,
-		layout:    storeapi.Layout{Store: store.ID(), Logs: settings.Logs, SourceLabels: settings.SourceLabels},
-		sharing:   await.NewGate(1),
-		slots:     map[int]*slot{},
+	k := &logManager{
+		logManagerEnv: env,
+		store:         store,
+		layout:        storeapi.Layout{Store: store.ID(), Logs: settings.Logs, SourceLabels: settings.SourceLabels},
+		sharing:       await.NewGate(1),
+		slots:         map[int]*slot{},
 	}
 	for _, log := range k.layout.AllLogs() {
 		k.slots[log] = new(slot)
@@ -98,8 +98,8 @@ func newKeeper(env keeperEnv, store *objectlog.Store) *keeper {
 	return k
 }
 
-// close stops every log as a crash would, and waits for the keeper's workers.
-func (k *keeper) close() {
+// close stops every log as a crash would, and waits for the manager's workers.
+func (k *logManager) close() {
 	k.mu.Lock()
 	k.leaving = true
 	k.mu.Unlock()
@@ -108,15 +108,15 @@ func (k *keeper) close() {
 }
 
 // owned returns a log if this node owns it or may take it at once, and waits for its replay. Otherwise it fails with storeapi.NotOwner.
-func (k *keeper) owned(ctx context.Context, log int) (*ownedLog, error) {
-	t := k.tenureOf(log)
+func (k *logManager) owned(ctx context.Context, log int) (*ownedLog, error) {
+	t := k.ownershipOf(log)
 	if t == nil {
-		k.forgetStatus(log) // The caller may know of a handover to this node that is only moments old.
+		k.invalidateStatus(log) // The caller may know of a handover to this node that is only moments old.
 		_, err := k.locate(ctx, log)
 		if err != nil {
 			return nil, err
 		}
-		t = k.tenureOf(log)
+		t = k.ownershipOf(log)
 	}
 	if t == nil {
 		return nil, wire.Errorf(storeapi.NotOwner, "%s does not own it", k.self.ID)
@@ -124,16 +124,16 @@ func (k *keeper) owned(ctx context.Context, log int) (*ownedLog, error) {
 	return t.await(ctx)
 }
 
-func (k *keeper) tenureOf(log int) *tenure {
+func (k *logManager) ownershipOf(log int) *ownership {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.slots[log].tenure
+	return k.slots[log].ownership
 }
 
 // locate returns the node that a caller should ask for a log. It takes the log if that is free, and otherwise has its owner watched.
 //
 // It always goes by the bucket. An owner that is cut off from the bucket must not keep drawing callers to itself.
-func (k *keeper) locate(ctx context.Context, log int) (objectlog.Owner, error) {
+func (k *logManager) locate(ctx context.Context, log int) (objectlog.Owner, error) {
 	status, err := k.recentStatus(ctx, log)
 	if err != nil {
 		return objectlog.Owner{}, wire.Errorf(wire.NotReady, "%s cannot read the bucket: %v", k.self.ID, err)
@@ -152,14 +152,14 @@ func (k *keeper) locate(ctx context.Context, log int) (objectlog.Owner, error) {
 	if s.silentFor > referAfter && !k.hasRoomFor(log, status) {
 		return objectlog.Owner{}, k.errNoRoom() // Only a node that is asked takes a log, so the caller must go on to another.
 	}
-	if holderOf(status) == (objectlog.Owner{}) {
+	if ownerOf(status) == (objectlog.Owner{}) {
 		return objectlog.Owner{}, wire.Errorf(wire.NotReady, "its owner is unknown, and %s is waiting to take it", k.self.ID)
 	}
-	return holderOf(status), nil
+	return ownerOf(status), nil
 }
 
-// holderOf returns the node that has a log or is about to, if there is one.
-func holderOf(status objectlog.Status) objectlog.Owner {
+// ownerOf returns the node that has a log or is about to, if there is one.
+func ownerOf(status objectlog.Status) objectlog.Owner {
 	if status.Released {
 		return status.Successor
 	}
@@ -170,7 +170,7 @@ func holderOf(status objectlog.Status) objectlog.Owner {
 //
 // A claim with this node's id and address is from an earlier run, since this one now has that address. If such a claim
 // has deposed this very run, it is a clone's, and counts as another node's.
-func (k *keeper) isFree(s *slot, status objectlog.Status) bool {
+func (k *logManager) isFree(s *slot, status objectlog.Status) bool {
 	if status.Released && (status.Successor == k.self || status.Successor == objectlog.Owner{}) {
 		return true
 	}
@@ -178,10 +178,10 @@ func (k *keeper) isFree(s *slot, status objectlog.Status) bool {
 }
 
 // takeIfAble begins to take a log, unless that has begun, or says why it cannot. The caller holds k.mu.
-func (k *keeper) takeIfAble(log int, status objectlog.Status) error {
+func (k *logManager) takeIfAble(log int, status objectlog.Status) error {
 	s := k.slots[log]
 	switch {
-	case s.tenure != nil:
+	case s.ownership != nil:
 		return nil
 	case k.leaving:
 		return wire.Errorf(wire.NotReady, "%s is stopping", k.self.ID)
@@ -190,24 +190,24 @@ func (k *keeper) takeIfAble(log int, status objectlog.Status) error {
 	case !k.hasRoomFor(log, status):
 		return k.errNoRoom()
 	}
-	t := &tenure{taken: make(chan struct{})}
-	s.tenure, s.deposed = t, false
-	k.workers.Go(func() { k.hold(log, status, t) })
+	t := &ownership{taken: make(chan struct{})}
+	s.ownership, s.deposed = t, false
+	k.workers.Go(func() { k.runOwnership(log, status, t) })
 	return nil
 }
 
-func (k *keeper) errNoRoom() error {
+func (k *logManager) errNoRoom() error {
 	return wire.Errorf(wire.NotReady, "%s has no room for it yet; if that lasts, add a raw node or raise --max-memory", k.self.ID)
 }
 
-// hold runs a tenure from its claim to its end.
-func (k *keeper) hold(log int, from objectlog.Status, t *tenure) {
+// runOwnership runs an ownership from its claim to its end.
+func (k *logManager) runOwnership(log int, from objectlog.Status, t *ownership) {
 	began := time.Now()
 	owned, err := k.open(k.ctx, k.store, objectlog.Claim{Log: log, After: from.Epoch, Owner: k.self})
 	if err != nil {
 		t.err = wire.Errorf(wire.NotReady, "%s could not take it: %v", k.self.ID, err)
 		k.noteFailure(log, t.err, err)
-		k.endTenure(log, err)
+		k.endOwnership(log, err)
 		close(t.taken)
 		return
 	}
@@ -222,10 +222,10 @@ func (k *keeper) hold(log int, from objectlog.Status, t *tenure) {
 	owned.close()
 	cause := owned.objects.Err()
 	k.logger.Info("No longer owns a log", "log", log, "cause", cause)
-	k.endTenure(log, cause)
+	k.endOwnership(log, cause)
 }
 
-func (k *keeper) noteTaken(log int, from objectlog.Status, took time.Duration) {
+func (k *logManager) noteTaken(log int, from objectlog.Status, took time.Duration) {
 	how := "released"
 	if !from.Released {
 		how = "deposed"
@@ -240,7 +240,7 @@ func (k *keeper) noteTaken(log int, from objectlog.Status, took time.Duration) {
 }
 
 // noteFailure holds the next attempt back, unless this one only lost a race.
-func (k *keeper) noteFailure(log int, reported, cause error) {
+func (k *logManager) noteFailure(log int, reported, cause error) {
 	if errors.Is(cause, objectlog.ErrDeposed) || k.ctx.Err() != nil {
 		return
 	}
@@ -252,29 +252,29 @@ func (k *keeper) noteFailure(log int, reported, cause error) {
 	s.failure, s.retakeAt = reported, time.Now().Add(s.retakePause)
 }
 
-func (k *keeper) endTenure(log int, cause error) {
+func (k *logManager) endOwnership(log int, cause error) {
 	k.endIfRestored(cause)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := k.slots[log]
-	s.tenure, s.statusAt = nil, time.Time{}
+	s.ownership, s.statusAt = nil, time.Time{}
 	s.deposed = errors.Is(cause, objectlog.ErrDeposed)
 }
 
-func (k *keeper) endIfRestored(err error) {
+func (k *logManager) endIfRestored(err error) {
 	if errors.Is(err, objectlog.ErrStoreChanged) {
 		k.end(objectlog.ErrStoreChanged)
 	}
 }
 
-func (k *keeper) forgetStatus(log int) {
+func (k *logManager) invalidateStatus(log int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.slots[log].statusAt = time.Time{}
 }
 
 // recentStatus shares reads of a log's status, since thousands of agents may ask for one log at once.
-func (k *keeper) recentStatus(ctx context.Context, log int) (objectlog.Status, error) {
+func (k *logManager) recentStatus(ctx context.Context, log int) (objectlog.Status, error) {
 	k.mu.Lock()
 	status, readAt := k.slots[log].status, k.slots[log].statusAt
 	k.mu.Unlock()
@@ -282,17 +282,17 @@ func (k *keeper) recentStatus(ctx context.Context, log int) (objectlog.Status, e
 		return status, nil
 	}
 	select {
-	case result := <-k.peeks.DoChan(strconv.Itoa(log), func() (any, error) { return k.peek(log) }):
+	case result := <-k.statusReads.DoChan(strconv.Itoa(log), func() (any, error) { return k.readStatus(log) }):
 		return result.Val.(objectlog.Status), result.Err
 	case <-ctx.Done():
 		return objectlog.Status{}, ctx.Err()
 	}
 }
 
-// peek reads a log's status from the bucket.
-func (k *keeper) peek(log int) (status objectlog.Status, _ error) {
+// readStatus reads a log's status from the bucket.
+func (k *logManager) readStatus(log int) (status objectlog.Status, _ error) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(k.ctx, peekTimeout)
+	ctx, cancel := context.WithTimeout(k.ctx, statusTimeout)
 	defer cancel()
 	var reads errgroup.Group
 	reads.Go(func() (err error) {
@@ -311,7 +311,7 @@ func (k *keeper) peek(log int) (status objectlog.Status, _ error) {
 	if began.After(s.statusAt) {
 		s.status, s.statusAt = status, began
 	}
-	owned := s.tenure.serving()
+	owned := s.ownership.serving()
 	k.mu.Unlock()
 	if owned != nil && owned.objects.Epoch() != status.Epoch {
 		// An owner that nobody calls never looks at its fence, and would keep the memory of a log that it has lost.
@@ -321,12 +321,12 @@ func (k *keeper) peek(log int) (status objectlog.Status, _ error) {
 }
 
 // serving returns the logs that this node serves now.
-func (k *keeper) serving() map[int]*ownedLog {
+func (k *logManager) serving() map[int]*ownedLog {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	logs := map[int]*ownedLog{}
 	for log, s := range k.slots {
-		owned := s.tenure.serving()
+		owned := s.ownership.serving()
 		if owned != nil {
 			logs[log] = owned
 		}

@@ -19,8 +19,8 @@ func countSamples(all []series.Series) (n int) {
 	return n
 }
 
-// without returns series less some refused samples. Each keeps its index, and those given do not change.
-func without(all []series.Series, refusals []series.Refusal) []series.Series {
+// withoutRefused returns series less some refused samples. Each keeps its index, and those given do not change.
+func withoutRefused(all []series.Series, refusals []series.Refusal) []series.Series {
 	if len(refusals) == 0 {
 		return all
 	}
@@ -36,14 +36,14 @@ func without(all []series.Series, refusals []series.Refusal) []series.Series {
 	return rest
 }
 
-// tally is the number and the times of some samples of one source. The zero value has none.
-type tally struct {
+// sampleStats is the number and the times of some samples of one source. The zero value has none.
+type sampleStats struct {
 	samples int
 	// times may overlap, and come in any order.
 	times []pane.Span
 }
 
-func (t *tally) add(samples []series.Sample) {
+func (t *sampleStats) add(samples []series.Sample) {
 	t.samples += len(samples)
 	for _, s := range samples {
 		last := len(t.times) - 1
@@ -59,35 +59,35 @@ func (t *tally) add(samples []series.Sample) {
 }
 
 // spans covers the times.
-func (t tally) spans() pane.Spans { return coarsen(pane.Set(t.times...), maxSpans) }
+func (t sampleStats) spans() pane.Spans { return coarsen(pane.Set(t.times...), maxSpans) }
 
-// tallyBySource returns the source of each series, and the tally of each source.
-func tallyBySource(sourceLabels plan.SourceLabels, all []series.Series) ([]plan.Source, map[plan.Source]tally) {
+// statsBySource returns the source of each series, and the stats of each source.
+func statsBySource(sourceLabels plan.SourceLabels, all []series.Series) ([]plan.Source, map[plan.Source]sampleStats) {
 	sources := make([]plan.Source, len(all))
-	return sources, tallyEach(sourceLabels, all, func(i int, source plan.Source) { sources[i] = source })
+	return sources, collectStats(sourceLabels, all, func(i int, source plan.Source) { sources[i] = source })
 }
 
-// tallyEach is tallyBySource for a caller that needs no list.
-func tallyEach(sourceLabels plan.SourceLabels, all []series.Series, visit func(int, plan.Source)) map[plan.Source]tally {
-	tallies := map[plan.Source]tally{}
+// collectStats is statsBySource for a caller that needs no list.
+func collectStats(sourceLabels plan.SourceLabels, all []series.Series, visit func(int, plan.Source)) map[plan.Source]sampleStats {
+	stats := map[plan.Source]sampleStats{}
 	// Series of one source mostly come together, so the current one stays out of the map, and its name is made once.
 	var source plan.Source
-	var current tally
+	var current sampleStats
 	for i, s := range all {
 		if i == 0 || !sameSource(sourceLabels, all[i-1].Labels, s.Labels) {
 			if i > 0 {
-				tallies[source] = current
+				stats[source] = current
 			}
 			source = sourceLabels.Of(s.Labels)
-			current = tallies[source]
+			current = stats[source]
 		}
 		visit(i, source)
 		current.add(s.Samples)
 	}
 	if len(all) > 0 {
-		tallies[source] = current
+		stats[source] = current
 	}
-	return tallies
+	return stats
 }
 
 func sameSource(sourceLabels plan.SourceLabels, a, b labels.Labels) bool {

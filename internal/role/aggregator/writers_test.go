@@ -73,7 +73,7 @@ func TestAnAgentThatDeclinesIsAskedForNoPanesUntilItAccepts(t *testing.T) {
 		require.Empty(w, w.late())
 
 		a.set(func() { a.declines = false })
-		time.Sleep(firstRest)
+		time.Sleep(minDeclineBackoff)
 		w.round()
 		require.Equal(w, []string{"a"}, w.evaluators())
 	})

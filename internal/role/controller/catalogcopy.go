@@ -27,8 +27,8 @@ const (
 
 var errNoStore = wire.Errorf(wire.NotReady, "the raw store, which holds the catalog, does not answer this controller; start it, or check --raw-url")
 
-// replica is a controller's copy of the catalog's log.
-type replica struct {
+// catalogCopy is a controller's copy of the catalog's log.
+type catalogCopy struct {
 	store *storeapi.Client
 
 	mu sync.Mutex
@@ -44,19 +44,19 @@ type replica struct {
 // unreadableError is a record that this release cannot apply. No call mends that.
 type unreadableError struct{ error }
 
-func newReplica(store *storeapi.Client) *replica {
-	return &replica{store: store, state: new(rules.State), changed: make(chan struct{})}
+func newCatalogCopy(store *storeapi.Client) *catalogCopy {
+	return &catalogCopy{store: store, state: new(rules.State), changed: make(chan struct{})}
 }
 
 // current returns the copy as it is, which may be behind the log.
-func (r *replica) current() *rules.State {
+func (r *catalogCopy) current() *rules.State {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.state
 }
 
-// trouble says why the copy may be more than a moment behind the log.
-func (r *replica) trouble() error {
+// checkFresh says why the copy may be more than a moment behind the log.
+func (r *catalogCopy) checkFresh() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
@@ -74,7 +74,7 @@ func storeError(err error) error {
 }
 
 // await returns once the copy meets a condition, or the context ends.
-func (r *replica) await(ctx context.Context, met func(*rules.State) bool) {
+func (r *catalogCopy) await(ctx context.Context, met func(*rules.State) bool) {
 	for {
 		r.mu.Lock()
 		state, changed := r.state, r.changed
@@ -91,11 +91,11 @@ func (r *replica) await(ctx context.Context, met func(*rules.State) bool) {
 }
 
 // follow keeps the copy up to date until the context ends. It fails only on a record that this release cannot read.
-func (r *replica) follow(ctx context.Context, log *slog.Logger) error {
+func (r *catalogCopy) follow(ctx context.Context, log *slog.Logger) error {
 	answers := true
 	for ctx.Err() == nil {
 		wait, timeout := followWait, freshFor
-		if r.trouble() != nil {
+		if r.checkFresh() != nil {
 			wait = 0
 		}
 		if r.current().Position().IsZero() {
@@ -117,7 +117,7 @@ func (r *replica) follow(ctx context.Context, log *slog.Logger) error {
 }
 
 // read returns a copy with every record that was committed before the call.
-func (r *replica) read(ctx context.Context) (*rules.State, error) {
+func (r *catalogCopy) read(ctx context.Context) (*rules.State, error) {
 	err := r.fetch(ctx, 0, storeTimeout)
 	if err != nil {
 		return nil, storeError(err)
@@ -127,7 +127,7 @@ func (r *replica) read(ctx context.Context) (*rules.State, error) {
 
 // fetch applies the records that follow the copy. If there are none, the store first waits for one.
 // A log that lacks the copy's position has written a gap for it, and the copy is then built afresh.
-func (r *replica) fetch(ctx context.Context, wait, timeout time.Duration) error {
+func (r *catalogCopy) fetch(ctx context.Context, wait, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
@@ -155,7 +155,7 @@ func (r *replica) fetch(ctx context.Context, wait, timeout time.Duration) error 
 }
 
 // advance replaces the copy, unless another call has done so first. It reports whether the copy is now at next's position.
-func (r *replica) advance(old, next *rules.State) bool {
+func (r *catalogCopy) advance(old, next *rules.State) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state == old && next != old {

@@ -22,28 +22,28 @@ import (
 // watchInterval is how often each log is shown its newest position, even if nothing is written to it.
 const watchInterval = storeapi.CheckInterval
 
-// watch finds out what one log has lost, and sends that again.
-func (a *Agent) watch(ctx context.Context, log int) {
+// watchLog finds out what one log has lost, and sends that again.
+func (a *Agent) watchLog(ctx context.Context, log int) {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		err := a.check(ctx, log)
+		err := a.checkLog(ctx, log)
 		a.setLogFailure(log, err)
 		busy := false
 		if err == nil {
-			busy, err = a.mend(ctx, log)
+			busy, err = a.resendOwed(ctx, log)
 		}
 		switch {
 		case err != nil && ctx.Err() == nil:
 			complaints.Do(func() { a.opts.Log.Warn("could not check or mend a log of the raw store", "log", log, "err", err) })
-			await.Sleep(ctx, troublePause)
+			await.Sleep(ctx, retryPause)
 		case !busy:
-			a.rest(ctx, log)
+			a.waitForNextCheck(ctx, log)
 		}
 	}
 }
 
-// rest returns when a log is next to be checked. One that has given the agent no position needs no calls.
-func (a *Agent) rest(ctx context.Context, log int) {
+// waitForNextCheck returns when a log is next to be checked. One that has given the agent no position needs no calls.
+func (a *Agent) waitForNextCheck(ctx context.Context, log int) {
 	minute := time.NewTicker(watchInterval)
 	defer minute.Stop()
 	for holds := false; !holds; {
@@ -74,21 +74,21 @@ func (a *Agent) setLogFailure(log int, err error) {
 	}
 }
 
-// check shows a log its newest position, and asks about the journals that are in doubt, until none is.
-func (a *Agent) check(ctx context.Context, log int) error {
+// checkLog shows a log its newest position, and asks about the journals that have unconfirmed entries, until none has.
+func (a *Agent) checkLog(ctx context.Context, log int) error {
 	for {
-		settled, err := a.checkOnce(ctx, log)
+		settled, err := a.checkLogOnce(ctx, log)
 		if settled || err != nil {
 			return err
 		}
 	}
 }
 
-func (a *Agent) checkOnce(ctx context.Context, log int) (settled bool, _ error) {
-	inDoubt := func(h *holding) bool { return h.Journal.inDoubt() }
+func (a *Agent) checkLogOnce(ctx context.Context, log int) (settled bool, _ error) {
+	inDoubt := func(h *holding) bool { return h.Journal.hasUnconfirmed() }
 	a.mu.Lock()
 	shown := a.holdings.newest[log]
-	sources := a.holdings.inLog(log, inDoubt)
+	sources := a.holdings.sourcesInLog(log, inDoubt)
 	asked := map[objectlog.Position]bool{}
 	for _, source := range sources {
 		for _, position := range a.holdings.Sources[source].positions() {
@@ -102,7 +102,7 @@ func (a *Agent) checkOnce(ctx context.Context, log int) (settled bool, _ error) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if isLost(err) {
-		a.holdings.doubt(log)
+		a.holdings.markUnconfirmed(log)
 		return false, nil
 	}
 	if err != nil {
@@ -117,8 +117,8 @@ func (a *Agent) checkOnce(ctx context.Context, log int) (settled bool, _ error) 
 			a.holdings.era++
 		}
 	}
-	a.holdings.oweRepairs(log, last.Repairs)
-	return len(a.holdings.inLog(log, inDoubt)) == 0, nil
+	a.holdings.oweRepairedBlocks(log, last.Repairs)
+	return len(a.holdings.sourcesInLog(log, inDoubt)) == 0, nil
 }
 
 // confirm asks whether a log contains some positions. The last reply's head stands for all that it does, and for shown.
@@ -151,8 +151,8 @@ func isLost(err error) bool {
 	return wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten)
 }
 
-// mend appends again the newest hour of what is owed to a log. It reports whether anything was.
-func (a *Agent) mend(ctx context.Context, log int) (bool, error) {
+// resendOwed appends again the newest hour of what is owed to a log. It reports whether anything was.
+func (a *Agent) resendOwed(ctx context.Context, log int) (bool, error) {
 	a.mu.Lock()
 	owed := a.holdings.newestOwed(log, a.now())
 	a.mu.Unlock()
@@ -163,7 +163,7 @@ func (a *Agent) mend(ctx context.Context, log int) (bool, error) {
 	for _, spans := range owed {
 		all = pane.Set(all.Union(spans).Hull())
 	}
-	out := portions{take: func(batch []series.Series) error { return a.resend(ctx, batch) }}
+	out := seriesBatcher{take: func(batch []series.Series) error { return a.resendBatch(ctx, batch) }}
 	err := a.local.use(func(store Samples) error {
 		return eachSeries(ctx, store, all.Hull(), func(s storage.Series) error {
 			spans := owed[a.layout.SourceLabels.Of(s.Labels())]
@@ -194,7 +194,7 @@ func (a *Agent) mend(ctx context.Context, log int) (bool, error) {
 
 // newestOwed returns what each source of a log owes of the newest hour in which any does.
 func (h *holdings) newestOwed(log int, now int64) map[plan.Source]pane.Spans {
-	sources := h.inLog(log, func(held *holding) bool { return len(held.Owed) > 0 })
+	sources := h.sourcesInLog(log, func(held *holding) bool { return len(held.Owed) > 0 })
 	end := int64(-endOfTime)
 	for _, source := range sources {
 		end = max(end, h.Sources[source].Owed.Hull().To)
@@ -210,23 +210,23 @@ func (h *holdings) newestOwed(log int, now int64) map[plan.Source]pane.Spans {
 	return owed
 }
 
-// resend appends samples of the copy again. They need no place in the write-ahead log: after a crash they are owed again.
-func (a *Agent) resend(ctx context.Context, batch []series.Series) error {
+// resendBatch appends samples of the copy again. They need no place in the write-ahead log: after a crash they are owed again.
+func (a *Agent) resendBatch(ctx context.Context, batch []series.Series) error {
 	reply, err := a.append(ctx, batch, true)
 	if err != nil {
 		return err
 	}
 	a.metrics.resent.Add(float64(countSamples(batch)))
-	sources, tallies := tallyBySource(a.layout.SourceLabels, batch)
+	sources, stats := statsBySource(a.layout.SourceLabels, batch)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, receipt := range reply.Receipts {
-		confirmed := a.confirms(reply, receipt)
+		confirmed := a.confirmReceipt(reply, receipt)
 		held := a.holdings.Sources[receipt.Source]
 		if held != nil {
-			a.holdings.note(held, receipt.Position, tallies[receipt.Source].spans(), confirmed)
-			held.follow(receipt)
+			a.holdings.addEntry(held, receipt.Position, stats[receipt.Source].spans(), confirmed)
+			held.applyReceipt(receipt)
 		}
 	}
 	for _, refusal := range reply.Refusals {
@@ -237,7 +237,7 @@ func (a *Agent) resend(ctx context.Context, batch []series.Series) error {
 		a.metrics.refused.Add(float64(len(refusal.Times)))
 		times := pane.Spans{{From: slices.Min(refusal.Times), To: slices.Max(refusal.Times)}}
 		// A fetch replaces a value that lost a conflict. It cannot take back a sample, nor that of a replica its beat.
-		held.lose(times)
+		held.markIncomplete(times)
 		if refusal.Kind != series.KindConflict || replica.IsCopy(batch[refusal.Series].Labels) {
 			held.Surplus = coarsen(held.Surplus.Union(times), maxSpans)
 		}

@@ -25,7 +25,7 @@ func TestQuickInstallsLeaveAtMostTwoGenerations(t *testing.T) {
 		for _, number := range numbers {
 			state.Plans[number] = &plan.Plan{Generation: number}
 		}
-		c.adopt(t.Context(), state)
+		c.applyCatalog(t.Context(), state)
 		return slices.Sorted(maps.Keys(c.generations))
 	}
 	adopt(1, 2)
@@ -54,7 +54,7 @@ func TestAnotherPlanUnderAKnownNumberSharesNothing(t *testing.T) {
 		require.ErrorIs(t, err, errNotHeld)
 
 		a.completed = 0 // No lane pulls.
-		a.adopt(t.Context(), catalog.State{Catalog: r.state.Catalog, Plans: map[uint64]*plan.Plan{1: &other}})
+		a.applyCatalog(t.Context(), catalog.State{Catalog: r.state.Catalog, Plans: map[uint64]*plan.Plan{1: &other}})
 		_, err = a.holdings(oldID)
 		require.ErrorIs(t, err, errNotHeld)
 		held, err := a.holdings(otherID)

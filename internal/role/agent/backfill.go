@@ -15,25 +15,25 @@ import (
 )
 
 const (
-	// A refill reads slices that grow with their age, from minSlice to maxSlice: live panes need only the first.
+	// A backfill reads slices that grow with their age, from minSlice to maxSlice: live panes need only the first.
 	minSlice, maxSlice = 40 * 60_000, 4 * hour
-	// refillSources bounds the sources of one read.
-	refillSources = 100
+	// backfillSources bounds the sources of one read.
+	backfillSources = 100
 )
 
-// runRefills fetches the history that has been asked for, newest first.
-func (a *Agent) runRefills(ctx context.Context) {
+// runBackfills fetches the history that has been asked for, newest first.
+func (a *Agent) runBackfills(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for unsaved := false; ctx.Err() == nil; {
 		a.mu.Lock()
-		log, sources, slice := a.holdings.nextRefill(a.now())
+		log, sources, slice := a.holdings.nextBackfill(a.now())
 		a.mu.Unlock()
 		if len(sources) == 0 {
 			if unsaved {
 				a.checkpointer.Send()
 			}
 			unsaved = false
-			await.SleepUnless(ctx, watchInterval, a.refiller)
+			await.SleepUnless(ctx, watchInterval, a.backfiller)
 			continue
 		}
 		unsaved = true
@@ -42,14 +42,14 @@ func (a *Agent) runRefills(ctx context.Context) {
 			complaints.Do(func() {
 				a.opts.Log.Warn("could not fetch samples from the raw store; a stand-in answers meanwhile", "err", err)
 			})
-			a.postpone(sources)
-			await.Sleep(ctx, troublePause/4)
+			a.postponeBackfills(sources)
+			await.Sleep(ctx, retryPause/4)
 		}
 	}
 }
 
-// postpone gives up the refills of some sources until they are asked for again, so that they hold up no others.
-func (a *Agent) postpone(sources []plan.Source) {
+// postponeBackfills gives up the backfills of some sources until they are asked for again, so that they hold up no others.
+func (a *Agent) postponeBackfills(sources []plan.Source) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, source := range sources {
@@ -60,10 +60,10 @@ func (a *Agent) postpone(sources []plan.Source) {
 	}
 }
 
-// nextRefill returns the newest slice that any holding wants, and those of one log that want some of it.
-func (h *holdings) nextRefill(now int64) (log int, sources []plan.Source, slice pane.Span) {
+// nextBackfill returns the newest slice that any holding wants, and those of one log that want some of it.
+func (h *holdings) nextBackfill(now int64) (log int, sources []plan.Source, slice pane.Span) {
 	var first plan.Source
-	for _, source := range slices.Sorted(maps.Keys(h.refilling())) {
+	for _, source := range slices.Sorted(maps.Keys(h.pendingBackfills())) {
 		held := h.Sources[source]
 		wanted := coarsen(held.wanted, maxHaveSpans) // Each record may have left a hole of its own.
 		newest := wanted[len(wanted)-1]
@@ -76,21 +76,21 @@ func (h *holdings) nextRefill(now int64) (log int, sources []plan.Source, slice 
 	}
 	end := min(slice.To, now)
 	slice.From = max(slice.From, end-min(max(now-end, minSlice), maxSlice))
-	others := h.inLog(log, func(held *holding) bool {
-		return held != h.Sources[first] && held.isSound() && len(held.wanted.Intersect(pane.Spans{slice})) > 0
+	others := h.sourcesInLog(log, func(held *holding) bool {
+		return held != h.Sources[first] && held.isConsistent() && len(held.wanted.Intersect(pane.Spans{slice})) > 0
 	})
-	return log, append(others[:min(len(others), refillSources-1)], first), slice
+	return log, append(others[:min(len(others), backfillSources-1)], first), slice
 }
 
-// refilling brings what each holding wants up to date, and returns the sound ones that want anything.
-func (h *holdings) refilling() map[plan.Source]bool {
+// pendingBackfills brings what each holding wants up to date, and returns the consistent ones that want anything.
+func (h *holdings) pendingBackfills() map[plan.Source]bool {
 	refilling := map[plan.Source]bool{}
 	for source, held := range h.Sources {
 		if len(held.wanted) == 0 {
 			continue
 		}
 		held.wanted = held.wanted.Subtract(held.Have)
-		if len(held.wanted) > 0 && held.isSound() {
+		if len(held.wanted) > 0 && held.isConsistent() {
 			refilling[source] = true
 		}
 	}

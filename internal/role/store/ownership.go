@@ -14,7 +14,7 @@ type ownedLog struct {
 	objects *objectlog.Log
 	samples *samplelog.Log
 	catalog *catalogLog
-	// releasing is held during a release. That stops the log before the bucket says so, and a tenure that ended in
+	// releasing is held during a release. That stops the log before the bucket says so, and an ownership that ended in
 	// between would find its own claim, and take the log back.
 	releasing await.Gate
 	// neededAtFirst is the memory that the log needed at takenAt.
@@ -50,8 +50,8 @@ func (l *ownedLog) stats() samplelog.Stats {
 	return l.samples.Stats()
 }
 
-// tenure is one attempt to take a log, and the ownership that follows.
-type tenure struct {
+// ownership is one attempt to take a log, and the ownership that follows.
+type ownership struct {
 	// taken is closed once log or err is set.
 	taken chan struct{}
 	log   *ownedLog
@@ -59,7 +59,7 @@ type tenure struct {
 }
 
 // await returns the log once it has been replayed.
-func (t *tenure) await(ctx context.Context) (*ownedLog, error) {
+func (t *ownership) await(ctx context.Context) (*ownedLog, error) {
 	select {
 	case <-t.taken:
 		return t.log, t.err
@@ -68,15 +68,15 @@ func (t *tenure) await(ctx context.Context) (*ownedLog, error) {
 	}
 }
 
-// serving returns the log, or nil if it is being replayed or has stopped. A nil tenure has none.
-func (t *tenure) serving() *ownedLog {
+// serving returns the log, or nil if it is being replayed or has stopped. A nil ownership has none.
+func (t *ownership) serving() *ownedLog {
 	if t == nil || t.replaying() || t.log == nil || t.log.objects.Err() != nil {
 		return nil
 	}
 	return t.log
 }
 
-func (t *tenure) replaying() bool {
+func (t *ownership) replaying() bool {
 	select {
 	case <-t.taken:
 		return false

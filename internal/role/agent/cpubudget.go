@@ -15,18 +15,18 @@ const (
 	// An evaluation's own thread does about three quarters of its work. The rest is encoding the reply, and collecting garbage.
 	// A call costs something even if it only waits.
 	overheadShare, callOverhead = 0.35, 700 * time.Microsecond
-	// No evaluation starts once startBelow of the allowance is spent, so most that are under way can finish. They are counted each countEvery.
+	// No evaluation starts once startBelow of the CPU budget is spent, so most that are under way can finish. They are counted each countEvery.
 	startBelow, countEvery = 0.8, 50 * time.Millisecond
-	// allowancePatience is how long a query waits for the allowance. If a few agents are waiting, stand-ins answer for them
+	// cpuBudgetWait is how long a query waits for the CPU budget. If a few agents are waiting, stand-ins answer for them
 	// well within it. If all are, they refuse before their aggregator would move the whole fleet's work onto the raw store.
-	allowancePatience = 5 * time.Second
+	cpuBudgetWait = 5 * time.Second
 )
 
-var errNoAllowance = errors.New("the allowance for queries is spent")
+var errCPUBudgetSpent = errors.New("the allowance for queries is spent")
 
-// allowance keeps the queries of any minute to a share of one core, since the host has work of its own. Unlike a steady rate,
-// it lets one day's graph have seconds at once. A nil allowance has no limit.
-type allowance struct {
+// cpuBudget keeps the queries of any minute to a share of one core, since the host has work of its own. Unlike a steady rate,
+// it lets one day's graph have seconds at once. A nil cpuBudget has no limit.
+type cpuBudget struct {
 	cores float64
 	// stopwatch returns what tells, on any thread, how much processor time the calling one has used since.
 	stopwatch func() func() time.Duration
@@ -40,15 +40,15 @@ type allowance struct {
 	}
 }
 
-func newAllowance(cores float64) *allowance {
+func newCPUBudget(cores float64) *cpuBudget {
 	if cores == 0 {
 		return nil
 	}
-	return &allowance{cores: cores, stopwatch: threadStopwatch, began: time.Now()}
+	return &cpuBudget{cores: cores, stopwatch: threadStopwatch, began: time.Now()}
 }
 
-// charge adds to the present second, and returns the share of the last minute's allowance that is spent.
-func (a *allowance) charge(cost time.Duration) float64 {
+// charge adds to the present second, and returns the share of the last minute's CPU budget that is spent.
+func (a *cpuBudget) charge(cost time.Duration) float64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := int64(time.Since(a.began) / time.Second)
@@ -66,15 +66,15 @@ func (a *allowance) charge(cost time.Duration) float64 {
 	return spent.Minutes() / a.cores
 }
 
-// spend runs an evaluation and counts it. It fails with errNoAllowance if too little is left to start,
+// spend runs an evaluation and counts it. It fails with errCPUBudgetSpent if too little is left to start,
 // and with wire.OverBudget if it had to stop the evaluation: one call can be minutes of work.
-func (a *allowance) spend(ctx context.Context, evaluate func(context.Context)) error {
+func (a *cpuBudget) spend(ctx context.Context, evaluate func(context.Context)) error {
 	if a == nil {
 		evaluate(ctx)
 		return nil
 	}
 	if a.charge(0) >= startBelow {
-		return errNoAllowance
+		return errCPUBudgetSpent
 	}
 	// Elapsed time would not do: on a busy host most of it is spent waiting for a core.
 	runtime.LockOSThread()
@@ -115,21 +115,21 @@ func (a *allowance) spend(ctx context.Context, evaluate func(context.Context)) e
 	return stopped
 }
 
-func (a *allowance) refusal() error {
+func (a *cpuBudget) refusal() error {
 	return wire.Errorf(wire.OverBudget, "queries have used an agent's %.3g%% of a core in the last minute; try again shortly, "+
 		"narrow the query or add it to the plan, or raise the agents' --query-cores", 100*a.cores)
 }
 
-// retry calls try until it no longer fails with errNoAllowance. It fails with wire.OverBudget if that takes too long.
-func (a *allowance) retry(ctx context.Context, try func() error) error {
+// retry calls try until it no longer fails with errCPUBudgetSpent. It fails with wire.OverBudget if that takes too long.
+func (a *cpuBudget) retry(ctx context.Context, try func() error) error {
 	if a != nil {
 		a.charge(callOverhead)
 	}
 	for began := time.Now(); ; {
-		if err := try(); !errors.Is(err, errNoAllowance) {
+		if err := try(); !errors.Is(err, errCPUBudgetSpent) {
 			return err
 		}
-		if time.Since(began) >= allowancePatience {
+		if time.Since(began) >= cpuBudgetWait {
 			return a.refusal()
 		}
 		if !await.Sleep(ctx, time.Second) {

@@ -44,8 +44,8 @@ type generation struct {
 	reported atomic.Pointer[reported]
 }
 
-// adopt starts collecting what the catalog gives this engine, and lets go of the rest.
-func (c *collector) adopt(ctx context.Context, state catalog.State) {
+// applyCatalog starts collecting what the catalog gives this engine, and lets go of the rest.
+func (c *collector) applyCatalog(ctx context.Context, state catalog.State) {
 	c.retire(state)
 	for _, number := range slices.Sorted(maps.Keys(state.Plans)) {
 		g := c.generations[number]
@@ -65,7 +65,7 @@ func (c *collector) adopt(ctx context.Context, state catalog.State) {
 		c.update(func() {
 			c.generations[number] = g
 			for _, l := range gained {
-				c.take(g, l)
+				c.addLedger(g, l)
 			}
 			g.release(c.id, state.Catalog)
 		})
@@ -142,8 +142,8 @@ func (c *collector) hasGained(state catalog.State) bool {
 	return false
 }
 
-// take adds a ledger to its bundle, and sees that lanes pull it. The caller holds the lock.
-func (c *collector) take(g *generation, l *ledger) {
+// addLedger adds a ledger to its bundle, and sees that lanes pull it. The caller holds the lock.
+func (c *collector) addLedger(g *generation, l *ledger) {
 	together, class := pull.TogetherWith(l.summary), pull.ClassOf(l.summary)
 	if g.bundles[together] == nil {
 		if g.classes[class] == nil {
@@ -172,7 +172,7 @@ func (g *generation) release(self string, catalog *plan.Catalog) {
 		}
 	}
 	g.ledgers = slices.DeleteFunc(g.ledgers, func(l *ledger) bool { return g.byKey[l.summary.Key] != l })
-	maps.DeleteFunc(g.dropped, func(_ pane.Key, l *ledger) bool { return len(l.flights) == 0 })
+	maps.DeleteFunc(g.dropped, func(_ pane.Key, l *ledger) bool { return len(l.fetches) == 0 })
 }
 
 // sharedPart returns the part of their plans' shared room that summaries may borrow here. It is less than all on an

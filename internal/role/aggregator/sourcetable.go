@@ -14,8 +14,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// roster is a shard's part of the log's table of sources, cut into contributors. The shard's lock guards it and all that it holds.
-type roster struct {
+// sourceTable is a shard's part of the log's table of sources, cut into contributors. The shard's lock guards it and all that it holds.
+type sourceTable struct {
 	// cut is the position up to which it has every header.
 	cut objectlog.Position
 	// sources are in the order in which they came. Each is in exactly one of contributors, once regroup has run.
@@ -73,12 +73,12 @@ type source struct {
 	name   plan.Source
 	newest objectlog.Position
 	extent
-	hints []hint
+	writers []sourceWriter
 	// asked is the agent that is asked for its panes, or nil if a stand-in evaluates it.
 	asked *agent
 	// contributor is nil until regroup has run.
 	contributor *contributor
-	// inherited means that it had records before the roster was read, so rounds have not seen all its writes.
+	// inherited means that it had records before the source table was read, so rounds have not seen all its writes.
 	inherited bool
 	pace
 }
@@ -86,10 +86,10 @@ type source struct {
 // contributor is the sources for which one agent is asked, or none. Its sources never change: regroup replaces it.
 type contributor struct {
 	agent *agent
-	// sources are in the roster's order.
+	// sources are in the source table's order.
 	sources []*source
-	// cut is the roster's for as long as that has the contributor. Its extent, cache and editions have every change up to there.
-	cut objectlog.Position
+	// cursor is the source table's for as long as that has the contributor. Its extent, cache and editions have every change up to there.
+	cursor objectlog.Position
 	extent
 	cache *pull.Cache
 	// editions are what the stand-in's memos go by.
@@ -98,19 +98,19 @@ type contributor struct {
 	written time.Time
 }
 
-func newRoster(cut objectlog.Position, rows []header.Source, pool *pull.Pool) *roster {
-	r := &roster{cut: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, selections: map[planName]*selections{}, pool: pool}
+func newSourceTable(cut objectlog.Position, rows []header.Source, pool *pull.Pool) *sourceTable {
+	r := &sourceTable{cut: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, selections: map[planName]*selections{}, pool: pool}
 	for _, row := range rows {
 		if len(row.Spans) == 0 {
 			continue
 		}
 		src := r.add(row.Source, row.Spans.Hull(), row.Metrics)
 		src.newest, src.inherited, src.moved = row.Newest, true, true
-		for _, writer := range row.Hints[:min(len(row.Hints), mostHints)] {
-			src.hints = append(src.hints, hint{agent: r.agentOf(writer)})
+		for _, writer := range row.Hints[:min(len(row.Hints), maxWriters)] {
+			src.writers = append(src.writers, sourceWriter{agent: r.agentOf(writer)})
 		}
-		if len(src.hints) > 0 {
-			src.asked = src.hints[0].agent
+		if len(src.writers) > 0 {
+			src.asked = src.writers[0].agent
 		}
 		if len(row.Hints) == 1 {
 			src.asked.wrote = max(src.asked.wrote, row.Newest.Time)
@@ -121,7 +121,7 @@ func newRoster(cut objectlog.Position, rows []header.Source, pool *pull.Pool) *r
 }
 
 // add lists a new source. Neighbours mostly have the same metrics, and then share their set.
-func (r *roster) add(name plan.Source, span pane.Span, metrics pane.Metrics) *source {
+func (r *sourceTable) add(name plan.Source, span pane.Span, metrics pane.Metrics) *source {
 	if n := len(r.sources); n > 0 && slices.Equal(r.sources[n-1].metrics, metrics) {
 		metrics = r.sources[n-1].metrics
 	}
@@ -131,12 +131,12 @@ func (r *roster) add(name plan.Source, span pane.Span, metrics pane.Metrics) *so
 	return src
 }
 
-// apply moves the roster to a later head, given the headers up to there. It invalidates all that the contributors have cached of them.
-func (r *roster) apply(head confirmed, headers []header.Header) {
+// apply moves the source table to a later head, given the headers up to there. It invalidates all that the contributors have cached of them.
+func (r *sourceTable) apply(head confirmedHead, headers []header.Header) {
 	before := len(r.sources)
 	changes := map[*contributor][]pane.Change{}
 	for _, h := range headers {
-		src := r.note(h)
+		src := r.applyHeader(h)
 		if src != nil && src.contributor != nil {
 			changes[src.contributor] = append(changes[src.contributor], h.Changes()...)
 			r.extend(src.contributor, h.Written)
@@ -147,17 +147,17 @@ func (r *roster) apply(head confirmed, headers []header.Header) {
 	}
 	r.cut = head.position
 	for _, c := range r.contributors {
-		c.cut = r.cut
+		c.cursor = r.cut
 	}
 	grown := len(r.sources) > before
-	shrunk := r.forget(head.forgottenBefore)
+	shrunk := r.dropExpired(head.forgottenBefore)
 	if grown || shrunk {
 		r.regroup()
 	}
 }
 
 // extend adds some samples to a contributor's extent.
-func (r *roster) extend(c *contributor, written pane.Changes) {
+func (r *sourceTable) extend(c *contributor, written pane.Changes) {
 	before := len(c.metrics)
 	for _, change := range written {
 		c.add(change.Spans.Hull(), change.Metrics)
@@ -167,8 +167,8 @@ func (r *roster) extend(c *contributor, written pane.Changes) {
 	}
 }
 
-// note takes in one header. It returns nil for a repeat of samples that retention has since deleted.
-func (r *roster) note(h header.Header) *source {
+// applyHeader takes in one header. It returns nil for a repeat of samples that retention has since deleted.
+func (r *sourceTable) applyHeader(h header.Header) *source {
 	src := r.byName[h.Source]
 	isNew := src == nil
 	if isNew && len(h.Written) == 0 {
@@ -194,9 +194,9 @@ func (r *roster) note(h header.Header) *source {
 	return src
 }
 
-// forget drops the sources whose samples are all deleted, and reports whether there were any.
+// dropExpired drops the sources whose samples are all deleted, and reports whether there were any.
 // The log drops them too, and may put one that comes back in another shard.
-func (r *roster) forget(before int64) bool {
+func (r *sourceTable) dropExpired(before int64) bool {
 	if before == r.forgottenBefore {
 		return false
 	}
@@ -208,7 +208,7 @@ func (r *roster) forget(before int64) bool {
 	r.bytes = 0
 	for _, src := range r.sources {
 		r.bytes += header.SourceBytes(src.name)
-		for _, h := range src.hints {
+		for _, h := range src.writers {
 			hinted[h.agent] = true
 		}
 	}
@@ -217,7 +217,7 @@ func (r *roster) forget(before int64) bool {
 }
 
 // regroup cuts the sources into contributors. It keeps those that have not changed, and with them their panes and memos.
-func (r *roster) regroup() {
+func (r *sourceTable) regroup() {
 	var agents []*agent
 	groups := map[*agent][]*source{}
 	for _, src := range r.sources {
@@ -239,8 +239,8 @@ func (r *roster) regroup() {
 	}
 }
 
-func (r *roster) newContributor(a *agent, sources []*source) *contributor {
-	c := &contributor{agent: a, sources: slices.Clone(sources), cut: r.cut, cache: r.pool.NewCache()}
+func (r *sourceTable) newContributor(a *agent, sources []*source) *contributor {
+	c := &contributor{agent: a, sources: slices.Clone(sources), cursor: r.cut, cache: r.pool.NewCache()}
 	if a != nil {
 		a.served = true
 	}
@@ -262,7 +262,7 @@ func (c *contributor) invalidate(changed pane.Changes) {
 
 // covered returns changes that stand for every sample of the shard. The archive takes only whole windows,
 // so they also have an engine pull the start of each source's first, and of the present one.
-func (r *roster) covered() pane.Changes {
+func (r *sourceTable) covered() pane.Changes {
 	var changes []pane.Change
 	for _, c := range r.contributors {
 		spans := make([]pane.Span, len(c.sources))
@@ -275,7 +275,7 @@ func (r *roster) covered() pane.Changes {
 }
 
 // firstSample returns the time of the shard's oldest sample, or that of its cut if it has none before.
-func (r *roster) firstSample() int64 {
+func (r *sourceTable) firstSample() int64 {
 	first := r.cut.Time
 	for _, c := range r.contributors {
 		first = min(first, c.span.From)

@@ -17,10 +17,10 @@ import (
 // panes are checked against the log. So the choice changes only when that agent declines or is silent.
 
 const (
-	// mostHints is how many of a source's agents are remembered.
-	mostHints = 4
-	// An agent that declines a source is left alone for firstRest, and for twice as long each time, up to longestRest.
-	firstRest, longestRest = 10 * time.Second, 10 * time.Minute
+	// maxWriters is how many of a source's agents are remembered.
+	maxWriters = 4
+	// An agent that declines a source is left alone for minDeclineBackoff, and for twice as long each time, up to maxDeclineBackoff.
+	minDeclineBackoff, maxDeclineBackoff = 10 * time.Second, 10 * time.Minute
 )
 
 // address tells agents apart. Two with one id, as after a move or a clone, are two agents.
@@ -55,7 +55,7 @@ func (a *agent) isSilent() bool { return a.quiet.lasted(0) }
 
 func (a *agent) isRemoved(catalog *plan.Catalog) bool { return catalog.HasRemoved(a.id, a.wrote) }
 
-func (r *roster) agentOf(writer header.Writer) *agent {
+func (r *sourceTable) agentOf(writer header.Writer) *agent {
 	at := address{writer.ID, writer.Address}
 	if r.agents[at] == nil {
 		r.agents[at] = &agent{address: at, stirred: time.Now(), prepared: map[uint64]bool{}}
@@ -63,47 +63,47 @@ func (r *roster) agentOf(writer header.Writer) *agent {
 	return r.agents[at]
 }
 
-// hint is an agent that has added samples to a source.
-type hint struct {
+// sourceWriter is an agent that has added samples to a source.
+type sourceWriter struct {
 	agent *agent
 	// metrics is the most that one of its writes has had, or 0 if that is unknown. It tells a host's agent from a ruler's.
 	metrics int
-	// rest is the pause after its last decline, and restsUntil when that ends. It is 0 once the agent has answered.
-	rest       time.Duration
-	restsUntil time.Time
+	// backoff is the pause after its last decline, and retryAt when that ends. It is 0 once the agent has answered.
+	backoff time.Duration
+	retryAt time.Time
 }
 
-func (src *source) hintOf(a *agent) int {
-	return slices.IndexFunc(src.hints, func(h hint) bool { return h.agent == a })
+func (src *source) writerIndex(a *agent) int {
+	return slices.IndexFunc(src.writers, func(h sourceWriter) bool { return h.agent == a })
 }
 
-// noteWriter takes in an agent's write. Repeats make no hint.
+// noteWriter takes in an agent's write. A write of only repeats adds no writer.
 func (src *source) noteWriter(a *agent, written pane.Changes) {
 	if len(written) == 0 {
 		return
 	}
-	at := src.hintOf(a)
+	at := src.writerIndex(a)
 	if at < 0 {
-		if len(src.hints) == mostHints {
-			src.dropHint()
+		if len(src.writers) == maxWriters {
+			src.dropOldestWriter()
 		}
-		at = len(src.hints)
-		src.hints = append(src.hints, hint{agent: a})
+		at = len(src.writers)
+		src.writers = append(src.writers, sourceWriter{agent: a})
 	}
 	for _, change := range written {
-		src.hints[at].metrics = max(src.hints[at].metrics, len(change.Metrics))
+		src.writers[at].metrics = max(src.writers[at].metrics, len(change.Metrics))
 	}
 }
 
-// dropHint forgets the agent that has gone longest without a write, unless it is the one that is asked.
-func (src *source) dropHint() {
+// dropOldestWriter forgets the agent that has gone longest without a write, unless it is the one that is asked.
+func (src *source) dropOldestWriter() {
 	oldest := -1
-	for i, h := range src.hints {
-		if h.agent != src.asked && (oldest < 0 || h.agent.wrote < src.hints[oldest].agent.wrote) {
+	for i, h := range src.writers {
+		if h.agent != src.asked && (oldest < 0 || h.agent.wrote < src.writers[oldest].agent.wrote) {
 			oldest = i
 		}
 	}
-	src.hints = slices.Delete(src.hints, oldest, oldest+1)
+	src.writers = slices.Delete(src.writers, oldest, oldest+1)
 }
 
 // candidate returns the agent to ask for the source's progress, or nil. If it answers, it is asked for panes too.
@@ -111,10 +111,10 @@ func (src *source) candidate() *agent {
 	if src.asked != nil && !src.asked.isSilent() {
 		return src.asked
 	}
-	var best *hint
-	for i := range src.hints {
-		h := &src.hints[i]
-		if !h.agent.isSilent() && !time.Now().Before(h.restsUntil) && (best == nil || h.metrics > best.metrics) {
+	var best *sourceWriter
+	for i := range src.writers {
+		h := &src.writers[i]
+		if !h.agent.isSilent() && !time.Now().Before(h.retryAt) && (best == nil || h.metrics > best.metrics) {
 			best = h
 		}
 	}
@@ -126,24 +126,24 @@ func (src *source) candidate() *agent {
 
 // accept notes that an agent answers for the source, and reports whether another was asked until now.
 func (src *source) accept(a *agent) (changed bool) {
-	at := src.hintOf(a)
+	at := src.writerIndex(a)
 	if at < 0 || src.asked == a {
 		return false
 	}
-	src.hints[at].rest, src.asked = 0, a
+	src.writers[at].backoff, src.asked = 0, a
 	return true
 }
 
 // decline notes that an agent does not answer for the source, and reports whether it was the one that is asked.
 func (src *source) decline(a *agent) (changed bool) {
-	at := src.hintOf(a)
+	at := src.writerIndex(a)
 	if at < 0 {
 		return false
 	}
-	h := &src.hints[at]
-	if !time.Now().Before(h.restsUntil) {
-		h.rest = min(max(firstRest, 2*h.rest), longestRest)
-		h.restsUntil = time.Now().Add(h.rest)
+	h := &src.writers[at]
+	if !time.Now().Before(h.retryAt) {
+		h.backoff = min(max(minDeclineBackoff, 2*h.backoff), maxDeclineBackoff)
+		h.retryAt = time.Now().Add(h.backoff)
 	}
 	if src.asked != a {
 		return false
@@ -154,11 +154,11 @@ func (src *source) decline(a *agent) (changed bool) {
 
 // isRemoved reports whether an operator has retired the source's own agent. A ruler's does not keep it, but a successor does.
 func (src *source) isRemoved(catalog *plan.Catalog) bool {
-	first := slices.IndexFunc(src.hints, func(h hint) bool { return h.agent.isRemoved(catalog) })
+	first := slices.IndexFunc(src.writers, func(h sourceWriter) bool { return h.agent.isRemoved(catalog) })
 	if first < 0 {
 		return false
 	}
-	for i, h := range src.hints {
+	for i, h := range src.writers {
 		// A write of half the source's metrics is a host's. The table lists a successor first.
 		succeeds := 2*h.metrics > len(src.metrics) || src.inherited && i < first
 		if succeeds && !h.agent.isRemoved(catalog) {
