@@ -1,7 +1,7 @@
 # The control plane at 40,000 agents
 
 A full-size run is too dear to debug in, so `test/scale` plays the fleet against three real controllers.
-[docs/controller.md](figures-of-the-parts.md#controllers) has today's figures. Commit fe735a8 has the test before any change.
+[Figures of the parts](figures-of-the-parts.md#controllers) has later figures. Commit fe735a8 has the test before any change.
 All figures are from a machine that was busy with other work.
 
 ## What bent

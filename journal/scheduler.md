@@ -3,7 +3,7 @@
 **Problem.** At 786a945 a dozen gates each served in order of arrival, and each tier guessed a call's urgency from the length of its span.
 Behind six heavy raw queries, `up == 0` waited half a minute. Four clients that stopped reading blocked every raw query. An agent had one slot
 for history, so a slow summary held all others near 0%. Aggregators worked for three minutes for callers that had gone.
-[docs/scheduling.md](../docs/concepts/overload.md) describes the result.
+[Overload](../docs/concepts/overload.md) describes the result.
 
 ## Telling cheap from heavy
 
