@@ -78,6 +78,8 @@ func (sh share) request(p *plan.Plan, wants []pull.Want) pull.PanesRequest {
 }
 
 // acceptReply returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cut.
+//
+// Invariant 5 of docs/design.md: the panes of a copy that lacks an acknowledged write never enter a merge.
 func (s *shard) acceptReply(ctx context.Context, sh share, wants []pull.Want, reply pull.PanesReply, err error) []pull.Result {
 	declined := reply.Declined
 	if err == nil && len(declined) == 0 {

@@ -41,6 +41,8 @@ func (c *collector) positionsIn(era uint64) ([]objectlog.Position, bool) {
 }
 
 // confirmPositions has the store confirm the kept positions together with a cut. One or two for each log then stand for them all.
+//
+// Invariant 6 of docs/design.md: if a log lacks one, the round fails, and the engine drops its panes.
 func (c *collector) confirmPositions(ctx context.Context, cut storeapi.Cut) error {
 	layout, err := c.raw.Layout(ctx)
 	if err != nil {

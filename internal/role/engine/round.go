@@ -22,6 +22,9 @@ import (
 
 // round learns of every write acknowledged before it began, and if it does, advances as_of to that moment.
 // It goes by whatever catalog the engine has, since only the store says which shards there are.
+//
+// Invariant 5 of docs/design.md: the time is taken before the heads are read, and becomes as_of only once
+// the changes of every shard, up to those heads, have marked their panes as stale.
 func (c *collector) round(ctx context.Context) error {
 	var number int
 	var sealEarly int64

@@ -1,5 +1,5 @@
 // Package store is a node of the raw store. It owns some of the logs in a folder or a bucket, answers the calls of
-// package storeapi for them, and serves users the Prometheus APIs over all logs. docs/store.md is its manual.
+// package storeapi for them, and serves users the Prometheus APIs over all logs. docs/concepts/store.md is its manual.
 package store
 
 import (

@@ -1,7 +1,7 @@
 package main
 
 // designBugs are simpler designs that look right. Each is named for the story that breaks it.
-// docs/simulation.md lists them by subject.
+// ../README.md lists them by subject.
 var designBugs = []bug{
 	// An agent takes its own first write for the source's.
 	{"TestAnEmptyAgentDoesNotPassForImportedHistory", inAgent("holding.go",
