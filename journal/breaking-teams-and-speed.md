@@ -12,7 +12,7 @@ Its Python scripts share no code with Terrace, and are not in the repository. Fa
 | A healthy HA pair counts twice, with no warning, if its target has two or three intervals and all are 90 s or more. | 5 of about 450 random healthy pairs. At 2m and 1h, `sum_over_time` gave 124 for 120. At 2m, 15m and 30m it gave 24 for 16. Some cases differ from run to run. Pairs that missed one sample showed 31 for 24, and 6 for 8. | Still there at 054cc966. See [slow pairs](slow-pairs-and-holes.md). |
 | An edit missed its error target if the large plan had the query with a looser one. | A target of 1% got a bound of 4.3% and a real error of 3.9%, after `terrace wait`. | Fixed in 7ff8b42f, and checked again |
 | A team at its quota could not store its alerts' state. | A firing alert went back to pending when its engine restarted. | Fixed in 4b9c5df3, and checked again |
-| After a restore no rule runs for 2 minutes, and no alert says so. Points recorded since the backup are gone. | A dead target paged after 124 and 131 s. | Now [in the manual](../docs/alerts.md) |
+| After a restore no rule runs for 2 minutes, and no alert says so. Points recorded since the backup are gone. | A dead target paged after 124 and 131 s. | Now [in the manual](../docs/tasks/alert.md) |
 | A warning counted a source once for each time that it left a metric. | "36 of 12 sources fell silent together" | Fixed in 5bfd5cfb, and checked again |
 | `sources_behind` plus `sources_silent` can pass the number of sources. | Two queries over many metrics, on hosts that keep leaving some unended. Presumably a source counts in both. | Still there at 054cc966 |
 

@@ -75,7 +75,7 @@ A host is the fleet simulator's: 1,500 live series, and 1,800 in half an hour.
 
 ## HA pairs
 
-Each replica's series count against [limits](../docs/limits.md) and take their own disk. Beats add a series for each target and replica. No limit counts those.
+Each replica's series count against [limits](../docs/reference/limits.md) and take their own disk. Beats add a series for each target and replica. No limit counts those.
 
 Prometheus servers sent 30,000 series every 15 s to an agent that served six planned queries. In one run of 3 minutes on a shared machine,
 it took 6.2 s of CPU and 19 MiB for one server with no replica label, and 27.6 s and 27 MiB for a pair.
@@ -190,7 +190,7 @@ So those two tiers take up to 40 times their estimate for [very many groups](#a-
 ## Real memory
 
 The budget covers summaries: panes, their keys, merges and caches. A process has more than that, and
-[a ceiling](../docs/limits.md#memory) on the whole. Under a heavy plan it keeps to these:
+[a ceiling](../docs/reference/limits.md#memory) on the whole. Under a heavy plan it keeps to these:
 
 | Role | Besides the budget | Allowed for in the tests |
 |---|---|---|

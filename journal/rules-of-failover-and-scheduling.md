@@ -27,10 +27,10 @@ reflect writes that are newer than its cursor, so two panes that are both fresh 
 Headers know metrics, and `sources_behind` goes by series. So when a source has new records, the aggregator asks its agent when each metric is next due,
 and for the values of the source's labels. If the agent does not say, it reads that from the raw store. Headers show a backlog arriving, and unless that agent
 gets all of it, the store is read for the series that end there. The aggregator passes on the sources that are overdue,
-and each engine counts for a query [those that its selectors may read](../docs/api.md#sources-behind).
+and each engine counts for a query [those that its selectors may read](../docs/reference/api.md#missing-hosts).
 
-Five minutes after its last sample a source is [silent](../docs/api.md#silent-sources). An aggregator sees that in its rounds. For a metric that stopped before it took
-the shard up, the headers say where to read how it ended. A shard's report has [a size that the engine sets](../docs/limits.md#sources-behind-and-silent).
+Five minutes after its last sample a source is [silent](../docs/reference/api.md#missing-hosts). An aggregator sees that in its rounds. For a metric that stopped before it took
+the shard up, the headers say where to read how it ended. A shard's report has [a size that the engine sets](rules-of-writes-and-limits.md#sources-behind-and-silent).
 
 ## Which agent is asked
 
@@ -136,7 +136,7 @@ An engine that lacks history asks the other holders for it: as a new holder, aft
 3. The source sends a bundle's panes of one stretch of time together, newest first, and only those that a round has found untouched. So no copy shows half a write. The positions that they reflect come with them.
 4. A write that arrives meanwhile marks the copied panes as stale, and they are repaired like any others.
 
-A source that is [short of memory](../docs/limits.md#memory) refuses, and those panes come from the agents too.
+A source that is [short of memory](../docs/reference/limits.md#memory) refuses, and those panes come from the agents too.
 
 The last three minutes of panes are pulled from the aggregators, which have them cached. Copies yield the processor to queries, and
 between machines they come in at four fifths of the slower `--link-mbits`. Unless both engines state that, the rate is twice [`--history-rate`](../docs/concepts/cluster.md#aggregators-and-regions): 48 MiB a second.
@@ -171,7 +171,7 @@ Requests are held only until it has a catalog and another node has confirmed its
 If no ready engine has the copy, as after a loss of power, the engine is ready within a second, and answers from raw.
 
 An engine whose last round began over 50 seconds ago is not ready while another is fresh, and at least 20 seconds ahead of it. Nor is it if no other answers and one of them may be up,
-since it is then most likely cut off. If all are behind they stay ready, and draw [old graphs](../docs/api.md#requests-for-drawing).
+since it is then most likely cut off. If all are behind they stay ready, and draw [old graphs](../docs/reference/api.md#requests-for-drawing).
 
 ## The leader
 
@@ -188,7 +188,7 @@ A record counts only if it follows the one that it was made from, so a former le
 
 ## A catalog that goes back
 
-A [restore](../docs/backups.md) takes the catalog back with the samples, and writes a [gap](../docs/concepts/store.md#gaps) in its log. After a disk snapshot, the first node that shows a later position causes the gap.
+A [restore](../docs/tasks/back-up-and-restore.md) takes the catalog back with the samples, and writes a [gap](../docs/concepts/store.md#gaps) in its log. After a disk snapshot, the first node that shows a later position causes the gap.
 
 1. Every generation in use becomes `void`, and nodes drop its panes. Queries come from raw.
 2. Once the nodes have reported, after 3 to 15 s, the leader stages the queries that the log still has. The number is past any that a node reports, and `terrace wait` waits for it. A query that no longer fits is served from raw.
@@ -287,10 +287,10 @@ So a slow summary delays the others only until its first batch has come.
 
 ## On the engine
 
-An engine fetches the series and runs the Prometheus engine on them, within [limits](../docs/limits.md#queries). That takes several times the work, on one core. It serves:
+An engine fetches the series and runs the Prometheus engine on them, within [limits](../docs/reference/limits.md#queries). That takes several times the work, on one core. It serves:
 
 - `source=store`, which therefore checks any other answer independently;
-- look-ups, range vectors, `info`, negative offsets, another `lookback_delta`, the [subqueries](../docs/promql.md#what-is-raw) that summaries cannot serve, and selectors of over 128 KiB;
+- look-ups, range vectors, `info`, negative offsets, another `lookback_delta`, the [subqueries](../docs/reference/promql.md#what-is-raw) that summaries cannot serve, and selectors of over 128 KiB;
 - steps with data that panes [cannot vouch for](../docs/formats/block.md), such as two series with the same labels;
 - a query of which one step needs over 6 MiB for one source, or 64 MiB for one log.
 
@@ -307,7 +307,7 @@ The store takes over in these cases:
 | Case | `via` |
 |---|---|
 | The request has `source=raw`, `source=store` or `max_lag=0`, is a ruler's, or ends in the future | `store` |
-| That summary is not ready, or a refresh would [go back in time](../docs/api.md#timing) | `store` |
+| That summary is not ready, or a refresh would [go back in time](../docs/reference/api.md#timing) | `store` |
 | Steps that read samples older than 49 hours 50 minutes, or from before the store's retention | `both` |
 | Steps with data that panes [cannot vouch for](../docs/formats/block.md), such as two series with the same labels | `both` |
 | An agent is late or lost, or [declines a source](../docs/concepts/cluster.md#agents). Its aggregator stands in for it. | `both` |
@@ -329,10 +329,10 @@ If some source can be read neither way, the query gets a 503 with both causes. T
 | A filter, or a join within each host, with no aggregation | The series that pass |
 | Any other operator, such as a join across hosts | The operands, as above |
 
-Any step, start, `offset`, `@` and subquery will do. [Inputs](../docs/promql.md#inputs) lists what one host can evaluate alone.
+Any step, start, `offset`, `@` and subquery will do. [Inputs](../docs/reference/promql.md#inputs) lists what one host can evaluate alone.
 A join `on (instance)` of series that also have `host` is found to cross hosts in its first run, and is then done on the engine.
 
-Series come sorted by their labels, and Prometheus's notices about single series are absent, [as from summaries](../docs/api.md#promql).
+Series come sorted by their labels, and Prometheus's notices about single series are absent, [as from summaries](../docs/reference/promql.md).
 
 ### When a node is silent
 
@@ -348,7 +348,7 @@ When a call to the agents fails after a second or more, the queries that were wa
 | Limit | Value | Past it |
 |---|---|---|
 | An agent's processor time for queries | 5% of a core over any minute (`--query-cores` of the agent) | A call waits for up to 5 s, during which a stand-in may answer, and one that runs is stopped. Then the query goes to the store. |
-| Samples that one agent reads for a query | 100 million | The store answers, if the query is within [its limits](../docs/limits.md#queries). Otherwise 503. |
+| Samples that one agent reads for a query | 100 million | The store answers, if the query is within [its limits](../docs/reference/limits.md#queries). Otherwise 503. |
 | Values that reach the engine | `--query-max-points` | 422 |
 | An agent's memory for one call | 6 MiB, for two calls at once | The span is halved. If one step is too large, or operands differ in `@` or a subquery's offset, the query goes to the store. |
 | Selectors and inputs that agents parse | 128 KiB, with each instruction of a long repeat as a byte | The query goes to the store. |

@@ -226,7 +226,7 @@ If no labels stand out, or the summary keeps whole series, the summary has [outg
 ## Generations
 
 An install measures the fleet, plans, lets each reachable aggregator and agent veto, and stages the plan. It needs every log of the store.
-[Owners](../docs/owners.md#an-edit-builds-only-itself) says which plan that is, and when an install waits. If a generation in use [has the summaries already](../docs/query-files.md#installing), it only takes the new queries.
+[Owners](../docs/concepts/planning.md#many-teams) says which plan that is, and when an install waits. If a generation in use [has the summaries already](../docs/tasks/install-queries.md), it only takes the new queries.
 A staged plan serves in two steps. Each waits for all the engines of each summary that are up, and for at least one.
 An engine has a pane only once every shard and every agent in it, or its stand-in, has given its part. So its readiness includes the lower tiers'.
 

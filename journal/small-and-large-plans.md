@@ -39,7 +39,7 @@ Everything else follows from which generations have which needs:
 
 ## Measured
 
-docs/owners.md has the setting. The machine had a load of 140 to 380, and each figure is from one run. No other design was timed.
+[The figures](figures-of-the-features.md#edits-of-a-large-plan) have the setting. The machine had a load of 140 to 380, and each figure is from one run. No other design was timed.
 
 | | Seconds | Processor-seconds | Of a whole build |
 |---|---|---|---|

@@ -10,7 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 )
 
-// What a role's process may take by default, besides its summary memory. docs/limits.md states these.
+// What a role's process may take by default, besides its summary memory. docs/reference/limits.md states these.
 const (
 	// An agent at rest takes a few tens of MiB. The rest lets it take the largest write that the limits allow.
 	agentHeadroom      = 976 * units.MiB

@@ -64,7 +64,7 @@ func (c upgradeCommand) run(ctx context.Context, from upgrade.Folders) error {
 	if err != nil {
 		return err
 	}
-	progress("The upgrade is done. The earlier release's files are unchanged; docs/upgrading.md says which to delete.")
+	progress("The upgrade is done. The earlier release's files are unchanged; docs/tasks/upgrade.md says which to delete.")
 	return nil
 }
 

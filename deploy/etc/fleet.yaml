@@ -1,4 +1,4 @@
-# A whole cluster on this machine, on loopback. /usr/share/doc/terrace/deployment.md shows a larger one.
+# A whole cluster on this machine, on loopback. /usr/share/doc/terrace/tasks/deploy.md shows a larger one.
 #   Prometheus API and console  http://127.0.0.1:9090
 #   Remote Write                http://127.0.0.1:9201/api/v1/write
 machines:

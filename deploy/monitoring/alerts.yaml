@@ -1,4 +1,4 @@
-# Alerts on Terrace itself. docs/runbook.md has an entry for each, and the scrape configuration.
+# Alerts on Terrace itself. docs/tasks/runbook.md has an entry for each, and the scrape configuration.
 # The nodes of one cluster share a job whose name starts with "terrace".
 # Alerts on agents count them, so that one cause is one alert in a fleet of any size.
 groups:

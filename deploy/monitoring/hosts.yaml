@@ -1,5 +1,5 @@
 # Alerts on the monitored hosts. Unlike alerts.yaml, evaluate these against Terrace: install the file with
-# --evaluate, or give it to your ruler. docs/runbook.md has the entry.
+# --evaluate, or give it to your ruler. docs/tasks/runbook.md has the entry.
 groups:
   - name: terrace-hosts
     interval: 1m

@@ -26,7 +26,7 @@ const (
 	maxNodes     = 1_000_000
 )
 
-// fleetFile is a fleet description as written. docs/deployment.md describes it.
+// fleetFile is a fleet description as written. docs/reference/fleet-file.md describes it.
 type fleetFile struct {
 	Version      int      `yaml:"version"`
 	SourceLabels []string `yaml:"source_labels"`

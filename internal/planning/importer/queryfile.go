@@ -13,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// The keys of a query file. docs/query-files.md describes them.
+// The keys of a query file. docs/reference/query-files.md describes them.
 var (
 	fileKeys  = []string{"queries", "variables", "version"}
 	queryKeys = []string{

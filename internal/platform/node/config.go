@@ -22,7 +22,7 @@ type Config struct {
 	HealthOnly bool             `help:"Serve only /metrics and health at --listen: no writes or queries."`
 	Region     string           `help:"Region. Agents are served by aggregators of their own region first."`
 	LinkMbits  uint32           `placeholder:"MBITS" help:"Speed of an aggregator's or engine's network link in Mbit/s, which plans are made to fit (default 1000)."`
-	MaxMemory  units.Base2Bytes `placeholder:"SIZE" help:"Ceiling of the whole process, past which it refuses work. Defaults to twice --memory plus 160MiB for an agent; to --memory plus 64MiB for an aggregator and 320MiB for an engine; to 4GiB for a controller; and to 80% of the machine or container for the raw store."`
+	MaxMemory  units.Base2Bytes `placeholder:"SIZE" help:"Ceiling of the whole process, past which it refuses work. Defaults to --memory plus 976MiB for an agent, 64MiB for an aggregator and 320MiB for an engine; to 4GiB for a controller; and to 80% of the machine or container for the raw store."`
 	LogLevel   slog.Level       `help:"Least level logged: debug, info, warn or error." default:"info"`
 	LogFormat  string           `help:"Form of the log: logfmt or json." enum:"logfmt,json" default:"logfmt"`
 	// Supervised is set by terrace up and terrace start. See supervised.go.

@@ -1,4 +1,4 @@
-// Package ruler runs recording and alerting rules on the engines. docs/alerts.md says what it promises.
+// Package ruler runs recording and alerting rules on the engines. docs/tasks/alert.md says what it promises.
 //
 // Prometheus's packages parse the rules, expand their templates, track `for`, and notify Alertmanager.
 // This one decides when and where a group runs, moves its state between engines, and holds alerts while data is missing.

@@ -1,5 +1,5 @@
 // Package blockimport brings TSDB blocks and write-ahead logs into a store: those of Prometheus, Thanos, Cortex and
-// Mimir, and those of Terrace's embedded store. docs/import.md is its manual.
+// Mimir, and those of Terrace's embedded store. docs/tasks/move-from-prometheus.md is its manual.
 //
 // It only reads its input, and keeps no state. It merges the blocks a day at a time, and sends each log its series in
 // batches. The log's owner leaves out what it has already, so an import can be killed and run again.

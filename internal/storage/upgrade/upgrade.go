@@ -1,6 +1,6 @@
 // Package upgrade brings what a cluster of an earlier release has stored into a store of logs and blocks: the samples
 // and metadata of its embedded store or of Cortex, and the queries, settings and warnings of its catalog.
-// docs/upgrading.md is its manual.
+// docs/tasks/upgrade.md is its manual.
 //
 // Four invariants hold:
 //
@@ -34,7 +34,7 @@ var ErrCortex = errors.New(`this release keeps samples in a store of its own, an
   2. On one machine, gather the data folders of the controllers and of Cortex's replicas, and a copy of each ring's bucket.
   3. Run: terrace upgrade --store s3://BUCKET/PREFIX?region=REGION FOLDER...
   4. In a fleet description, replace raw_store by store with that bucket, and add raw nodes. Give terrace up --bucket in place of --raw-url.
-docs/upgrading.md has more`)
+docs/tasks/upgrade.md has more`)
 
 // ErrNotWhole means that the input may lack something, and that Salvage is not set.
 var ErrNotWhole = errors.New("the upgrade could lose something")

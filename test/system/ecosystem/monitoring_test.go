@@ -114,7 +114,7 @@ func TestEachAlertHasARunbookEntryAndATest(t *testing.T) {
 	}
 	alerts := found(`- alert: (\w+)`, alertsFile)
 	require.NotEmpty(t, alerts)
-	require.Equal(t, append(alerts, found(`- alert: (\w+)`, hostAlertsFile)...), found(`(?m)^## (Terrace\w+)$`, "../../../docs/runbook.md"))
+	require.Equal(t, append(alerts, found(`- alert: (\w+)`, hostAlertsFile)...), found(`(?m)^## (Terrace\w+)$`, "../../../docs/tasks/runbook.md"))
 	require.Subset(t, found(`alertname="(\w+)"`, alertTests), alerts)
 }
 

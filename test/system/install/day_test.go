@@ -28,7 +28,7 @@ const dashboard = `{"title": "Jobs", "schemaVersion": 39,
   "templating": {"list": [{"name": "job", "type": "query", "multi": true, "query": "label_values(jobs_waiting, job)"}]},
   "panels": [{"title": "Waiting", "targets": [{"refId": "A", "expr": "sum(jobs_waiting{job=~\"$job\"})"}]}]}`
 
-// TestFirstDay follows the README, with Prometheus as the sender.
+// TestFirstDay takes the steps of a first day from the manual, with Prometheus as the sender.
 func TestFirstDay(t *testing.T) {
 	checkout(t)
 	prometheus, err := peers.Binary(peers.Prometheus)

@@ -1,5 +1,5 @@
 // Package cardinality has the limits on the store's series, and its reports of who has them. A series counts while it is
-// active, which is for an hour after its newest sample. docs/cardinality.md is the manual.
+// active, which is for an hour after its newest sample. docs/reference/limits.md states the limits.
 package cardinality
 
 import (

@@ -1,44 +1,9 @@
-# The query API
+# The fine rules of answers
 
-Any engine serves the Prometheus HTTP API under `/api/v1/`, by GET or form-encoded POST. Point Grafana at one as a
-Prometheus data source. A raw node serves the same API from raw alone.
+[The query API](../docs/reference/api.md) and [PromQL from summaries](../docs/reference/promql.md) have what a user needs. These are the
+cases and thresholds behind them, and their reasons, as of release 0.4.0. The code has the last word.
 
-    curl localhost:9090/api/v1/query --data-urlencode \
-      'query=histogram_quantile(0.99, sum by (service, le) (rate(http_request_duration_seconds_bucket[5m])))'
-
-| Path | Notes |
-|---|---|
-| `query`, `query_range` | From summaries where they can vouch for the answer, otherwise from raw. Take `limit`, `timeout` and `lookback_delta`. `stats=all` says [where the time went](unplanned.md#where-the-time-went). |
-| `series`, `labels` | From the raw store, uncached. |
-| `label/NAME/values` | From summaries for a planned [drop-down](integrations.md#drop-downs), otherwise from raw. Takes `max_lag` and `source`. NAME may be UTF-8, or escaped as `U__...`. |
-| `metadata` | What senders gave the raw store. |
-| `format_query` | |
-| `status/tsdb` | [Series by metric, label, source and team](cardinality.md#finding-a-blow-up), with their growth. |
-| `status/buildinfo` | `version` is that of the Prometheus engine inside, because clients choose features by it. |
-| `rules`, `alerts`, `alertmanagers` | [The rules that engines run](alerts.md). `rules` has Prometheus's filters, and gives all groups in one page. |
-| `targets`, `targets/metadata`, `query_exemplars` | Empty: engines scrape nothing, and Terrace keeps no exemplars. |
-
-A response is [compressed](#large-answers) if the client asks and that saves time.
-There are no CORS headers. A proxy can add them.
-
-## PromQL
-
-The language is that of Prometheus 3 with default settings: a 5-minute lookback and a 1-minute default subquery step.
-Experimental functions and syntax are accepted. "Exact" means what that engine returns on the raw samples, up to the
-order of floating-point sums (1e-9 of the magnitudes summed).
-
-There is one more function, which pools samples across both series and time:
-
-    quantile_over_time_by(0.99, latency_seconds[1h], "service")
-
-For each group of the named labels it ranks every float sample in the window, and interpolates as `quantile_over_time`
-does. With no labels there is one group. It may appear wherever an instant vector may.
-
-An answer from summaries, [raw nodes or agents](unplanned.md) differs from one with `source=store` in three ways that are not values. Series come sorted by their labels
-unless `sort*`, `topk` or `bottomk` orders them. Equal values in those come in the order of their labels. And Prometheus's notices about single
-input series, such as "metric might not be a counter" or a conflict of counter resets under `histogram_count`, are absent.
-
-### Native histograms
+## Native histograms
 
 Every path interpolates within a zero bucket by the sample as it was written: from 0 if it had positive buckets and no negative ones, even empty ones.
 Empty buckets count for nothing else. A Prometheus server pads a sample with the buckets
@@ -48,10 +13,10 @@ With unlike zero thresholds that reach into other series' buckets, Prometheus's 
 
 When custom bounds differ, only the shared ones are kept, and the answer has Prometheus's notice about that from summaries too.
 
-A stored histogram that is past the [limits](limits.md), such as one written straight to the raw store, fails a query that reads it.
+A stored histogram that is past the [limits](../docs/reference/limits.md), such as one written straight to the raw store, fails a query that reads it.
 The error names the series and the time. Other series, times and queries are served as usual.
 
-### Sums on a tie
+## Sums on a tie
 
 The last digits of a sum depend on the order of its terms. If one host has 0.2 and 0.7 and another has 0.1, `sum(x)` is 1 from raw
 and 0.9999999999999999 from summaries, which add tier by tier. Both are exact in the sense above. An operator with a jump would
@@ -87,30 +52,9 @@ The last digit can still show in these:
 
 A sketch's error is another matter: it is carried through these operators as a bound, and where that leaves the result open the answer comes from raw.
 
-## What an answer promises
+## Gaps
 
-Every successful response has one more top-level object:
-
-    "terrace": {"source": "summary", "generation": 7, "error": {"relative": 0.0055, "absolute": 0},
-                "evaluated_at": 1799145600, "as_of": 1799145611.200, "sources_behind": 3, "sources_silent": 0}
-
-| Field | Meaning |
-|---|---|
-| `source` | `summary`, `raw`, or `mixed` if some steps come from each. No point comes from both. A `raw` answer has no error. It has no lag either, unless the plan serves that request [by agents](unplanned.md#requests-that-agents-serve). |
-| `generation` | The one generation whose panes were read. Absent for `raw`. |
-| `via` | Where raw samples were read: `store`, `agents` or `both`. Absent for `summary`. |
-| `error` | For every point, \|returned − exact\| ≤ relative·\|exact\| + absolute, in the worst case, and within the query's target. The series and timestamps are those of the exact answer, except that `topk` and `bottomk` may swap members whose bounds overlap. |
-| `evaluated_at` | Unix seconds. The instant that was evaluated, or the last step. `error` holds for that time. An instant's result carries the time asked for, as in Prometheus, since clients join on it. |
-| `as_of` | Unix seconds. The answer reflects every write acknowledged before then, however old its samples. |
-| `sources_behind` | Sources that were live and have not sent their data up to `evaluated_at`. The raw store lacks it too. An answer with any has `Cache-Control: no-store`. See [below](#sources-behind). |
-| `sources_silent` | More sources of the query's metrics, which stopped without ending their series too long ago to count as behind. See [below](#silent-sources). |
-| `reason` | Why any part came from raw, and what would change that. Absent for `summary`. |
-
-An error bound and sources behind are also stated in `infos`, which Grafana shows. Terrace adds `warnings` only for [old graphs](#requests-for-drawing), for [a region that fell silent](#silent-sources), and for [gaps](#gaps).
-
-### Gaps
-
-A [gap](store.md#gaps) says that the raw store may have lost the samples of some times. An answer or look-up that reads such a time warns of it, whether it comes from summaries, agents or the store:
+A [gap](../docs/concepts/store.md#gaps) says that the raw store may have lost the samples of some times. An answer or look-up that reads such a time warns of it, whether it comes from summaries, agents or the store:
 
     PromQL warning: the raw store may lack samples up to 2027-01-05T10:50:00Z (gap 9d7f67b7989a of log 0: restore)
 
@@ -119,7 +63,7 @@ A [gap](store.md#gaps) says that the raw store may have lost the samples of some
 - The warning ends with the first round after an admin clears the gap. A pane that still awaits its repair keeps it.
 - An answer from the store warns only for the logs that it reads, and any other for all logs.
 
-### Sources behind
+## Sources behind
 
 A source counts if a series that the query may read is overdue. So one late queue of a sender is enough, and a late
 host of another service, or one without the metric, does not count.
@@ -135,9 +79,9 @@ host of another service, or one without the metric, does not count.
   If that read takes over half a second, the last count stands.
 - A raw answer asks the store whether the sources have caught up since that round. With over 500 of them, or no reply in
   half a second, it keeps the round's count. The raw store's own query API always says 0.
-- An engine with [too little room](limits.md#sources-behind-and-silent) to describe each source counts it for more queries, never for fewer.
+- An engine with [too little room](rules-of-writes-and-limits.md#sources-behind-and-silent) to describe each source counts it for more queries, never for fewer.
 
-### Silent sources
+## Silent sources
 
 A source is silent for a metric from five minutes after its last sample of it, unless staleness markers ended those series. So a ruler that goes on writing
 for a lost host does not hide it. It counts once for a query that reads any such metric, whatever the query's other matchers, at any `evaluated_at` from then on.
@@ -172,7 +116,7 @@ A pane is usable if it is complete and reflects every write acknowledged up to `
   A metric counts as recorded if a rule file in the plan records it, if its name has a colon, or if it is `ALERTS` or `ALERTS_FOR_STATE`.
   `source=summary` turns this off, and graphs are not affected.
 - **An instant query with a `step` is a ruler's, and has no lag.** vmalert sends one. It is evaluated at the very time asked for, and `as_of` is at or after its arrival.
-  For that it [waits for a round](integrations.md#rules), up to 12 s. It is answered from raw if the time is off the grid, or if rounds have stalled. With `source=summary` it then gets a 503.
+  For that it [waits for a round](../docs/tasks/alert.md#keep-another-ruler), up to 12 s. It is answered from raw if the time is off the grid, or if rounds have stalled. With `source=summary` it then gets a 503.
 - **A range query** keeps exactly the steps asked for. Trailing steps without usable panes are left out if the oldest of them and
   the range's end are both within `max_lag` of the request's arrival. Any other step without usable panes comes from raw.
   So a range that ends further in the future has all its steps, as in Prometheus, and needs the raw store for the last ones.
@@ -198,7 +142,7 @@ An old graph takes the place of a 503 when nothing fresh can be had, as while th
 - The request must be a range query with no `max_lag`, and must allow summaries.
 - It gets its steps up to the last that summaries have. They must have the first, and all between.
 - `as_of` is the true one. A warning says how old that is and why, and the response has `Cache-Control: no-store`.
-- An engine that is this far behind is [not ready](holders.md#readiness-and-rolling-restarts) while another is fresh.
+- An engine that is this far behind is [not ready](../docs/concepts/cluster.md#engines) while another is fresh.
 - An engine that restarts meanwhile draws from the other holder's copy. Once both have restarted, the graph is refused until a round succeeds.
 
 `terrace_query_outdated_total` counts old graphs.
@@ -253,43 +197,181 @@ needs `bbr` in `net.ipv4.tcp_allowed_congestion_control`. Setting `net.ipv4.tcp_
 | 503 | `timeout` | The query ran out of time. |
 
 A request rides out a restart of the store. It waits up to 9 s for a store that does not answer, and 2 s once the engine knows that.
-One that [agents serve](unplanned.md#requests-that-agents-serve) waits for the first 20 s of the outage, in which another raw node may take over.
+One that [agents serve](../docs/concepts/unplanned.md) waits for the first 20 s of the outage, in which another raw node may take over.
 
-## Limits
+## Subqueries and `@`
 
-[Limits](limits.md#queries) lists what one query may cost. Raw queries [take turns](scheduling.md#raw-queries) by cost and by client, and planned ones never wait behind them.
-Samples fetched from raw are estimated from every 61st series as they arrive.
+These read the same summaries, at other times.
 
-An engine's caches of rendered results, labels and parsed queries come out of its `--memory`. It also keeps
-4 MiB of records of the queries that needed raw. `terrace_query_parts_total{how}`, `terrace_query_forwarded_total`,
-`terrace_query_duration_seconds{source}`, `terrace_query_raw_running`
-and `terrace_query_raw_waiting` show how queries fare.
-
-## Conformance
-
-    go test -v ./test/system/conformance | grep conformance_test
-
-This runs Prometheus's `promqltest` suite through the query path three times. The suite repeats most of its cases as ranges and
-with `@`, which makes 23,312 evaluations. All agree with a default Prometheus engine, in every run.
-
-| Run | Result |
+| Query | Panes that it reads |
 |---|---|
-| From the store | 258 evaluations depend on two feature flags that the suite turns on, delayed name removal and start timestamps. They are checked against the default engine alone. |
-| Planned, on three agents and two aggregators | Summaries served 2,369, and 44 were approximate. Most of the others do not aggregate. A fixed time after `@` is planned as `end()`, and asked as written. |
-| With no plan, [on all of three agents](unplanned.md#asking-all-agents) | The agents answered 18,607 alone, and 25 with the store. Most of the others name one instance, read no series, or return a range vector. |
+| `max_over_time(sum(x)[1h:1m])` | Those of `sum(x)` at each minute. The planner adds the hour to the history, and the step to the grid if it is not on it. The request's own steps need not be on the grid. |
+| `sum(x) and topk(5, sum(rate(x[1h] @ end())))` | One of `sum(rate(x[1h]))`. All selectors of an aggregation must have the same `@`. |
+| `sum(x @ 1799145600)` | One of `sum(x)`, if the plan has that summary for another query and the time is on its grid and in its history. |
 
-## Speed
+In a range query `end()` is the end asked for, even if trailing steps are left out. For the 5 seconds or so until that
+pane is complete, the request waits. In an instant query `start()` and `end()` are the time evaluated.
 
-    go test -run - -bench Dashboard ./internal/serve/api
+Bounds carry through `min`, `max`, `avg`, `sum`, `count`, `first`, `last`, `present`, `absent` and `quantile_over_time`, and
+through `quantile_over_time_by`. Any other function of an approximate subquery is raw.
 
-One request on one core of an AMD EPYC, from the URL to the last byte of JSON. Nothing is cached, and the socket and reading the panes are not included.
-[Performance](performance.md) has whole systems under load.
-These are medians of three runs on a machine that was busy with other work.
+## Queries that are not in the plan
 
-| Query | Instant | 1,440 steps |
+A query is served from a planned summary if it differs in any of these ways:
+
+| Difference | Planned | Also served |
 |---|---|---|
-| p99 of 500 services with 12 buckets each | 0.058 ms | 48 ms (24 MB) |
-| Rate of 500 services | 0.040 ms | 26 ms |
-| Error ratio of 500 services | 0.045 ms | 35 ms |
-| Top 10 of those p99s | | 41 ms |
-| Top 20 of 250,000 groups | 0.37 ms | |
+| Spelling | `sum by (a, b) (rate(x{c="1"}[5m]))` | `sum(rate({__name__="x", c=~"1", d=~".*"}[300s])) by (b, a)` |
+| The matcher that Grafana's apps add | `sum(x)` | `sum(x{__ignore_usage__=""})` |
+| Coarser groups | `sum by (a, b) (x)` | `sum(x)` |
+| Matchers on kept labels | `sum by (a, b) (x)` | `sum by (b) (x{a=~"1\|2"})` |
+| A narrower matcher on a kept label | `sum by (code) (x{code=~"5.."})` | `sum(x{code="503"})` |
+| `rate` for `increase`, or the reverse | `sum(rate(x[5m]))` | `sum(increase(x[5m]))` |
+| An offset on the grid and within the history | `sum(x)` | `sum(x offset 1h)` |
+| Rank or a smaller k | `quantile(0.9, x)`, `topk(10, x)` | `quantile(0.5, x)`, `topk(3, x)` |
+
+A matcher is applied when the summary is read only if that gives the same series. It does not if the input rewrites
+the label, aggregates it away, or has the matcher on only one side of `or`. A matcher on `__name__`, `__type__` or `__unit__`
+must be in the plan as it is asked, because most operators drop those labels.
+
+A request has the error target of its planned query, also with its variables filled in or with more matchers. If it could belong to several, the tightest of those
+that declare it applies. Any other request has the target of the sketches that it reads, or 1%.
+
+## What is raw
+
+| Query | Why |
+|---|---|
+| No aggregation, such as `rate(x[5m])` | A summary would be as large as the data. |
+| Every selector names one `host`, `instance` or `pod`, or a variable pins one | Its raw series are few. It gets no summary of its own. |
+| A recorded metric, in an instant query | It must show [what a ruler has just written](#timing). `plan check` calls such a query `mixed`, since its graphs come from summaries. |
+| A negative offset, or `smoothed` | The value depends on the future. |
+| A computed duration | It may differ from one request to the next. |
+| The groups and times at which a series has the label `__ignore_usage__` | Summaries stand for requests both with and without a matcher on it. |
+| `@` inside a subquery, or in an aggregation with a computed parameter | Prometheus gives these a meaning that depends on the whole range. |
+| `absent(x)`, `absent_over_time`, `info`, `limitk` | The function looks at the raw series themselves. `absent(sum(x))` is served. |
+| `histogram_count`, `_sum`, `_avg`, `timestamp` or `absent` above `a + b` or `a - b`, unless one side is a rate or the like | At a native histogram's reset Prometheus drops such a pair, depending on the steps asked for. `histogram_count(a) - histogram_count(b)` is served. |
+| A subquery that is the whole query, has a step longer than its range, or has `start()`, `end()`, `step()` or `range()` inside it | Only a function of a plain subquery is served. |
+| A subquery whose step is off the grid, and is under 5s or not whole seconds | Panes are made no finer. |
+| Steps or a start that are off the grid | Panes exist only at grid times. An instant query moves back to one. |
+| Windows and offsets that reach back more than 32 days | Agents keep no older samples. |
+| `quantile_over_time_by` with an error target of 0, or a window such as `61s` | No sketch is exact, and no grid of 5s or more fits that window. |
+| A summary for each source that the budgets have no room for | See [planning](../docs/concepts/planning.md). |
+| A request that the plan serves by `agents` | [Asking the few agents](../docs/concepts/unplanned.md) that hold its series costs less than a summary. |
+
+If one operand is raw, the whole query is. Raw shows a late write at once and a summary only after a round, so a value made from both could have half of it.
+
+## Dashboards
+
+| Read | Passed over, with a note |
+|---|---|
+| Flat panels, nested rows, legacy rows and schema v2 | Panels of other data sources |
+| The API's wrapper, `{"dashboard": ...}` | Library panels whose queries are not in the file |
+| Library panels in an export's `__elements` | A GrafanaDashboard that only names a URL or another object |
+| Dashboards and rules in a ConfigMap (`data`, `binaryData`), a GrafanaDashboard (`json`, `gzipJson`) or a Kubernetes list | |
+| Perses dashboards, plain or as a PersesDashboard. Their variables' queries are not planned. | |
+
+A query is named `dashboard / panel / refId`, with ` #2` added to a repeated name. An expression that cannot be read is
+reported with the reason and served from raw; the rest of its file is planned. A variable's `label_values(selector, label)` is
+planned as a [drop-down](../docs/reference/query-files.md#drop-downs), and works as an `expr` in a query file too. A variable's
+`query_result(expr)` is planned as an instant query, and listed with the drop-downs. The queries of other variables and of
+annotations are not planned.
+
+## Variables
+
+`$v`, `${v}`, `${v:format}` and `[[v]]` work in dashboards and query files.
+
+| Where | Example | Result |
+|---|---|---|
+| A matcher's value | `service=~"$service"` | The matcher is dropped and `service` becomes a filter, so any value, several or All are served. |
+| The same, always with one value | `instance="$node"` | The label is also pinned, if every selector has it. A query pinned to one host is left to raw. |
+| Anywhere, for a constant | `${prefix}_total` | Its value. |
+| Anywhere else | `by ($label)`, `[$window]`, `topk($k, ...)` | One form for each value that the file lists, up to 32 combinations. Windows over a day count only if saved as the current value. |
+
+If the file lists no values, a number outside the aggregation needs none, and the k of a `topk` is planned up to 100. So is a k from a text box.
+A metric name, a label name, a window or a grouping does need values, and its expression is served from raw. So is one with
+`$__from` or `$__to` inside an aggregation.
+
+In a Grafana dashboard, backslashes in a value are doubled unless the reference names a format, as in `${v:raw}`. Labels in
+saved ad hoc filters become filters. A "Group by" variable is planned cleared, as saved, and with each listed label.
+A custom variable's choices are those of its query, as a list with commas or in JSON. `${v:text}` and `${v.property}` stand for their names and properties. A switch has its two values.
+Rows and tabs of schema v2 may have variables of their own.
+
+## Windows
+
+Grafana's macros depend on the time range and the panel's width. Terrace plans for the picker's ranges from 5 minutes
+to 24 hours, the dashboard's quick ranges up to 24 hours, and its saved range, in panels from 200 to 2,500 pixels wide.
+[Longer ranges](../docs/reference/topology.md#long-ranges) than a day are kept only at their own steps.
+With no other settings, `$__rate_interval` becomes:
+
+| Window | Steps | History |
+|---|---|---|
+| 1m | 15s, 20s, 30s | 24h |
+| 1m15s | 1m | 24h |
+| 2m15s | 2m | 24h |
+| 5m15s | 5m | 24h |
+
+`$__range` becomes each of those ranges, and in an instant panel they are taken to end now. Other ranges are served only for sums of `rate` and `increase`.
+A panel's min interval and max data points, and a query's min step,
+resolution and instant flag are honoured. A variable in those settings counts with its saved value. Steps under 5s are
+left to raw. A panel's relative time is planned like a saved range. Its time shift and time comparison are planned up to 7 days together; with more it is `mixed`.
+
+Grafana aligns a range in the viewer's time zone. So unless the dashboard is set to UTC, long steps are also kept on the half
+hours, or on the quarter hours if it is set to a zone such as Asia/Kathmandu.
+
+Dashboards do not record their data source's scrape interval. Put Grafana's provisioning file or a GrafanaDatasource among the
+paths, and its `timeInterval` is used: that of the source which the panel names, or else of the default one. Failing that,
+`--scrape-interval` is used, or 15s.
+
+Perses takes a query's `minStep`, or else the scrape interval, as the least step. Its `$__rate_interval` is the step plus that, and at least four times that. The scrape interval
+comes from a data source in the dashboard or among the paths, or else from `--scrape-interval`, or is 1m.
+
+## Folders and encodings
+
+Folders are read at any depth, in order of name, following links. Names that start with a dot are ignored. Files that do
+not end in `.yaml`, `.yml`, `.json` or `.rules`, or that hold something else, are passed over with a note. A broken file
+that has an `expr` key is an error, so that its queries cannot drop out of a plan unseen. Other programs' settings in a ConfigMap are ignored.
+
+Files are UTF-8, or UTF-16 with a byte order mark. Their sizes, and that of a plan, have [limits](../docs/reference/topology.md#limits).
+
+## Remote Read
+
+    remote_read:
+      - {url: "http://127.0.0.1:9090/api/v1/read", read_recent: true}
+
+An engine returns raw samples, with replicas merged. A read has the login, queue and `--query-raw-*` limits of a raw query,
+and must fit in the engine's memory. Raw nodes stream larger ones. A read that reaches into a loss is refused, unless its URL has `?despite_loss=true`.
+
+## Other rulers
+
+Engines can [run rules themselves](../docs/tasks/alert.md). To keep another ruler, install the rule files without `--evaluate`, and point it at an engine:
+
+    vmalert -rule=rules.yml -datasource.url=http://ENGINE -remoteWrite.url=http://AGENT -notifier.url=http://ALERTMANAGER
+
+- An engine knows vmalert by the `step` that it sends, so leave `-datasource.disableStepParam` off. It [evaluates at the very time asked for](#timing), so each recorded point and
+  staleness marker is right for its timestamp. Use intervals and offsets that are multiples of 15s or 20s: any other time is evaluated from raw.
+- A point reflects every write that was acknowledged before its request. Set the ruler's delay to the time that your senders take.
+- For that, each request waits for a round, which all that are waiting share. Such rounds are 50 ms apart, or 2 ms for each agent of the largest shard if that is more: 250 ms with full shards of 125.
+  A group's rules run one after another, so each takes at least that long. If a group would outlast its interval, give it a `concurrency`.
+- Give a ruler that sends no `step` the parameter `max_lag=0`. Otherwise it stores the value of an earlier pane under the time that it asked for.
+- If late data changes a point that is then recorded again, the first value stays, and vmalert gets a 400.
+- A rule that reads a recorded metric [sees every sample that has been acknowledged](#timing). vmalert sends its results in the background,
+  so give a group that reads another's results a longer `eval_delay`, as with any store.
+- `params: {max_lag: ["0"]}` in a group gives Prometheus's own timing, from raw.
+- A recorded series keeps its labels. One that has a `host` or `instance` label belongs to that source, whose own agent then fetches it from the store. That goes for vmalert's `ALERTS` series too.
+
+## Differences from the specifications
+
+A test sends over 100 awkward requests to Prometheus, an engine and the raw store, which hold the same samples, and
+requires the same status, error type, warnings and data. These differences are deliberate:
+
+| Specification | Terrace |
+|---|---|
+| Remote Write 2.0 allows a 2xx only if everything was written | Exemplars and start timestamps are dropped. The answer is 204, and counts 0 exemplars written. A 400 would make senders report good samples as failed. |
+| Remote Write asks senders for sorted labels and samples in order | Any order is accepted. |
+| Label and series look-ups go by whole blocks | Those from summaries go by panes, and trail by up to `max_lag`. |
+| The HTTP API describes the server and serves its own web pages | Of `status/*` there are only `buildinfo` and `tsdb`. There is no `parse_query`, `features`, `search/*`, `query_cost` or `admin/*`. `stats` gives [Terrace's own figures](../docs/reference/tuning.md#where-a-querys-time-went), in the `terrace` object. |
+| Experimental PromQL needs a flag | It is always accepted. |
+| Prometheus evaluates at any time, even `NaN`, and fails on a step under 1 ms with 422 | A time outside the years 1678 to 2262, or such a step, gets 400. |
+| A look-up whose `end` is before its `start` is left undefined; `query_exemplars` without a selector gets 204 | The first may list other series than Prometheus does. The second gets an empty list. |
+| Prometheus sends CORS headers, and compresses whenever asked | There are no CORS headers. A response is compressed only [where that saves time](#large-answers). |
+| OTLP reports rejected points in a 200 | They get a 400, as in Remote Write. The other points are stored. |
