@@ -27,7 +27,7 @@ func (r *request) noteDrawn(took time.Duration) {
 	if !r.Draw || r.prepared == nil || len(r.Request.Query) > longestDrawn {
 		return
 	}
-	automatic := r.tried[0] != nil && r.tried == r.seen.auto && !r.prepared.Raw
+	automatic := r.track.first[0] != nil && r.track.first == r.track.seen.auto && !r.prepared.Raw
 	unplanned := r.prepared.Raw && !r.prepared.Agents
 	tooOld := r.prepared.Short && r.answer.Origin != FromSummary && r.arrival-r.Start-r.Step > PlainHistory
 	if !automatic && !unplanned && !tooOld {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -87,6 +86,9 @@ func (r *request) panel(generation uint64) panel {
 	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, generation, r.Punctual}
 }
 
+// loadFloor sets the floor from all the answers that the request's panel has had.
+func (r *request) loadFloor() { r.floor = r.findFloor("") }
+
 // findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
 func (r *request) findFloor(ignored Origin) int64 {
 	asked, lag := r.asked.last(), r.MaxLag.Milliseconds()
@@ -94,11 +96,11 @@ func (r *request) findFloor(ignored Origin) int64 {
 		return asked
 	}
 	floor := min(r.Start, asked-lag)
-	if r.fromPeer { // The asker has the floor.
+	if r.peer != nil { // The asker has the floor.
 		return floor
 	}
-	served, _ := r.floors.byPanel.Get(r.panel(cmp.Or(r.tried[0], r.active.plan).Generation))
-	if outgoing := r.tried[1]; outgoing != nil {
+	served, _ := r.floors.byPanel.Get(r.panel(cmp.Or(r.track.first[0], r.active.plan).Generation))
+	if outgoing := r.track.first[1]; outgoing != nil {
 		earlier, _ := r.floors.byPanel.Get(r.panel(outgoing.Generation))
 		served = slices.Concat(earlier, served)
 	}
@@ -126,7 +128,7 @@ func (r *request) fallsShort(t int64) bool {
 
 // raiseFloor notes an answer, before the client sees it.
 func (r *request) raiseFloor() {
-	if r.prepared == nil || r.tried[0] == nil || r.alwaysRaw() && !r.prepared.Agents {
+	if r.prepared == nil || r.track.first[0] == nil || r.alwaysRaw() && !r.prepared.Agents {
 		return
 	}
 	r.prepared.chase.answered(r)
@@ -136,7 +138,7 @@ func (r *request) raiseFloor() {
 		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
 	}
 	// A holder may have answered from a generation that this engine has yet to hear of.
-	active := r.tried[0].Generation
+	active := r.track.first[0].Generation
 	for _, generation := range slices.Compact([]uint64{active, max(active, r.answer.Generation)}) {
 		served, _ := r.floors.byPanel.Get(r.panel(generation))
 		served = withServed(served, servedTime{r.answer.EvaluatedAt, r.arrival, r.answer.Origin})
@@ -165,9 +167,9 @@ func (r *request) belowFloor(t int64) unserved {
 		why = fmt.Sprintf("an instant query with a step, as a ruler sends, is evaluated at the very time asked for, and its summaries reach %s; "+
 			"give the rule an interval that is on the grid", formatTime(t))
 	}
-	if _, fills := r.summaries.(Filling); fills && r.Step == 0 && !r.Punctual && !r.waited && r.prepared.chase.isLost(r, t) {
+	if _, fills := r.summaries.(Filling); fills && r.Step == 0 && !r.Punctual && !r.retry.waitExpired && r.prepared.chase.isLost(r, t) {
 		if next := r.boundaryAfter(r.floor - 1); next <= min(r.End, r.arrival) {
-			r.patient = true
+			r.retry.allowLongWait()
 			return unserved{reason: why, soon: true}
 		}
 	}
@@ -207,13 +209,13 @@ func (c *chase) isLost(r *request, t int64) bool {
 	c.seen = max(c.seen, r.arrival)
 	now := r.Now().UnixMilli()
 	c.late = min(max(c.late, now-r.boundaryAfter(t)), now-t)
-	if !r.patient && !r.canBridge(c.late) {
+	if !r.retry.longWait && !r.canBridge(c.late) {
 		return false
 	}
 	if t >= c.floor && r.arrival-c.began >= chaseEvery.Milliseconds() {
 		c.began = r.arrival
 	}
-	return r.patient || t >= c.floor && r.arrival-c.began < chaseFor.Milliseconds()
+	return r.retry.longWait || t >= c.floor && r.arrival-c.began < chaseFor.Milliseconds()
 }
 
 // canBridge reports whether a wait leads back to panes that are so late: in this request, or else in the refresh that follows it.
@@ -248,22 +250,5 @@ func (r *request) boundaryAfter(t int64) int64 {
 // mayAwait reports whether the pane at t is worth a wait: its time has come, and it may still be on its way.
 func (r *request) mayAwait(t int64) bool {
 	_, fills := r.summaries.(Filling)
-	return fills && !r.waited && t <= r.arrival && r.arrival-t < paneWait.Milliseconds()
-}
-
-// awaitSummaries is trySummaries, again and again while that only lacks a pane which is about to come.
-// It leaves raw at least half of the request's time.
-func (r *request) awaitSummaries(ctx context.Context) error {
-	most := latePaneWait
-	if deadline, ok := ctx.Deadline(); ok {
-		most = min(most, time.Until(deadline)/2)
-	}
-	for began := time.Now(); ; r.restart() {
-		err := r.trySummaries(ctx)
-		if why, _ := errors.AsType[unserved](err); !why.soon || !r.summaries.(Filling).AwaitPanes(ctx) {
-			return err
-		}
-		took := time.Since(began)
-		r.waited = took >= most || took >= paneWait && !r.patient
-	}
+	return fills && !r.retry.waitExpired && t <= r.arrival && r.arrival-t < paneWait.Milliseconds()
 }

@@ -134,10 +134,7 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 		nodes.within = within
 	}
 	r.reader.rawNodes = &nodes
-	agents, holders := r.fleet, r.holders
-	r.fleet, r.holders = &nodes, nil
-	value, err := r.fromFleet(ctx, expr, s)
-	r.fleet, r.holders = agents, holders
+	value, err := r.fromOtherFleet(ctx, &nodes, expr, s)
 	r.answer.Gaps = append(r.answer.Gaps, nodes.Gaps...)
 	if errors.As(err, new(unserved)) {
 		r.answer.Asked, r.reader.notRawNodes = nil, true

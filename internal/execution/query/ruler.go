@@ -28,7 +28,7 @@ func (r *request) lastWriteForRuler() int64 {
 // awaitRoundForRuler says why panes as of some moment will not do, and asks for the round that would.
 func (r *request) awaitRoundForRuler(asOf int64) unserved {
 	_, fills := r.summaries.(Filling)
-	soon := fills && !r.waited && r.arrival-asOf < roundsStalledAfter
+	soon := fills && !r.retry.waitExpired && r.arrival-asOf < roundsStalledAfter
 	if soon {
 		r.askForRound(r.lastWriteForRuler())
 	}

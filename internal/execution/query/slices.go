@@ -71,7 +71,7 @@ func (r *request) inSlices(ctx context.Context, fromRaw []bool, reason string, w
 // slice evaluates the steps from an index on that undecided has room for, and frees all but their value.
 // It marks those that are undecided, and says why.
 func (r *request) slice(ctx context.Context, from int, undecided []bool) (_ promql.Matrix, why string, _ error) {
-	defer r.answer.release(len(r.answer.cleanups))
+	defer r.answer.releaseFrom(len(r.answer.cleanups))
 	p, err := r.evaluate(ctx, r.asked.slice(from, from+len(undecided)))
 	if err != nil {
 		return nil, "", err
@@ -86,12 +86,4 @@ func (r *request) slice(ctx context.Context, from int, undecided []bool) (_ prom
 		matrix[i].Floats = slices.Clone(matrix[i].Floats)
 	}
 	return matrix, p.run.Why, nil
-}
-
-// release frees what the answer has come to hold since it had n cleanups.
-func (a *Answer) release(n int) {
-	for _, cleanup := range a.cleanups[n:] {
-		cleanup()
-	}
-	a.cleanups = a.cleanups[:n]
 }

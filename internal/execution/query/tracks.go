@@ -63,15 +63,23 @@ func (c choice) reach() reach {
 	return reachesAll
 }
 
+// trackChoice is what a request's last try found when it chose a track.
+type trackChoice struct {
+	// seen are all the generations that served then.
+	seen rollouts
+	// first has the active and the outgoing generation of the track that was tried first.
+	first [2]*plan.Plan
+}
+
 // tryTracks fills in the answer from one generation of one track.
 func (r *request) tryTracks(ctx context.Context) error {
-	r.seen = r.rollouts()
+	r.track.seen = r.rollouts()
 	choices, err := r.choices()
 	if err != nil {
 		return err
 	}
-	r.tried = choices[0].plans
-	first := r.tryGenerations(ctx, r.tried)
+	r.track.first = choices[0].plans
+	first := r.tryGenerations(ctx, r.track.first)
 	why, failed := errors.AsType[unserved](first)
 	if !failed || why.soon || r.holders != nil || len(choices) == 1 || choices[1].reach() == reachesNothing {
 		return first
@@ -83,12 +91,12 @@ func (r *request) tryTracks(ctx context.Context) error {
 // choices returns the tracks that may answer, the best first. The order depends on the request alone, so a holder
 // that it is forwarded to finds the same. What an installed plan says of a query holds whichever plan answers it.
 func (r *request) choices() ([]choice, error) {
-	if r.seen.small[0] == nil && r.seen.auto[0] == nil {
-		return []choice{{plans: r.seen.large}}, nil
+	if r.track.seen.small[0] == nil && r.track.seen.auto[0] == nil {
+		return []choice{{plans: r.track.seen.large}}, nil
 	}
 	var all []choice
 	target := -1.0
-	for _, plans := range [...][2]*plan.Plan{r.seen.large, r.seen.small, r.seen.auto} {
+	for _, plans := range [...][2]*plan.Plan{r.track.seen.large, r.track.seen.small, r.track.seen.auto} {
 		if plans[0] == nil {
 			continue
 		}
@@ -99,7 +107,7 @@ func (r *request) choices() ([]choice, error) {
 		if bound.recorded && r.Origin != FromSummary {
 			return []choice{{plans, bound}}, nil
 		}
-		if bound.Named && plans != r.seen.auto && (target < 0 || bound.Target < target) {
+		if bound.Named && plans != r.track.seen.auto && (target < 0 || bound.Target < target) {
 			target = bound.Target
 		}
 		all = append(all, choice{plans, bound})

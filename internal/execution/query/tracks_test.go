@@ -44,7 +44,7 @@ func TestWhatOnePlanSaysOfAQueryHoldsInTheOthers(t *testing.T) {
 		}
 		w := threeTracks{&world{t: t, plan: planOf(1, c.large)}, map[plan.Track]*plan.Plan{plan.Small: planOf(2, c.small), plan.Auto: planOf(3, c.auto)}}
 		r := New(w, nil, Limits{}, nil).newRequest(Request{Query: c.asked, Start: 3*day - c.back, End: 3 * day, Step: min(c.back, minute)}, nil)
-		r.seen = r.rollouts()
+		r.track.seen = r.rollouts()
 		choices, err := r.choices()
 		require.NoError(t, err)
 		var got []uint64

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -13,11 +12,22 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// findHolders confines the request to the agents that hold its series, if the plan's summaries can name them all.
+// scope is the sources and the times that a request is evaluated for.
+type scope struct {
+	// holders, unless nil, are the only sources that have series which the query reads.
+	holders []plan.Source
+	// asked are the request's steps, and asOf is its arrival. Both go back a little if only some sources are asked.
+	asked steps
+	asOf  int64
+	// finderViews are the views of the summaries that named those sources.
+	finderViews []View
+}
+
+// findHolders confines the request to the sources that have its series, if the plan's summaries can name them all.
 // Those summaries end a little before now, so the request then has their lag: a host that has only just begun to
-// run a service is not among its holders, and the steps that might show it are left out.
+// run a service is not among them, and the steps that might show it are left out.
 //
-// It returns unserved if that lag would take a refresh back in time. Otherwise it returns nil, with or without holders.
+// It returns unserved if that lag would take a refresh back in time. Otherwise it returns nil, whether or not it has narrowed the scope.
 func (r *request) findHolders(ctx context.Context) error {
 	if r.Origin != "" || r.Punctual || r.Agents == nil || r.endsInFuture() {
 		return nil
@@ -26,7 +36,8 @@ func (r *request) findHolders(ctx context.Context) error {
 	reads, sources := samplesOf(r.prepared.unsettled, r.asked), map[plan.Source]bool{}
 	names := r.active.index.Sources()
 	p := presence{r.aside(), Lookup{Start: reads.From - lag, End: reads.To}, names, func(series labels.Labels) { sources[names.Of(series)] = true }}
-	p.prepared, p.answer.EvaluatedAt, p.answer.AsOf = nil, reads.To, r.arrival
+	p.bindLookUp(r.active)
+	p.answer.EvaluatedAt, p.answer.AsOf = reads.To, r.arrival
 	for _, finder := range r.active.index.Finders(r.prepared.unsettled) {
 		if p.cover(ctx, finder) != nil {
 			return nil
@@ -51,24 +62,29 @@ func (r *request) findHolders(ctx context.Context) error {
 	if len(sources) == 0 {
 		sources[plan.Unlabelled] = true // An empty list would stand for all.
 	}
-	r.holders, r.asked, r.asOf = slices.Sorted(maps.Keys(sources)), s, p.answer.AsOf
-	r.finderViews = p.views
+	r.scope = scope{holders: slices.Sorted(maps.Keys(sources)), asked: s, asOf: p.answer.AsOf, finderViews: p.views}
 	return nil
 }
 
-// fromHolders answers the request from the holders alone, or forgets them.
+// fromHolders answers the request from the agents of its few sources, or returns unserved.
 func (r *request) fromHolders(ctx context.Context, reason string) (err error) {
 	r.restart()
 	r.answer.Reason = reason
 	r.countSourcesBehindInStore(ctx, r.prepared.whole)
 	r.answer.Value, err = r.fromFleet(ctx, r.prepared.whole, r.asked)
-	if _, ok := errors.AsType[unserved](err); ok {
-		r.forgetHolders()
-	}
 	return err
 }
 
-// forgetHolders gives the request its own times again, and no lag.
+// forgetHolders gives the request all sources and its own times again, and so no lag.
 func (r *request) forgetHolders() {
-	r.holders, r.asked, r.asOf = nil, steps{r.Start, r.End, r.Step}, r.arrival
+	r.holders = nil
+	r.asked = steps{r.Start, r.End, r.Step}
+	r.asOf = r.arrival
+}
+
+// widenToAllSources has all sources asked until restore is called. The times stay as they are.
+func (s *scope) widenToAllSources() (restore func()) {
+	narrowed := s.holders
+	s.holders = nil
+	return func() { s.holders = narrowed }
 }
