@@ -22,7 +22,7 @@ const (
 	manySeries, manyGroups = 2000, 100
 )
 
-// cost is an estimate of a question's. It errs on the low side, since it does not see series that have ended.
+// cost is an estimate of a fleetQuery's. It errs on the low side, since it does not see series that have ended.
 type cost struct {
 	// values are those that the engine would hold, and widest is the most in one pane.
 	values, widest float64
@@ -30,9 +30,9 @@ type cost struct {
 	samples, mostSamples float64
 }
 
-// admit refuses a question that is too costly before it runs, and sizes the calls of one that is not.
+// admit refuses a fleetQuery that is too costly before it runs, and sizes the calls of one that is not.
 // One that is too much only for some agent is left to the store.
-func (r *request) admit(ctx context.Context, q *question) error {
+func (r *request) admit(ctx context.Context, q *fleetQuery) error {
 	if !r.mayBeCostly(q) {
 		return nil
 	}
@@ -59,14 +59,14 @@ func (r *request) admit(ctx context.Context, q *question) error {
 func sendsEach(s *plan.Summary) bool { return s.Kind == plan.Series || s.Exact }
 
 // mayBeCostly reports whether q is worth the round trip of an estimate. The memory limits of each tier still stop one that is not.
-func (r *request) mayBeCostly(q *question) bool {
+func (r *request) mayBeCostly(q *fleetQuery) bool {
 	if r.asksRawNodes() {
 		// They estimate their own work, and bound each reply. Only many replies can be too much.
 		return !r.fleet.narrow && len(q.cut(q.times().Hull(), spanPanes)) > 1
 	}
 	agents := int64(r.fleet.Agents)
-	if r.holders != nil {
-		agents = int64(len(r.holders))
+	if r.onlySources != nil {
+		agents = int64(len(r.onlySources))
 	}
 	for i, s := range q.plan.Summaries {
 		panes, each := q.count(i, q.needs[i]), int64(manyGroups)
@@ -80,8 +80,8 @@ func (r *request) mayBeCostly(q *question) bool {
 	return false
 }
 
-// probe evaluates one pane of each summary, and scales what that took to the whole question. Of series it fetches only their number.
-func (r *request) probe(ctx context.Context, q *question) (c cost, err error) {
+// probe evaluates one pane of each summary, and scales what that took to the whole query. Of series it fetches only their number.
+func (r *request) probe(ctx context.Context, q *fleetQuery) (c cost, err error) {
 	p := &plan.Plan{SourceLabels: q.plan.SourceLabels}
 	var wants []pull.Want
 	scale := 0.0

@@ -32,17 +32,17 @@ func asSelectors(matchers [][]*labels.Matcher) []pane.Selector {
 // countSourcesBehind completes an answer from summaries.
 func (r *request) countSourcesBehind(ctx context.Context, selectors []pane.Selector) {
 	if sources, ok := r.summaries.(Census); ok {
-		r.answer.lacks(sources.Absent(ctx, r.views, selectors, r.answer.EvaluatedAt, r.answer.AsOf))
+		r.answer.setAbsentSources(sources.Absent(ctx, r.views, selectors, r.answer.EvaluatedAt, r.answer.AsOf))
 	}
 }
 
 // countSourcesBehindInStore begins an answer from raw.
 func (r *request) countSourcesBehindInStore(ctx context.Context, expr parser.Expr) {
 	if sources, ok := r.summaries.(Census); ok {
-		r.answer.lacks(sources.AbsentFromStore(ctx, selectorsOf(expr), r.answer.EvaluatedAt))
+		r.answer.setAbsentSources(sources.AbsentFromStore(ctx, selectorsOf(expr), r.answer.EvaluatedAt))
 	}
 }
 
-func (a *Answer) lacks(count census.Count) {
+func (a *Answer) setAbsentSources(count census.Count) {
 	a.SourcesBehind, a.SourcesSilent, a.Outages = count.Behind, count.Silent, count.Outages
 }

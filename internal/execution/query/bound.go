@@ -14,8 +14,8 @@ type boundQuery struct {
 	// prepared is nil for a look-up of label values, which has no expression.
 	prepared *prepared
 	leaves   []leaf
-	// fixesLeaves is set if some leaf has an @ modifier.
-	fixesLeaves bool
+	// hasAtModifier is set if some leaf has an @ modifier.
+	hasAtModifier bool
 	// views are all that have been opened since the query was bound.
 	views []View
 }
@@ -46,7 +46,7 @@ func (b *boundQuery) rebind(p *prepared, leaves []leaf) (restore func()) {
 
 func (b *boundQuery) useLeaves(leaves []leaf) {
 	b.leaves = leaves
-	b.fixesLeaves = slices.ContainsFunc(leaves, func(l leaf) bool { return l.At.Kind != fragment.AtNone })
+	b.hasAtModifier = slices.ContainsFunc(leaves, func(l leaf) bool { return l.At.Kind != fragment.AtNone })
 }
 
 func (b *boundQuery) addViews(views []View) { b.views = append(b.views, views...) }

@@ -13,8 +13,8 @@ import (
 const (
 	// drawnFor is how long a request stays in the list, in milliseconds. Several reports to the controller fall in that time.
 	drawnFor = 5000
-	// The list has up to mostDrawn unplanned queries, each of up to longestDrawn bytes.
-	mostDrawn, longestDrawn = 64, 2 << 10
+	// The list has up to maxDrawn unplanned queries, each of up to maxDrawnBytes bytes.
+	maxDrawn, maxDrawnBytes = 64, 2 << 10
 )
 
 // drawn has the last request of each query that was lately drawn, and that no installed plan has summaries for.
@@ -24,7 +24,7 @@ type drawn struct {
 }
 
 func (r *request) noteDrawn(took time.Duration) {
-	if !r.Draw || r.prepared == nil || len(r.Request.Query) > longestDrawn {
+	if !r.Draw || r.prepared == nil || len(r.Request.Query) > maxDrawnBytes {
 		return
 	}
 	automatic := r.track.first[0] != nil && r.track.first == r.track.seen.auto && !r.prepared.Raw
@@ -36,7 +36,7 @@ func (r *request) noteDrawn(took time.Duration) {
 	needs := NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start)
 	r.drawn.mu.Lock()
 	defer r.drawn.mu.Unlock()
-	most := mostDrawn
+	most := maxDrawn
 	if automatic { // A flood of others must not make it look unused.
 		most *= 2
 	}

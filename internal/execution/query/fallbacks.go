@@ -49,8 +49,8 @@ type Needs struct {
 // PlainHistory is a query's default history, and a minute for a request to arrive.
 const PlainHistory = (24*60 + 1) * minute
 
-// mostSteps bounds a record's steps.
-const mostSteps = 8
+// maxFallbackSteps bounds a record's steps.
+const maxFallbackSteps = 8
 
 // NeedsOf returns the needs of a request at a step, which starts so long before its arrival.
 func NeedsOf(start, step, before int64) *Needs {
@@ -66,7 +66,7 @@ func NeedsOf(start, step, before int64) *Needs {
 // Join returns the needs of both.
 func (n *Needs) Join(o *Needs) *Needs {
 	steps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Steps, o.Steps))))
-	return &Needs{Servable: n.Servable || o.Servable, Plain: n.Plain || o.Plain, Steps: steps[:min(len(steps), mostSteps)], History: max(n.History, o.History)}
+	return &Needs{Servable: n.Servable || o.Servable, Plain: n.Plain || o.Plain, Steps: steps[:min(len(steps), maxFallbackSteps)], History: max(n.History, o.History)}
 }
 
 // fallbackBytes bounds the table: some thousands of ordinary queries. The longest unseen one goes first.

@@ -32,8 +32,8 @@ const (
 	// A pane is due 5 seconds after its time. One that a second round must confirm can take a step more.
 	paneWait = 12 * time.Second
 	// A request waits up to latePaneWait for panes that are steadily late, which ends before a dashboard gives up.
-	// A query has such waits for chaseFor in each chaseEvery.
-	latePaneWait, chaseFor, chaseEvery = 24 * time.Second, 90 * time.Second, 5 * time.Minute
+	// A query has such waits for longWaitsFor in each longWaitsEvery.
+	latePaneWait, longWaitsFor, longWaitsEvery = 24 * time.Second, 90 * time.Second, 5 * time.Minute
 	// A viewer who asks for times further ahead than aheadBy has a clock of their own, and sets no floor for those who do not.
 	aheadBy = 5_000
 )
@@ -116,8 +116,8 @@ func (r *request) findFloor(ignored Origin) int64 {
 	return floor
 }
 
-// fallsShort reports whether an answer that is evaluated at t, or ends with that step, is below the floor.
-func (r *request) fallsShort(t int64) bool {
+// isBelowFloor reports whether an answer that is evaluated at t, or ends with that step, is below the floor.
+func (r *request) isBelowFloor(t int64) bool {
 	next := t + max(r.Step, 1)
 	if copied, ok := r.summaries.(Copied); ok && next <= r.floor &&
 		slices.ContainsFunc(r.prepared.Leaves, func(l fragment.Leaf) bool { return copied.LostCopy(l.Summary) }) {
@@ -131,10 +131,10 @@ func (r *request) raiseFloor() {
 	if r.prepared == nil || r.track.first[0] == nil || r.alwaysRaw() && !r.prepared.Agents {
 		return
 	}
-	r.prepared.chase.answered(r)
+	r.prepared.latePanes.answered(r)
 	r.floors.mu.Lock()
 	defer r.floors.mu.Unlock()
-	if r.answer.Origin != FromSummary && !r.Punctual && r.holders == nil {
+	if r.answer.Origin != FromSummary && !r.Punctual && r.onlySources == nil {
 		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
 	}
 	// A holder may have answered from a generation that this engine has yet to hear of.
@@ -160,14 +160,14 @@ func withServed(served []servedTime, s servedTime) []servedTime {
 	return slices.Concat(served[:i], served[i+1:], []servedTime{s})
 }
 
-// belowFloor says why an answer that summaries could give at t will not do.
-func (r *request) belowFloor(t int64) unserved {
+// unservedBelowFloor says why an answer that summaries could give at t will not do.
+func (r *request) unservedBelowFloor(t int64) unserved {
 	why := r.whyBelowFloor(t)
 	if r.Punctual {
 		why = fmt.Sprintf("an instant query with a step, as a ruler sends, is evaluated at the very time asked for, and its summaries reach %s; "+
 			"give the rule an interval that is on the grid", formatTime(t))
 	}
-	if _, fills := r.summaries.(Filling); fills && r.Step == 0 && !r.Punctual && !r.retry.waitExpired && r.prepared.chase.isLost(r, t) {
+	if _, fills := r.summaries.(Filling); fills && r.Step == 0 && !r.Punctual && !r.retry.waitExpired && r.prepared.latePanes.needsLongWait(r, t) {
 		if next := r.boundaryAfter(r.floor - 1); next <= min(r.End, r.arrival) {
 			r.retry.allowLongWait()
 			return unserved{reason: why, soon: true}
@@ -188,8 +188,8 @@ func (r *request) whyBelowFloor(t int64) string {
 	return fmt.Sprintf("its summaries reach %s, and this query was already answered for %s; they take over again with a later pane", formatTime(t), formatTime(r.floor))
 }
 
-// chase follows the panes of a query while they are below its floor.
-type chase struct {
+// latePanes follows the panes of a query while they are below its floor.
+type latePanes struct {
 	mu sync.Mutex
 	// floor is the one that they were first below, and seen is when they last were.
 	floor, seen int64
@@ -199,8 +199,8 @@ type chase struct {
 	late int64
 }
 
-// isLost notes that the panes reach only t, and reports whether they advance and yet gain nothing on the floor.
-func (c *chase) isLost(r *request, t int64) bool {
+// needsLongWait notes that the panes reach only t, and reports whether they advance and yet gain nothing on the floor.
+func (c *latePanes) needsLongWait(r *request, t int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.arrival-c.seen > r.MaxLag.Milliseconds() {
@@ -209,22 +209,22 @@ func (c *chase) isLost(r *request, t int64) bool {
 	c.seen = max(c.seen, r.arrival)
 	now := r.Now().UnixMilli()
 	c.late = min(max(c.late, now-r.boundaryAfter(t)), now-t)
-	if !r.retry.longWait && !r.canBridge(c.late) {
+	if !r.retry.longWait && !r.waitCanCatchUp(c.late) {
 		return false
 	}
-	if t >= c.floor && r.arrival-c.began >= chaseEvery.Milliseconds() {
+	if t >= c.floor && r.arrival-c.began >= longWaitsEvery.Milliseconds() {
 		c.began = r.arrival
 	}
-	return r.retry.longWait || t >= c.floor && r.arrival-c.began < chaseFor.Milliseconds()
+	return r.retry.longWait || t >= c.floor && r.arrival-c.began < longWaitsFor.Milliseconds()
 }
 
-// canBridge reports whether a wait leads back to panes that are so late: in this request, or else in the refresh that follows it.
-func (r *request) canBridge(late int64) bool {
+// waitCanCatchUp reports whether a wait leads back to panes that are so late: in this request, or else in the refresh that follows it.
+func (r *request) waitCanCatchUp(late int64) bool {
 	wait := latePaneWait.Milliseconds()
 	return r.boundaryAfter(r.floor-1)+late <= r.arrival+wait || r.boundaryAfter(r.End-1)+late <= r.arrival+2*wait
 }
 
-func (c *chase) answered(r *request) {
+func (c *latePanes) answered(r *request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.answer.Origin == FromSummary {

@@ -62,8 +62,8 @@ func (r *request) learnGaps(ctx context.Context) error {
 	return err
 }
 
-// judgeGaps has a complete answer warn of the gaps that it reaches, or refuses it. reads returns its sample times.
-func (r *request) judgeGaps(reads func() pane.Span) error {
+// checkGaps has a complete answer warn of the gaps that it reaches, or refuses it. reads returns its sample times.
+func (r *request) checkGaps(reads func() pane.Span) error {
 	open := warnedOf(r.answer.Annotations)
 	gaps := r.knownGaps()
 	if len(gaps) == 0 {

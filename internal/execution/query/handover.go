@@ -45,7 +45,7 @@ func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error
 	var why, soon unserved
 	var partly *plan.Plan
 	for _, p := range []*plan.Plan{first, second} {
-		r.restart()
+		r.resetAnswer()
 		r.panesOnly = true
 		err := r.tryGeneration(ctx, p)
 		r.panesOnly = false
@@ -65,7 +65,7 @@ func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error
 	case partly == nil || r.Origin == FromSummary:
 		return why
 	}
-	r.restart()
+	r.resetAnswer()
 	return r.tryGeneration(ctx, partly)
 }
 

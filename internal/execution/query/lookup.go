@@ -44,7 +44,7 @@ func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]st
 	defer cancel()
 	values, err := r.presentValues(limited, name, l)
 	if err == nil {
-		return values, r.answer, r.judgeGaps(l.span)
+		return values, r.answer, r.checkGaps(l.span)
 	}
 	if l.Origin == FromSummary {
 		return nil, nil, r.forbidden(err.Error())

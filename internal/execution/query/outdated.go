@@ -46,7 +46,7 @@ func (e *Answerer) answerOutdated(ctx context.Context, req Request, refusal erro
 		if err != nil {
 			return err
 		}
-		return cmp.Or(r.judgeGaps(r.reads), r.chargeText(ctx))
+		return cmp.Or(r.checkGaps(r.reads), r.chargeText(ctx))
 	})
 	// If the caller forbade raw and the summaries are fresh, nothing is down: the request wants steps that no summary has yet.
 	if err != nil || req.Origin == FromSummary && r.lag() <= req.MaxLag {

@@ -80,8 +80,8 @@ func ParseSelectors(ctx context.Context, texts []string) ([][]*labels.Matcher, e
 	return selectors, nil
 }
 
-// mostFormatting bounds a query's bytes times the square of its depth. Prometheus prints each subtree again at every level above it.
-const mostFormatting = 1 << 28
+// maxFormatting bounds a query's bytes times the square of its depth. Prometheus prints each subtree again at every level above it.
+const maxFormatting = 1 << 28
 
 // Format returns a query as Prometheus formats it.
 func Format(ctx context.Context, text string) (string, error) {
@@ -94,7 +94,7 @@ func Format(ctx context.Context, text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if depth := depthOf(expr); depth*depth*len(text) > mostFormatting {
+	if depth := depthOf(expr); depth*depth*len(text) > maxFormatting {
 		return "", failf(Invalid, "the query is nested %d deep, which at its length is too deep to format; it can still be evaluated", depth)
 	}
 	return expr.Pretty(0), nil

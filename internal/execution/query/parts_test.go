@@ -69,10 +69,10 @@ func TestOnlyAnswersOfOverAHundredThousandPointsAreRounded(t *testing.T) {
 		whole, limited   bool
 		target, maxError float64
 	}{
-		{name: "just over", present: func(int64) int { return 200 }, steps: 501, maxError: mostRounding},
+		{name: "just over", present: func(int64) int { return 200 }, steps: 501, maxError: maxRounding},
 		{name: "just not", present: func(int64) int { return 200 }, steps: 500},
 		{name: "wide only at its end", present: func(back int64) int { return max(1, 200-int(back)) }, steps: 900},
-		{name: "narrow only at its end", present: func(back int64) int { return min(200, int(back)) }, steps: 900, maxError: mostRounding},
+		{name: "narrow only at its end", present: func(back int64) int { return min(200, int(back)) }, steps: 900, maxError: maxRounding},
 		{name: "whole numbers", present: func(int64) int { return 200 }, steps: 600, whole: true},
 		{name: "with a limit", present: func(int64) int { return 200 }, steps: 600, limited: true},
 		{name: "a tight target", present: func(int64) int { return 200 }, steps: 600, target: 1e-4, maxError: 1e-4},

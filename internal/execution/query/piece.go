@@ -37,7 +37,7 @@ func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err er
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
 	tables := r.newShare(ctx)
 	run.Charge = func(bytes int64) error { return noRoom(tables.Grow(bytes)) }
-	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves)), met: &sumsMet{}}}
+	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves)), sums: &sumTraits{}}}
 	// These are read first, so that what they leave undecided is known whichever operand fails.
 	for n := range r.leaves {
 		if !r.leaves[n].Own() && !r.finishes(n) {
@@ -49,9 +49,9 @@ func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err er
 
 	p.table, err = p.evaluation.table(ctx, r.prepared.Expr, true)
 	if err != nil {
-		return nil, distrust(ctx, run, err)
+		return nil, unservedIfInexact(ctx, run, err)
 	}
-	if err := p.doubtCancelled(ctx); err != nil {
+	if err := p.undecideCancellation(ctx); err != nil {
 		return nil, err
 	}
 	if p.table.Low != nil {
@@ -68,8 +68,8 @@ func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err er
 	return p, nil
 }
 
-// take returns a piece's value without the steps that skip marks, and weakens the answer's promises to cover it.
-func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
+// valueOf returns a piece's value without the steps that skip marks, and weakens the answer's promises to cover it.
+func (r *request) valueOf(p *piece, skip []bool) (parser.Value, error) {
 	t := p.table
 	if slices.Contains(skip, true) {
 		t = &table.Table{Times: t.Times, Series: t.Series, Values: slices.Clone(t.Values), Histograms: slices.Clone(t.Histograms)}
@@ -88,7 +88,7 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 	}
 	a.Annotations.Merge(p.run.Annotations)
 	a.Via |= p.via
-	r.weaken(p.steps, worst)
+	r.widenBounds(p.steps, worst)
 
 	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.prepared.Expr)), Instant: r.Step == 0}
 	switch {
@@ -102,8 +102,8 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 	return c, nil
 }
 
-// weaken makes the answer's promises cover steps from summaries, whose largest relative error is worst.
-func (r *request) weaken(s steps, worst float64) {
+// widenBounds makes the answer's promises cover steps from summaries, whose largest relative error is worst.
+func (r *request) widenBounds(s steps, worst float64) {
 	a := r.answer
 	a.RelativeError = max(a.RelativeError, min(roundUp(worst), r.prepared.Target))
 	a.AsOf = min(a.AsOf, r.asOfPanes(s))

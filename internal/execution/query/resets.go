@@ -11,9 +11,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
-// doubtResets leaves to raw the steps at which a function of a counter reads two neighbouring values that differ only
+// undecideResets leaves to raw the steps at which a function of a counter reads two neighbouring values that differ only
 // in their last digits, or are equal but not exact. Raw adds in another order, so it may see a fall there and summaries none, and a fall counts the whole value anew.
-func (ev *evaluation) doubtResets(expr parser.Expr, operands map[parser.Expr]*table.Table) {
+func (ev *evaluation) undecideResets(expr parser.Expr, operands map[parser.Expr]*table.Table) {
 	call, ok := expr.(*parser.Call)
 	if !ok || !slices.Contains([]string{"rate", "increase", "irate"}, call.Func.Name) {
 		return
@@ -28,7 +28,7 @@ func (ev *evaluation) doubtResets(expr parser.Expr, operands map[parser.Expr]*ta
 		before := table.Absent()
 		for i, at := range t.Times {
 			if v := floatAt(t, i, row); !table.IsAbsent(v) {
-				if (v != before || v != 0 && ev.met.inexact) && dialect.Below(before) <= v && v <= dialect.Above(before) {
+				if (v != before || v != 0 && ev.sums.inexact) && dialect.Below(before) <= v && v <= dialect.Above(before) {
 					ties = append(ties, pane.Span{From: at, To: at})
 				}
 				before = v

@@ -33,7 +33,7 @@ func (r *request) trySummariesWithRetries(ctx context.Context) error {
 		if !isUnserved || !r.awaitRetry(ctx, why) {
 			return err
 		}
-		r.restart()
+		r.resetAnswer()
 	}
 }
 

@@ -31,8 +31,8 @@ const (
 	slowOnRawNodes = time.Second
 	// agentsGain is how many times quicker they must then be. They add two tiers of merges, and the slowest decides.
 	agentsGain = 20
-	// fewestAgents is the least for which that can be so, beside a raw node with a few cores.
-	fewestAgents = 200
+	// minAgents is the least for which that can be so, beside a raw node with a few cores.
+	minAgents = 200
 	// agentCallCost is what a query costs each agent, however little it reads there.
 	agentCallCost = 700 * time.Microsecond
 )
@@ -73,7 +73,7 @@ func (r *request) preferAgents(ctx context.Context, expr parser.Expr, s steps) (
 	if FailureOf(refusal) != Unavailable || ctx.Err() != nil || errors.Is(refusal, errSilent) || !narrow {
 		return value, refusal
 	}
-	r.reader.turnAway()
+	r.reader.leaveStore()
 	value, err := r.fromAllAgents(ctx, expr, s)
 	if errors.As(err, new(unserved)) {
 		return nil, refusal
@@ -121,7 +121,7 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 		r.reader.rawNodes = &Fleet{}
 		r.reader.admitted.Store(false) // A turn at the agents is no claim on one here.
 	}
-	err := r.reader.depend()
+	err := r.reader.dependOnStore()
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 		return nil, storeError(ctx, err)
 	}
 	nodes.narrow, nodes.oldestRead = fragment.Narrow(expr), latest
-	if r.Agents != nil && nodes.Agents >= fewestAgents && !nodes.narrow {
+	if r.Agents != nil && nodes.Agents >= minAgents && !nodes.narrow {
 		nodes.within = within
 	}
 	r.reader.rawNodes = &nodes

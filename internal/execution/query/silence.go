@@ -12,12 +12,12 @@ import (
 )
 
 // Raw samples can be had in two ways, from the agents and from the store. Neither has a time limit, since a healthy query may
-// be slow. Each is given up when it leaves a trivial question unanswered. journal/slow-is-not-silent.md has the reasons.
+// be slow. Each is given up when it leaves a trivial probe unanswered. journal/slow-is-not-silent.md has the reasons.
 
 var errSilent error = failure{Unavailable, storewatch.ErrSilent}
 
-// ways is what a request has found out about both. It outlasts an eviction, since each finding takes seconds.
-type ways struct {
+// rawAvailability is what a request has found out about both. It outlasts an eviction, since each finding takes seconds.
+type rawAvailability struct {
 	// whole is the context of all the request's attempts.
 	whole context.Context
 	// unwatch is set once the store is watched, and silent once it is found so.
@@ -26,14 +26,14 @@ type ways struct {
 	// reading is the attempt that depends on the store, if any.
 	reading atomic.Pointer[rawReader]
 	// notAgents is set once the agents have failed. They are then asked no more.
-	notAgents atomic.Pointer[setback]
+	notAgents atomic.Pointer[agentFailure]
 	// rawNodes is set once they are wanted, and notRawNodes once they have left the query to the Prometheus engine.
 	rawNodes    *Fleet
 	notRawNodes bool
 }
 
-// setback is why the agents gave no answer, and when that was known.
-type setback struct {
+// agentFailure is why the agents gave no answer, and when that was known.
+type agentFailure struct {
 	why unserved
 	at  time.Time
 }
@@ -45,7 +45,7 @@ func (r *rawReader) watch() {
 		r.unwatch = r.Watch(r.whole, func() {
 			r.silent.Store(true)
 			if attempt := r.reading.Load(); attempt != nil {
-				attempt.giveUp(errSilent)
+				attempt.cancel(errSilent)
 			}
 		})
 	}

@@ -55,7 +55,7 @@ func (r *request) inSlices(ctx context.Context, fromRaw []bool, reason string, w
 	if !partly || !r.mayMix() {
 		return unserved{reason: reason, partly: partly}
 	}
-	r.usedRaw(reason)
+	r.markMixed(reason)
 	isRaw := func(t int64) bool { return fromRaw[(t-r.asked.start)/r.asked.step] }
 	for n, part := range parts {
 		matrix := part.(promql.Matrix)
@@ -76,7 +76,7 @@ func (r *request) slice(ctx context.Context, from int, undecided []bool) (_ prom
 	if err != nil {
 		return nil, "", err
 	}
-	value, err := r.take(p, p.run.Undecided)
+	value, err := r.valueOf(p, p.run.Undecided)
 	if err != nil {
 		return nil, "", err
 	}

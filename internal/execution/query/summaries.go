@@ -28,7 +28,7 @@ func (r *request) trySummaries(ctx context.Context) error {
 
 // tryGeneration is trySummaries for one generation, which is nil if there is none.
 func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
-	r.forgetHolders()
+	r.resetScope()
 	err := r.bindTo(active)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	}
 	r.loadFloor()
 	if r.prepared.Agents {
-		err = r.findHolders(ctx)
+		err = r.narrowScope(ctx)
 		if err != nil {
 			return err
 		}
@@ -53,15 +53,15 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	if err := r.open(ctx, r.prepared.Leaves, since); err != nil {
 		return cmp.Or[error](ctx.Err(), unserved{reason: err.Error()})
 	}
-	if err := r.checkFixed(); err != nil {
+	if err := r.checkAtModifiers(); err != nil {
 		return err
 	}
 
 	r.answer.Origin, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
 	if r.Step == 0 {
-		err = r.instant(ctx)
+		err = r.answerInstant(ctx)
 	} else {
-		err = r.ranged(ctx)
+		err = r.answerRange(ctx)
 	}
 	if err == nil {
 		r.countSourcesBehind(ctx, selectorsOf(r.prepared.whole))
@@ -74,13 +74,13 @@ func (r *request) alwaysRaw() bool {
 	return len(r.prepared.Leaves) == 0 || r.prepared.recorded && r.Origin != FromSummary
 }
 
-// usedRaw notes that some steps of an answer from summaries come from raw.
-func (r *request) usedRaw(reason string) {
+// markMixed notes that some steps of an answer from summaries come from raw.
+func (r *request) markMixed(reason string) {
 	a := r.answer
 	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.asOf), cmp.Or(a.Reason, reason)
 }
 
-func (r *request) instant(ctx context.Context) error {
+func (r *request) answerInstant(ctx context.Context) error {
 	oldest := r.End - r.MaxLag.Milliseconds()
 	t := r.asked.end
 	// Each leaf in turn moves the time back, until all agree.
@@ -100,7 +100,7 @@ func (r *request) instant(ctx context.Context) error {
 			t, agreed = newest, 1
 		}
 	}
-	if asOf := r.asOfPanes(steps{t, t, 0}); !r.fallsShort(t) && r.lacksWritesForRuler(asOf) {
+	if asOf := r.asOfPanes(steps{t, t, 0}); !r.isBelowFloor(t) && r.lacksWritesForRuler(asOf) {
 		return r.awaitRoundForRuler(asOf)
 	}
 	// A pane below the floor is evaluated too. If it cannot decide the answer, that is the reason to give, and the next is not worth a wait.
@@ -108,19 +108,19 @@ func (r *request) instant(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.fallsShort(t) {
-		return r.belowFloor(t)
+	if r.isBelowFloor(t) {
+		return r.unservedBelowFloor(t)
 	}
 	return nil
 }
 
 func (r *request) evaluateInstant(ctx context.Context, t int64) error {
 	r.answer.EvaluatedAt = t
-	if done, err := r.recall(ctx, steps{t, t, 0}); done || err != nil || r.peer != nil {
+	if done, err := r.answerFromCache(ctx, steps{t, t, 0}); done || err != nil || r.peer != nil {
 		return err
 	}
 	if r.End-t > fragment.WidePresence {
-		r.forgetHolders() // They were found for no earlier time.
+		r.resetScope() // They were found for no earlier time.
 	}
 	p, err := r.evaluateAndResolve(ctx, steps{t, t, 0})
 	if err != nil {
@@ -129,6 +129,6 @@ func (r *request) evaluateInstant(ctx context.Context, t int64) error {
 	if p.run.Undecided != nil {
 		return unserved{reason: p.run.Why}
 	}
-	r.answer.Value, err = r.take(p, nil)
+	r.answer.Value, err = r.valueOf(p, nil)
 	return err
 }

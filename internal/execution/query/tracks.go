@@ -81,10 +81,10 @@ func (r *request) tryTracks(ctx context.Context) error {
 	r.track.first = choices[0].plans
 	first := r.tryGenerations(ctx, r.track.first)
 	why, failed := errors.AsType[unserved](first)
-	if !failed || why.soon || r.holders != nil || len(choices) == 1 || choices[1].reach() == reachesNothing {
+	if !failed || why.soon || r.onlySources != nil || len(choices) == 1 || choices[1].reach() == reachesNothing {
 		return first
 	}
-	r.restart()
+	r.resetAnswer()
 	return r.tryGenerations(ctx, choices[1].plans)
 }
 

@@ -53,7 +53,7 @@ var bugs = []bug{
 		"internal/storage/columns/tile.go", "			l = l[1:]", "			out[len(out)-1].saved, l = l[0].saved, l[1:]",
 	}}},
 	{"a rendered result outlives a repair of its panes", []edit{{
-		"internal/execution/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
+		"internal/execution/query/resultcache.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
 	}}},
 	{"a write is acknowledged before the raw store has it", inAgent("write.go", "	case appendErr != nil:\n", "	case false:\n")},
 	{"a late sample's repair is skipped", []edit{{
@@ -77,7 +77,7 @@ var rareBugs = []bug{
 	{"TestPartitionsOnFourEnginesSurviveFaults", missingPartition},
 	{"TestALostPartitionTakesOnlyItsOwnServices", missingPartition},
 	{"TestAValueFromSeveralEnginesHasNoHalfOfAWrite", []edit{{
-		"internal/execution/query/leaf.go", "l.passOver(pane.Torn(l.coverage, l.coverage))", "",
+		"internal/execution/query/leaf.go", "l.exclude(pane.Torn(l.coverage, l.coverage))", "",
 	}}},
 	{"TestACopyWaitsForItsSourceToHearOfARepair", copyFromBehind},
 	{"TestARepairOvertakesACopy", []edit{{
@@ -139,10 +139,10 @@ var rareBugs = []bug{
 		"internal/execution/query/render/chunk.go", "sha256.Sum256(c.text)", "sha256.Sum256(c.text[:min(len(c.text), 20)])",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/planned_apart", []edit{{
-		"internal/execution/query/leaf.go", "	passOverTorn(r.leaves)\n", "",
+		"internal/execution/query/leaf.go", "	excludeTorn(r.leaves)\n", "",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_an_offset", []edit{{
-		"internal/execution/query/torn.go", "if apart(a.Leaf, b.Leaf) {", "if false {",
+		"internal/execution/query/torn.go", "if shiftedApart(a.Leaf, b.Leaf) {", "if false {",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_parts", []edit{{
 		"internal/execution/query/torn.go", "return r.prepared != nil && r.prepared.JoinsParts", "return false",

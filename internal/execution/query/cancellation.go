@@ -20,18 +20,18 @@ import (
 
 const whyCancelled = "sums or their terms cancel, and the order in which they are added may decide the result; move the threshold a little, as from 0 to 1e-9"
 
-// mostDoubted is the most points of leaves that are evaluated again only because sums are subtracted. Intervals take about seven
+// maxIntervalPoints is the most points of leaves that are evaluated again only because sums are subtracted. Intervals take about seven
 // times as long, which a large graph cannot spare. It keeps the answer that its order of additions gives.
-const mostDoubted = 100_000
+const maxIntervalPoints = 100_000
 
-// sumsMet says what the sums of an evaluation's leaves were made of.
-type sumsMet struct {
+// sumTraits says what the sums of an evaluation's leaves were made of.
+type sumTraits struct {
 	// inexact is set if the last digits of some sum depend on the order of its terms, and signed if it may have had negative ones.
 	inexact, signed bool
 	points          int
 }
 
-func (m *sumsMet) note(t *table.Table) {
+func (m *sumTraits) note(t *table.Table) {
 	m.points += len(t.Series) * len(t.Times)
 	for i, terms := range t.Terms {
 		// Whole terms give an exact sum unless it is very large.
@@ -41,11 +41,11 @@ func (m *sumsMet) note(t *table.Table) {
 	}
 }
 
-// doubtCancelled leaves to raw the steps whose result may depend on how terms cancel.
-func (ev *evaluation) doubtCancelled(ctx context.Context) error {
+// undecideCancellation leaves to raw the steps whose result may depend on how terms cancel.
+func (ev *evaluation) undecideCancellation(ctx context.Context) error {
 	expr := ev.request.prepared.Expr
-	signed := ev.met.signed && dialect.Contains(expr, ev.jumps)
-	subtracted := ev.met.inexact && ev.met.points <= mostDoubted && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)
+	signed := ev.sums.signed && dialect.Contains(expr, ev.jumps)
+	subtracted := ev.sums.inexact && ev.sums.points <= maxIntervalPoints && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)
 	if !signed && !subtracted {
 		return nil
 	}
@@ -53,8 +53,8 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	var open []bool
 	ev.run.Inner(ev.run.Times, func(run *kernel.Run) {
 		again := *ev
-		again.run, again.blurred = run, true
-		run.KeepsZeros, run.KeepsTies = true, !ev.met.signed
+		again.run, again.withIntervals = run, true
+		run.KeepsZeros, run.KeepsTies = true, !ev.sums.signed
 		_, err = again.table(ctx, expr, true)
 		open = run.Undecided
 	})
@@ -70,7 +70,7 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 			ev.run.Undecide(i, whyCancelled)
 		}
 	}
-	return distrust(ctx, ev.run, err)
+	return unservedIfInexact(ctx, ev.run, err)
 }
 
 // losesBounds reports whether node is an operator that leaves its result open for ordinary intervals.
@@ -111,13 +111,13 @@ func isStepFunction(expr parser.Expr) bool {
 	return ok && slices.Contains([]string{"floor", "ceil", "round", "sgn"}, call.Func.Name)
 }
 
-// blurredLeaf is leaf with bounds on the sums that had negative terms, or that are inexact and may cancel others.
-func (ev *evaluation) blurredLeaf(ctx context.Context, n int) (*table.Table, error) {
+// intervalLeaf is leaf with bounds on the sums that had negative terms, or that are inexact and may cancel others.
+func (ev *evaluation) intervalLeaf(ctx context.Context, n int) (*table.Table, error) {
 	t, err := ev.leaf(ctx, n)
 	if err != nil {
 		return nil, err
 	}
-	var met sumsMet
+	var met sumTraits
 	met.note(t)
 	if met.signed || met.inexact && ev.underRemainder(n) {
 		return ev.run.Blur(t)
@@ -130,8 +130,8 @@ func (ev *evaluation) underRemainder(leaf int) bool {
 	return dialect.Contains(ev.request.prepared.Expr, func(node parser.Node) bool { return dialect.IsRemainder(node) && dialect.Contains(node, isThis) })
 }
 
-// doubtSteps marks the times at which the bounds of a step function's result t lie on different steps.
-func (ev *evaluation) doubtSteps(expr parser.Expr, t *table.Table) {
+// undecideJumps marks the times at which the bounds of a step function's result t lie on different steps.
+func (ev *evaluation) undecideJumps(expr parser.Expr, t *table.Table) {
 	for i := 0; i < len(t.Times) && isStepFunction(expr); i++ {
 		if kernel.RelativeError(t, i) != 0 {
 			ev.run.Undecide(i, whyCancelled)

@@ -73,8 +73,8 @@ func (r *request) mayRender() bool {
 	return !b.pinned && r.arrival >= b.plainUntil.Load() && (r.Step > 0 || b.Expr.Type() == parser.ValueTypeVector)
 }
 
-// recall answers steps that every leaf holds, from parts. It reports false if the result has no such form.
-func (r *request) recall(ctx context.Context, s steps) (bool, error) {
+// answerFromCache answers steps that every leaf holds, from parts. It reports false if the result has no such form.
+func (r *request) answerFromCache(ctx context.Context, s steps) (bool, error) {
 	if !r.mayRender() || slices.ContainsFunc(r.leaves, func(l leaf) bool { _, ok := l.view.(Revised); return !ok }) {
 		return false, nil
 	}
@@ -104,7 +104,7 @@ func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 			r.answer.Annotations.Merge(copyOf(p.notices))
 		}
 	}
-	r.weaken(s, worst)
+	r.widenBounds(s, worst)
 	r.answer.Value = render.Join(chunks, s.step == 0)
 	return true, nil
 }
@@ -117,7 +117,7 @@ func (r *request) expectedPoints(ctx context.Context, s steps) int {
 	if s.count() <= partSteps {
 		return 0
 	}
-	probe := r.aside()
+	probe := r.withScratchAnswer()
 	defer probe.answer.Close()
 	p, err := probe.evaluate(ctx, s.slice(s.count()-1, s.count()))
 	if err != nil {
@@ -128,7 +128,7 @@ func (r *request) expectedPoints(ctx context.Context, s steps) int {
 
 // partsOf returns the parts of s with their text, and how many points they have.
 func (r *request) partsOf(ctx context.Context, s steps, wide bool) (parts []part, points int, err error) {
-	keys, parts := r.cut(s)
+	keys, parts := r.splitIntoParts(s)
 	for i, want := range parts {
 		keys[i].rounded = wide && r.Draw && !r.Limited
 		if held, ok := r.active.parts.Get(keys[i]); ok && held.steps == want.steps && slices.Equal(held.revisions, want.revisions) {
@@ -152,8 +152,8 @@ func (r *request) slotOf(s steps) partKey {
 	return partKey{query: r.prepared.digest, step: s.step, slot: (r.arrival - s.start) / minute}
 }
 
-// cut returns the parts of s, with their revisions and no text.
-func (r *request) cut(s steps) (keys []partKey, parts []part) {
+// splitIntoParts returns the parts of s, with their revisions and no text.
+func (r *request) splitIntoParts(s steps) (keys []partKey, parts []part) {
 	n := s.count()/partSteps + 2
 	keys, parts = make([]partKey, 0, n), make([]part, 0, n)
 	revisions := make([]uint64, 0, n*len(r.leaves))

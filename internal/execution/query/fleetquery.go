@@ -33,15 +33,15 @@ const (
 	spansAtOnce = 3
 )
 
-// question is the panes that one evaluation needs from the agents.
+// fleetQuery is the panes that one evaluation needs from the agents.
 //
 // All its summaries are asked for together at each time, so each agent reads them from one snapshot and no step shows half a write.
 // Its methods therefore take spans of the times evaluated, which each summary's Shift separates from those of its panes.
-type question struct {
+type fleetQuery struct {
 	fragment.Binding
 	leaves []leaf
 	plan   *plan.Plan
-	// name is the same for questions with the same summaries, such as the refreshes of a panel.
+	// name is the same for queries with the same summaries, such as the refreshes of a panel.
 	name string
 	// oldest is the time from which the agents have all samples.
 	oldest int64
@@ -57,8 +57,8 @@ type question struct {
 	via   Via
 }
 
-func newQuestion(p *plan.Plan) *question {
-	q := &question{plan: p, needs: make([]pane.Span, len(p.Summaries)), most: spanPanes}
+func newFleetQuery(p *plan.Plan) *fleetQuery {
+	q := &fleetQuery{plan: p, needs: make([]pane.Span, len(p.Summaries)), most: spanPanes}
 	for _, s := range p.Summaries {
 		q.name += fragment.Name(s) + "\n"
 		q.panes = append(q.panes, summary.Unstored{})
@@ -66,11 +66,11 @@ func newQuestion(p *plan.Plan) *question {
 	return q
 }
 
-// held reports whether the agents have all the samples that the query needs at one of its steps.
-func (q *question) held(t int64) bool { return q.firstSample(t) >= q.oldest }
+// agentsHaveSamples reports whether the agents have all the samples that the query needs at one of its steps.
+func (q *fleetQuery) agentsHaveSamples(t int64) bool { return q.firstSample(t) >= q.oldest }
 
 // firstSample returns the time of the oldest sample that the query needs at one of its steps.
-func (q *question) firstSample(t int64) int64 {
+func (q *fleetQuery) firstSample(t int64) int64 {
 	first := int64(math.MaxInt64)
 	for _, l := range q.leaves {
 		first = min(first, l.Summary.Grid.Next(l.needs(t).From-1)-l.Summary.Reach)
@@ -78,20 +78,20 @@ func (q *question) firstSample(t int64) int64 {
 	return first
 }
 
-// apart reports whether one value joins panes of different times, as under an @, a subquery or a pooled window.
+// joinsTimes reports whether one value joins panes of different times, as under an @, a subquery or a pooled window.
 // Those must then all come from one call.
-func (q *question) apart() bool {
+func (q *fleetQuery) joinsTimes() bool {
 	unshifted := func(l leaf) fragment.Leaf {
 		l.Offset += l.Summary.Shift
 		return l.Leaf
 	}
 	return slices.ContainsFunc(q.leaves, func(l leaf) bool {
-		return len(l.Subqueries) > 0 || l.Window > l.Summary.Grid[0] || apart(unshifted(q.leaves[0]), unshifted(l))
+		return len(l.Subqueries) > 0 || l.Window > l.Summary.Grid[0] || shiftedApart(unshifted(q.leaves[0]), unshifted(l))
 	})
 }
 
 // mayCross reports whether some pane may be undecided because a join or an inner aggregation crossed sources.
-func (q *question) mayCross() bool {
+func (q *fleetQuery) mayCross() bool {
 	for i, s := range q.plan.Summaries {
 		for _, held := range q.panes[i] {
 			if s.Local != nil && held.Block.Pane(held.Index).Undecided() {
@@ -103,24 +103,24 @@ func (q *question) mayCross() bool {
 }
 
 // count returns the number of summary i's panes in a snapped span.
-func (q *question) count(i int, span pane.Span) int64 {
+func (q *fleetQuery) count(i int, span pane.Span) int64 {
 	return max(span.To-span.From+1, 0) / q.plan.Summaries[i].Grid[0]
 }
 
 // within returns the panes that are needed of summary i for some times.
-func (q *question) within(i int, times pane.Span) pane.Span {
+func (q *fleetQuery) within(i int, times pane.Span) pane.Span {
 	s := q.plan.Summaries[i]
 	return s.Grid.Snap(q.needs[i].Intersect(pane.Span{From: times.From + s.Shift, To: times.To + s.Shift}))
 }
 
 // timesOf returns the times that some panes of summary i stand for.
-func (q *question) timesOf(i int, panes pane.Span) pane.Span {
+func (q *fleetQuery) timesOf(i int, panes pane.Span) pane.Span {
 	shift := q.plan.Summaries[i].Shift
 	return pane.Span{From: panes.From - shift, To: panes.To - shift}
 }
 
-// times returns all the times of the question.
-func (q *question) times() (all pane.Spans) {
+// times returns all the times of the query.
+func (q *fleetQuery) times() (all pane.Spans) {
 	for i, need := range q.needs {
 		all = all.Union(pane.Set(q.timesOf(i, need)))
 	}
@@ -128,7 +128,7 @@ func (q *question) times() (all pane.Spans) {
 }
 
 // cut divides some times into calls of at most so many panes of each summary, newest first.
-func (q *question) cut(times pane.Span, most int64) (calls []pane.Span) {
+func (q *fleetQuery) cut(times pane.Span, most int64) (calls []pane.Span) {
 	for !times.Empty() {
 		call := times
 		for i, s := range q.plan.Summaries {
@@ -142,17 +142,17 @@ func (q *question) cut(times pane.Span, most int64) (calls []pane.Span) {
 }
 
 // gather fills in all the panes of q, or fails.
-func (r *request) gather(ctx context.Context, q *question) error {
+func (r *request) gather(ctx context.Context, q *fleetQuery) error {
 	defer func(began time.Time) { r.answer.Stats.Waited += time.Since(began) }(time.Now())
 	r.answer.Asked = q.plan.Summaries
 	share, missing := r.newShare(ctx), q.times()
-	if q.apart() {
+	if q.joinsTimes() {
 		if err := r.admit(ctx, q); err != nil {
 			return err
 		}
 		return r.call(ctx, q, missing.Hull(), share)
 	}
-	if earlier := r.earlier(q); earlier != nil {
+	if earlier := r.cachedPanesOf(q); earlier != nil {
 		var err error
 		missing, err = r.refresh(ctx, q, earlier, share)
 		if err != nil {
@@ -164,12 +164,12 @@ func (r *request) gather(ctx context.Context, q *question) error {
 	if err := r.ask(ctx, q, missing, share); err != nil {
 		return err
 	}
-	r.keep(q)
+	r.cachePanes(q)
 	return nil
 }
 
 // ask adds the panes of some times to q.
-func (r *request) ask(ctx context.Context, q *question, times pane.Spans, share *memory.Share) error {
+func (r *request) ask(ctx context.Context, q *fleetQuery, times pane.Spans, share *memory.Share) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(spansAtOnce)
 	if r.asksRawNodes() && !r.fleet.narrow {
@@ -185,7 +185,7 @@ func (r *request) ask(ctx context.Context, q *question, times pane.Spans, share 
 }
 
 // call asks once for some times, and then for halves of them if that was too much for some tier.
-func (r *request) call(ctx context.Context, q *question, times pane.Span, share *memory.Share) error {
+func (r *request) call(ctx context.Context, q *fleetQuery, times pane.Span, share *memory.Share) error {
 	var wants []pull.Want
 	var most int64
 	for i, s := range q.plan.Summaries {
@@ -200,7 +200,7 @@ func (r *request) call(ctx context.Context, q *question, times pane.Span, share 
 	length := pane.Set(times).Length()
 	calls := float64(q.unanswered.Load()) / float64(max(length, 1)) * min(float64(most)/float64(q.most), 1)
 	blocks, stats, err := r.send(ctx, q.plan, wants, max(calls, 1))
-	if wire.Is(err, wire.TooLarge) && most > 1 && !q.apart() {
+	if wire.Is(err, wire.TooLarge) && most > 1 && !q.joinsTimes() {
 		for _, half := range q.cut(times, (most+1)/2) {
 			if err := r.call(ctx, q, half, share); err != nil {
 				return err
@@ -239,7 +239,7 @@ func (r *request) call(ctx context.Context, q *question, times pane.Span, share 
 	return noRoom(share.Grow(bytes))
 }
 
-// send returns a block for each want. The question has so many calls like it left.
+// send returns a block for each want. The query has so many calls like it left.
 func (r *request) send(ctx context.Context, p *plan.Plan, wants []pull.Want, calls float64) (blocks []*summary.Block, stats pull.Stats, err error) {
 	var results []pull.Result
 	if r.asksRawNodes() {
@@ -262,7 +262,7 @@ func (r *request) send(ctx context.Context, p *plan.Plan, wants []pull.Want, cal
 // askInTurn is send for the agents.
 func (r *request) askInTurn(ctx context.Context, p *plan.Plan, wants []pull.Want) ([]pull.Result, pull.Stats, error) {
 	var work schedule.Work
-	if r.holders == nil {
+	if r.onlySources == nil {
 		work.Cost = fleetCost
 	}
 	waiting, leave := context.WithCancelCause(ctx)
@@ -276,7 +276,7 @@ func (r *request) askInTurn(ctx context.Context, p *plan.Plan, wants []pull.Want
 	}
 	defer turn.Leave()
 	began := time.Now()
-	results, stats := r.fleet.Ask(ctx, p, wants, r.holders)
+	results, stats := r.fleet.Ask(ctx, p, wants, r.onlySources)
 	failed := slices.IndexFunc(results, func(result pull.Result) bool { return result.Err != nil })
 	if failed >= 0 && ctx.Err() == nil {
 		r.stalls.note(results[failed].Err, time.Since(began))

@@ -16,8 +16,8 @@ func TestALargeGraphOfADifferenceIsEvaluatedOnce(t *testing.T) {
 	require.NoError(t, err)
 	dialect.SettleTies(expr, nil, nil)
 	// It has no run, so a second evaluation would panic.
-	ev := evaluation{request: &request{boundQuery: boundQuery{prepared: &prepared{binding: binding{Binding: fragment.Binding{Expr: expr}}}}}, met: &sumsMet{}}
-	ev.met.note(&table.Table{Series: make([]labels.Labels, 4000), Times: make([]int64, 240), Terms: []table.Terms{{Fractions: true}}})
-	require.True(t, ev.met.inexact)
-	require.NotPanics(t, func() { require.NoError(t, ev.doubtCancelled(t.Context())) })
+	ev := evaluation{request: &request{boundQuery: boundQuery{prepared: &prepared{binding: binding{Binding: fragment.Binding{Expr: expr}}}}}, sums: &sumTraits{}}
+	ev.sums.note(&table.Table{Series: make([]labels.Labels, 4000), Times: make([]int64, 240), Terms: []table.Terms{{Fractions: true}}})
+	require.True(t, ev.sums.inexact)
+	require.NotPanics(t, func() { require.NoError(t, ev.undecideCancellation(t.Context())) })
 }
