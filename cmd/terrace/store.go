@@ -80,11 +80,11 @@ func (c storeStatusCommand) Run(ctx context.Context) error {
 			return cmp.Or(printJSON(map[string]any{"store": layout.Store, "source_labels": layout.SourceLabels, "logs": logs}), err)
 		}
 		fmt.Printf("Store %s, with the source labels %q\n\n", layout.Store, []string(layout.SourceLabels))
-		return cmp.Or(printLogs(logs), err)
+		return cmp.Or(printLogs(logs, c.URL[0]), err)
 	})
 }
 
-func printLogs(logs []storeapi.LogStatus) error {
+func printLogs(logs []storeapi.LogStatus, url string) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "LOG\tOWNER\tEPOCH\tSOURCES\tSERIES\tMEMORY\tBLOCKS\tSIZE\tRETENTION")
 	for _, l := range logs {
@@ -108,7 +108,7 @@ func printLogs(logs []storeapi.LogStatus) error {
 	}
 	for _, l := range logs {
 		for _, gap := range l.Gaps {
-			fmt.Printf("\n%s\nAnswers that reach it warn until: terrace store clear-gap %s\n", describeGap(gap), gap.ID)
+			fmt.Printf("\n%s\nTo end its warnings: terrace store clear-gap %s --url %s\n", describeGap(gap), gap.ID, url)
 		}
 	}
 	return nil
@@ -116,7 +116,11 @@ func printLogs(logs []storeapi.LogStatus) error {
 
 func describeGap(gap objectlog.Gap) string {
 	found := time.UnixMilli(gap.Written).UTC().Format(time.RFC3339)
-	return fmt.Sprintf("Gap %s in %s, found at %s, covers samples %s: %s", gap.ID, storeapi.LogName(gap.Log), found, gap.Times(), gap.Detail)
+	covered := "samples " + gap.Times()
+	if gap.Log == objectlog.Catalog {
+		covered = "changes of the plan or the nodes"
+	}
+	return fmt.Sprintf("Gap %s in %s, found at %s, covers %s: %s", gap.ID, storeapi.LogName(gap.Log), found, covered, gap.Detail)
 }
 
 type storeClearGapCommand struct {

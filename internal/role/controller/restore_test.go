@@ -27,7 +27,7 @@ func (c *cluster) install(metrics ...string) uint64 {
 
 func (c *cluster) clearGaps() {
 	for _, gap := range c.store.Gaps() {
-		require.Contains(c, c.statusText(), "terrace store clear-gap "+gap.ID)
+		require.Contains(c, c.statusText(), "terrace store clear-gap "+gap.ID+" --url")
 		require.NoError(c, c.store.Admin().ClearGap(c.Context(), gap))
 	}
 }
