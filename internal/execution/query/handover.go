@@ -33,6 +33,8 @@ func (e *Answerer) serving() (plans [2]*plan.Plan) {
 
 // tryGenerations fills in the answer from one generation of a track. During a handover, what needs more than the coarse steps
 // goes to the outgoing one first. The choice depends on the request alone, so a holder that it is forwarded to makes the same.
+//
+// Invariant 7 of docs/design.md: each try reads one generation, and no answer joins two tries.
 func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error {
 	first, second := plans[0], plans[1]
 	if second == nil {

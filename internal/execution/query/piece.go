@@ -57,6 +57,7 @@ func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err er
 	if p.table.Low != nil {
 		p.errors = make([]float64, len(run.Times))
 		for i := range p.errors {
+			// Invariant 8 of docs/design.md: a step whose bound misses the target is left to raw.
 			p.errors[i] = kernel.RelativeError(p.table, i)
 			if !(p.errors[i] <= r.prepared.Target) {
 				run.LeaveOpen(p.table, i, r.prepared.Target)
