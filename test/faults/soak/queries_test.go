@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
@@ -26,6 +28,8 @@ import (
 
 const (
 	queriesPerSecond = 10
+	// unplannedPerSecond are sent besides those.
+	unplannedPerSecond = 0.5
 	// period is how long the answers of one log span. Each log is judged while the next fills.
 	period = 3 * time.Minute
 )
@@ -38,6 +42,9 @@ var leaders = fleet.Panel{
 // rollOut installs a new generation, and waits until every engine serves it.
 func (s *soak) rollOut(random *rand.Rand) error {
 	text := trial.Plan(random) + fmt.Sprintf("  - name: %s\n    expr: %q\n    groups: 20000\n    groups_per_agent: 500\n", leaders.Name, leaders.Query(leaders.Windows[0], ""))
+	for _, q := range pairQueries {
+		text += fmt.Sprintf("  - name: %s\n    expr: %q\n", q.name, q.expr)
+	}
 	file, err := importer.Parse("queries.yaml", []byte(text))
 	if err != nil {
 		return err
@@ -100,7 +107,13 @@ func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 		return err
 	}
 	defer answers.Close()
-	if err := load.Drive(ctx, config, answers); err != nil {
+	unplanned := config
+	unplanned.PerSecond, unplanned.Seed, unplanned.Draw = unplannedPerSecond, ^config.Seed, trial.DrawIncident
+	var drivers errgroup.Group
+	drivers.Go(func() error { return load.Drive(ctx, config, answers) })
+	drivers.Go(func() error { return load.Drive(ctx, unplanned, answers) })
+	err = drivers.Wait()
+	if err != nil {
 		return err
 	}
 	record := s.Record()

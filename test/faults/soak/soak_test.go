@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
@@ -46,7 +47,8 @@ type soak struct {
 	*trial.Trial
 	nodes rig.Nodes
 	// began is when the faults began.
-	began time.Time
+	began    time.Time
+	replicas []*replica
 
 	mu      sync.Mutex
 	hosts   []*host
@@ -67,6 +69,7 @@ func TestSoak(t *testing.T) {
 	s.nodes = s.Nodes()
 	s.Balance(s.nodes.Of("engine"))
 	s.startHosts()
+	stopPairs := s.startPairs()
 	require.NoError(t, s.rollOut(s.random("first plan")))
 	s.Wait()
 	require.NoError(t, s.backUp())
@@ -90,6 +93,8 @@ func TestSoak(t *testing.T) {
 	troubles.Go(func() { s.repeat(troubled, "late data", time.Minute, s.sendLate) })
 	troubles.Go(func() { s.repeat(troubled, "rollouts", *rolloutEvery, s.rollOut) })
 	troubles.Go(func() { s.repeat(troubled, "faults", 15*time.Second, s.faults()) })
+	troubles.Go(func() { s.repeat(troubled, "replicas", 3*time.Minute, s.stopReplica) })
+	troubles.Go(func() { s.repeat(troubled, "pairs", 3*time.Second, s.askAboutPairs) })
 	troubles.Go(func() { s.restartRaw(troubled) })
 	troubles.Wait()
 	verdicts := judge(readings, *duration)
@@ -107,11 +112,15 @@ func TestSoak(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	stop()
 	s.StopHosts()
+	stopPairs()
 	runtime.GOMAXPROCS(cores)
 	audit, err := s.Audit(s.RawQuery)
 	t.Log(audit)
 	if err != nil {
 		t.Error(err)
+	}
+	for _, r := range s.replicas {
+		assert.NoError(t, s.auditReplica(r))
 	}
 	watchers.Wait()
 	s.requireNoCrash()
@@ -144,6 +153,10 @@ func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(f
 func (s *soak) note(event, format string, args ...any) {
 	s.T.Helper()
 	s.T.Logf("%s %s: %s", time.Now().Format(time.TimeOnly), event, fmt.Sprintf(format, args...))
+	s.count(event)
+}
+
+func (s *soak) count(event string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.events[event]++
@@ -166,5 +179,6 @@ func (s *soak) report() {
 		*seed, *duration, s.events, report.Verdicts, report.FromSummaries, len(report.Generations), report.Panels[leaders.Name].FromSummaries,
 		report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
 		s.Statuses())
+	require.Positive(s.T, s.events["pairs answered from summary"])
 	require.Positive(s.T, report.Panels[leaders.Name].FromSummaries)
 }

@@ -57,14 +57,19 @@ func extraQueries() (items string) {
 	return items
 }
 
-// drawExtra draws one of those panels, or a query of an incident as a user sends it, with no source.
+// DrawIncident draws an unplanned query as a user sends it, with no source.
+func DrawIncident(random *rand.Rand, now time.Time) load.Request {
+	r := load.Unplanned(unplanned())(random, now)
+	r.Panel = unplannedPrefix + r.Panel
+	return r
+}
+
+// drawExtra draws one of those panels, or a query of an incident.
 func drawExtra(mix load.Mix) func(*rand.Rand, time.Time) load.Request {
 	all := slices.Concat(rankings, longGraphs, askedPanels)
 	return func(random *rand.Rand, now time.Time) load.Request {
 		if random.IntN(4) == 0 {
-			r := load.Unplanned(unplanned())(random, now)
-			r.Panel = unplannedPrefix + r.Panel
-			return r
+			return DrawIncident(random, now)
 		}
 		one := mix
 		one.Panels = all[random.IntN(len(all)):][:1]
