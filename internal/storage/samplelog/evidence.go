@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sort"
 	"strings"
 
@@ -205,6 +206,8 @@ func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64,
 	}
 	ofSource := sourceMatchers(l.sourceLabels, v.source.name)[0]
 	room := l.resources.maxWindowBytes
+	// A block has its series in order, so each matcher then reads a few adjacent pages, and not a page for each metric.
+	slices.Sort(metrics)
 	for _, matcher := range anyOf(model.MetricNameLabel, metrics) {
 		querier := l.blockStore().ChunkQuerier(v.Blocks, start, start+blocks.Window-1)
 		err := e.fillWindows(querier.Select(ctx, false, nil, append(ofSource, matcher)...), start, &room)

@@ -96,9 +96,6 @@ func TestNoShapeOfDataWedgesANodeOrPassesItsCeiling(t *testing.T) {
 	binary := build(t, map[string][][2]string{"storage/samplelog/log.go": {{"c.RollUpEvery, time.Minute)", "c.RollUpEvery, 10*time.Second)"}}})
 	for name, s := range shapes {
 		t.Run(name, func(t *testing.T) {
-			if name == "repeats of many dotted metrics" {
-				xfail.OnRequest(t, "a repeat needs more memory than the write that it repeats")
-			}
 			t.Parallel()
 			c := newCluster(t, binary, []string{"--max-memory", "256MiB"})
 			n, now := c.nodes[0], time.Now().UnixMilli()
