@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"context"
 	"strconv"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/platform/durable/memdir"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
@@ -51,4 +53,33 @@ func TestTheArchiveChargesWhatAWindowDecodesTo(t *testing.T) {
 	got, err := a.read(hold, r, r.Windows[window])
 	require.NoError(t, err)
 	require.InEpsilon(t, bytesOf(got), hold.Bytes(), 0.3)
+}
+
+func TestAShardThatHasMovedAwayKeepsItsFilesOnlyWhileTheirPlanIsInUse(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.at = pane.Grid{window}.Floor(w.at - 30*minute)
+		w.raw.Write(sample("x", "h", w.at, 1))
+		w.round()
+		repair := schedule.With(w.Context(), schedule.Repair)
+		w.pull(repair, w.requestFor(windowSpan(w.at)))
+		filesAfterAPass := func() map[string]int64 {
+			ctx, cancel := context.WithTimeout(w.Context(), 2*archiveEvery)
+			defer cancel()
+			w.runArchiver(ctx)
+			files, err := w.env.Panes.List()
+			require.NoError(w, err)
+			return files
+		}
+		require.Len(w, filesAfterAPass(), 1)
+
+		w.restart()
+		require.Len(w, filesAfterAPass(), 1, "the shard may come back")
+
+		next := new(plan.Plan)
+		next.SetGeneration(2)
+		next.SetID(w.plan.ID + 1)
+		w.env.Follower = followerOf(w, &plan.Catalog{}, next)
+		w.restart()
+		require.Empty(w, filesAfterAPass())
+	})
 }
