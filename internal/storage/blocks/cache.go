@@ -31,6 +31,15 @@ func NewCache(bytes int, account *memory.Account) *Cache {
 // Bytes returns what the cache holds.
 func (c *Cache) Bytes() int64 { return int64(c.items.Bytes()) }
 
+// Forget drops what was read of some blocks. They can still be read.
+func (c *Cache) Forget(metas []Meta) {
+	ids := map[string]bool{}
+	for _, meta := range metas {
+		ids[meta.ID] = true
+	}
+	c.items.DeleteFunc(func(key itemKey) bool { return ids[key.block] })
+}
+
 // MaxHeaderBytes returns the largest Meta.HeaderBytes that a process with this cache can be expected to read.
 func (c *Cache) MaxHeaderBytes() int64 { return 2 * c.capacity }
 
