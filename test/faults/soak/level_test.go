@@ -29,6 +29,8 @@ type measure struct {
 	unit, slack float64
 	// ofProcess says that a restart resets it, so that only nodes that were not restarted are judged.
 	ofProcess bool
+	// ofRole says that it moves between the nodes of a role, so that their sum is judged.
+	ofRole bool
 	// perSample has the roles in which it must grow with the data, and by how much at most for each sample.
 	perSample map[string]float64
 }
@@ -36,6 +38,7 @@ type measure struct {
 var measures = []measure{
 	{name: "memory", unit: mib, slack: 2, ofProcess: true, perSample: map[string]float64{"raw": 16}},
 	{name: "disk", unit: mib, slack: 2, perSample: map[string]float64{"raw": 16, "agent": 8}},
+	{name: "panes", unit: mib, slack: 2, ofRole: true},
 	{name: "goroutines", unit: 1, slack: 5, ofProcess: true},
 	{name: "files", unit: 1, slack: 5, ofProcess: true},
 	{name: "lag", unit: 1, slack: 2},
@@ -73,7 +76,7 @@ func judge(readings []reading, length time.Duration) (verdicts []verdict) {
 		thirds map[string]*[3][]float64
 	}
 	nodes := map[string]history{}
-	for _, r := range readings {
+	for _, r := range sumByRole(readings) {
 		if _, ok := nodes[r.node]; !ok {
 			nodes[r.node] = history{r.role, map[int]bool{}, map[string]*[3][]float64{}}
 		}
@@ -93,16 +96,12 @@ func judge(readings []reading, length time.Duration) (verdicts []verdict) {
 				continue
 			}
 			v := verdict{role: h.role, node: id, measure: m}
-			q := 0.5
-			if m.name == "disk" && h.role == "engine" {
-				q = 0.9 // It has nothing on disk from a rollout until its next checkpoint.
-			}
 			for i, values := range h.thirds[m.name] {
-				v.thirds[i] = quantile(values, q) / m.unit
+				v.thirds[i] = median(values) / m.unit
 			}
 			rise := v.thirds[1] / 10
 			if bytes, grows := m.perSample[h.role]; grows {
-				v.samples = quantile(h.thirds["samples"][2], q) - quantile(h.thirds["samples"][1], q)
+				v.samples = median(h.thirds["samples"][2]) - median(h.thirds["samples"][1])
 				rise = bytes * v.samples / m.unit
 			}
 			v.limit = v.thirds[1] + rise + m.slack
@@ -112,11 +111,28 @@ func judge(readings []reading, length time.Duration) (verdicts []verdict) {
 	return verdicts
 }
 
-func quantile(values []float64, q float64) float64 {
+// sumByRole replaces the readings of each measure that is of a role with one for each moment.
+func sumByRole(readings []reading) (summed []reading) {
+	sums := map[reading]float64{}
+	for _, r := range readings {
+		if slices.ContainsFunc(measures, func(m measure) bool { return m.ofRole && m.name == r.measure }) {
+			sums[reading{at: r.at, role: r.role, node: "all " + r.role + "s", measure: r.measure}] += r.value
+		} else {
+			summed = append(summed, r)
+		}
+	}
+	for r, sum := range sums {
+		r.value = sum
+		summed = append(summed, r)
+	}
+	return summed
+}
+
+func median(values []float64) float64 {
 	if len(values) == 0 {
 		return math.NaN()
 	}
-	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)))]
+	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
 // table shows, for each measure and role, the node that came nearest to its limit.

@@ -76,6 +76,9 @@ func (s *soak) rollOut(random *rand.Rand) error {
 	if err := s.AwaitSummaries(s.nodes.Of("engine"), began, planned.Generation); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	s.previousSince, s.activeSince = s.activeSince, began
+	s.mu.Unlock()
 	s.note("rollout", "generation %d took %v", planned.Generation, time.Since(began).Round(time.Second))
 	return nil
 }

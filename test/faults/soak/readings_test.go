@@ -90,14 +90,7 @@ func (s *soak) measure(n rig.Process) map[string]float64 {
 	if n.URL == "" {
 		return values
 	}
-	// Files come and go during the walk.
-	_ = filepath.WalkDir(string(s.Config.Disk(n.ID)), func(path string, _ fs.DirEntry, _ error) error {
-		var stat syscall.Stat_t
-		if syscall.Lstat(path, &stat) == nil {
-			values["disk"] += float64(stat.Blocks * 512)
-		}
-		return nil
-	})
+	s.measureDisk(n, values)
 	text, err := cluster.Get(n.URL + "/metrics")
 	if err != nil {
 		return values
@@ -111,4 +104,26 @@ func (s *soak) measure(n rig.Process) map[string]float64 {
 		}
 	}
 	return values
+}
+
+// measureDisk sets the measures of a node's files. Panes move with their shards and partitions, so those of the active
+// generation count apart. Those of the one before are being deleted, and count as disk if they outlast another rollout.
+func (s *soak) measureDisk(n rig.Process, values map[string]float64) {
+	s.mu.Lock()
+	activeSince, previousSince := s.activeSince, s.previousSince
+	s.mu.Unlock()
+	// Files come and go during the walk.
+	_ = filepath.WalkDir(string(s.Config.Disk(n.ID)), func(path string, _ fs.DirEntry, _ error) error {
+		var stat syscall.Stat_t
+		_ = syscall.Lstat(path, &stat) // One that has gone has no blocks.
+		hasPanes := filepath.Ext(path) == ".tiles" || filepath.Base(filepath.Dir(path)) == "archive"
+		written := time.Unix(stat.Mtim.Unix())
+		switch {
+		case !hasPanes || written.Before(previousSince):
+			values["disk"] += float64(stat.Blocks * 512)
+		case written.After(activeSince):
+			values["panes"] += float64(stat.Blocks * 512)
+		}
+		return nil
+	})
 }

@@ -39,3 +39,19 @@ func TestANodeThatFallsSilentIsNotLevel(t *testing.T) {
 	verdicts := judge([]reading{{0, "engine", "n", 1, "lag", 1}, {30 * time.Minute, "engine", "n", 1, "lag", 1}}, time.Hour)
 	require.False(t, verdicts[0].level())
 }
+
+func TestPanesMayMoveButNotMultiply(t *testing.T) {
+	for leftBehind, level := range map[float64]bool{0: true, 20 * mib: false} {
+		var readings []reading
+		for at := time.Duration(0); at < time.Hour; at += time.Minute {
+			first, second := float64(100*mib), 0.0
+			if at >= 40*time.Minute {
+				first, second = leftBehind, 100*mib
+			}
+			readings = append(readings, reading{at, "engine", "a", 1, "panes", first}, reading{at, "engine", "b", 2, "panes", second})
+		}
+		verdicts := judge(readings, time.Hour)
+		require.Len(t, verdicts, 1)
+		require.Equal(t, level, verdicts[0].level(), table(verdicts))
+	}
+}

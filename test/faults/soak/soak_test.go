@@ -37,7 +37,7 @@ const (
 )
 
 // budgets are small enough for the caches to fill in the first third of an hour.
-var budgets = []string{"--engine-memory=1GiB", "--aggregator-memory=256MiB"}
+var budgets = []string{"--engine-memory=1GiB", "--aggregator-memory=256MiB", "--max-memory=raw=1GiB"}
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
@@ -54,6 +54,8 @@ type soak struct {
 	hosts   []*host
 	results []*check.Result
 	events  map[string]int
+	// activeSince is when the rollout of the active generation began, and previousSince that of the one before.
+	activeSince, previousSince time.Time
 }
 
 func TestSoak(t *testing.T) {
