@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -49,6 +50,15 @@ func (a *alerting) expand(ctx context.Context, at time.Time, ask rules.QueryFunc
 		settings.ExternalLabels, settings.ExternalURL.String(), false, a.ruler.env.Log)
 	_, err := expander.Eval(ctx, 0, at, ask, &settings.ExternalURL, limit)
 	return expander.ActiveAlerts(), err
+}
+
+// withoutRuleLabel gives alerts on series of stateMetric the labels that they have in Prometheus, and merges those that are then alike.
+// Their own state has another value of ruleLabel, so they could not be restored with it.
+func withoutRuleLabel(alerts []*rules.Alert) []*rules.Alert {
+	for _, alert := range alerts {
+		alert.Labels = labels.NewBuilder(alert.Labels).Del(ruleLabel).Labels()
+	}
+	return slices.Collect(maps.Values(byLabels(alerts)))
 }
 
 // track takes the alerts whose condition holds at a time, and returns the samples that describe the rule's state.

@@ -111,7 +111,7 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, at time.Time, lack 
 	if err != nil {
 		return nil, err
 	}
-	found, err = lack.hold(ctx, g.ruler.env.Fleet, at, a.firing(), found)
+	found, err = lack.hold(ctx, g.ruler.env.Fleet, at, a.firing(), withoutRuleLabel(found))
 	if err != nil {
 		return nil, err
 	}

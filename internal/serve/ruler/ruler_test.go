@@ -154,6 +154,7 @@ groups:
       - {alert: High, expr: high, for: 30s, labels: {host: "{{ $labels.host }}:80"}, annotations: {text: "{{ $labels.host }} has {{ $value }}"}}
       - {alert: Twin, expr: 'x{host="0"} > 1', for: 45s}
       - {alert: Twin, expr: 'x{host="1"} > 1'}
+      - {alert: Lasting, expr: 'ALERTS_FOR_STATE{alertname="Twin"}', for: 30s}
       - {alert: Many, expr: 'count(ALERTS{alertname="High"}) > 1', annotations: {text: '{{ query "sum(x)" | first | value }}'}}
 `
 	for seed := range uint64(20) {
@@ -227,6 +228,13 @@ func TestAnEditKeepsTheStateOfItsRulesAndEndsTheRest(t *testing.T) {
 		for name, samples := range w.samples(t) {
 			require.Regexp(t, "NaN\n$", samples, name)
 		}
+	})
+}
+
+func TestAnAlertOnTheStatesOfLikeRulesIsOne(t *testing.T) {
+	running(t, func(t *testing.T, w *world, _ *Ruler, install func(...string)) {
+		install(`{alert: A, expr: vector(1)}`, `{alert: A, expr: vector(2)}`, `{alert: B, expr: 'ALERTS_FOR_STATE{alertname="A"}'}`)
+		require.Equal(t, map[string]string{`{alertname="A"}`: "{}", `{alertname="B"}`: "{}"}, w.firing(time.Now()))
 	})
 }
 
