@@ -111,7 +111,7 @@ func (r *request) probe(ctx context.Context, q *fleetQuery) (c cost, err error) 
 	for i, s := range q.plan.Summaries {
 		block := blocks[i]
 		width := float64(block.Len())
-		if sendsEach(s) && block.Len() > 0 {
+		if sendsEach(s) && block.Pane(0).Has(0) {
 			width = block.Pane(0).Value(0)
 		}
 		if s.Kind.AcrossTime() {

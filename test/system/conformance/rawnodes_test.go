@@ -4,10 +4,12 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
@@ -129,6 +131,22 @@ func TestARefreshOnRawNodesHasLateSamplesAndNoLostOnes(t *testing.T) {
 
 		revert()
 		require.Zero(t, refresh())
+	})
+}
+
+// A graph of several calls is first estimated from one step, whose count has a hole if a series changes type there.
+func TestALongGraphWhoseEstimateHasAHole(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newRawNodes(t)
+		for host := range 8 {
+			samples := []series.Sample{{T: untidyEnd - 15_000, F: 1}, {T: untidyEnd, F: 2}}
+			if host == 0 {
+				samples[1] = series.Sample{T: untidyEnd, H: &histogram.FloatHistogram{}}
+			}
+			n.write(series.Series{Labels: labels.FromStrings("__name__", "x", "host", strconv.Itoa(host)), Samples: samples})
+		}
+		askBoth(t, n.answerer, query.Request{Query: "rate(x[1m])", Start: untidyEnd - 600_000, End: untidyEnd, Step: 1000})
 	})
 }
 
