@@ -37,6 +37,8 @@ const (
 	batchSamples = 2000
 	// readsAtOnce is how many sources of one log are read and sent together.
 	readsAtOnce = 4
+	// A batch is sent again after firstRetry, and after twice as long each time. Its read of the store stays open, so that ends after retryFor.
+	firstRetry, retryFor = 50 * time.Millisecond, time.Minute
 )
 
 // errCursor means that a log cannot say what has been written since a cursor.
@@ -166,11 +168,28 @@ func (e Export) sendSpan(ctx context.Context, options storeapi.ReadOptions, span
 	return e.send(ctx, batch)
 }
 
-// send gives up only data that the receiver calls bad. A wrong address or password must not cost samples.
+// send repeats a batch that fails. An error has all since the cursor sent again, and that would never end
+// if the receiver failed one request in so many.
 func (e Export) send(ctx context.Context, batch []series.Series) error {
+	body, deadline := remotewrite.Encode(batch), time.Now().Add(retryFor)
+	for wait := firstRetry; ; wait = min(2*wait, pause) {
+		last := time.Now().After(deadline)
+		err := e.post(ctx, body)
+		if err == nil || last || ctx.Err() != nil {
+			return err
+		}
+		if wait == pause {
+			e.Log.Warn("Cannot send a batch, and will try again", "err", err)
+		}
+		await.Sleep(ctx, wait)
+	}
+}
+
+// post gives up only data that the receiver calls bad. A wrong address or password must not cost samples.
+func (e Export) post(ctx context.Context, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(remotewrite.Encode(batch)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ import (
 type receiver struct {
 	mu     sync.Mutex
 	status int
+	// room, if it is set, has a place for each request of the last second. Any more get a 429.
+	room   chan struct{}
 	counts map[string]int
 }
 
@@ -39,6 +41,15 @@ func (r *receiver) RoundTrip(request *http.Request) (*http.Response, error) {
 	if r.status != 0 {
 		response.WriteHeader(r.status)
 		return response.Result(), nil
+	}
+	if r.room != nil {
+		select {
+		case r.room <- struct{}{}:
+			time.AfterFunc(time.Second, func() { <-r.room })
+		default:
+			response.WriteHeader(http.StatusTooManyRequests)
+			return response.Result(), nil
+		}
 	}
 	remotewrite.Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
 		for _, one := range all {
@@ -68,15 +79,37 @@ func samplesOf(count int, age time.Duration, more ...string) series.Series {
 	return one
 }
 
+func newExport(t *testing.T, raw *storetest.Store, to *receiver) Export {
+	dir := t.TempDir()
+	return Export{
+		Store: raw.Admin(), URL: "http://receiver/write", HTTP: &http.Client{Transport: to}, Log: slog.New(slog.DiscardHandler),
+		Cursor: func(log int) statefile.Keeper[objectlog.Position] {
+			return statefile.File[objectlog.Position](filepath.Join(dir, fmt.Sprint(log)))
+		},
+	}
+}
+
+func TestAReceiverThatLimitsItsRateGetsEachSampleOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		raw, to := storetest.Start(t, store.Config{Logs: 1}), &receiver{room: make(chan struct{}, 10)}
+		e := newExport(t, raw, to)
+		go func() { _ = e.Run(t.Context()) }()
+		to.after(0)
+		var all []series.Series
+		want := map[string]int{}
+		for host := range 50 {
+			all = append(all, samplesOf(1, 0, "host", fmt.Sprint(host)))
+			want[all[host].Labels.String()] = 1
+		}
+		raw.Write(all...)
+		require.Equal(t, want, to.after(0))
+	})
+}
+
 func TestEachWriteIsSentThoughEitherSideFailsOrTheExportRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		raw, to, dir := storetest.Start(t, store.Config{Logs: 2}), &receiver{}, t.TempDir()
-		e := Export{
-			Store: raw.Admin(), URL: "http://receiver/write", HTTP: &http.Client{Transport: to}, Log: slog.New(slog.DiscardHandler),
-			Cursor: func(log int) statefile.Keeper[objectlog.Position] {
-				return statefile.File[objectlog.Position](filepath.Join(dir, fmt.Sprint(log)))
-			},
-		}
+		raw, to := storetest.Start(t, store.Config{Logs: 2}), &receiver{}
+		e := newExport(t, raw, to)
 		ended := make(chan error, 1)
 		start := func() context.CancelFunc {
 			ctx, cancel := context.WithCancel(t.Context())
