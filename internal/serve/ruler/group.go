@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -114,6 +116,10 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, at time.Time, lack 
 	found, err = lack.hold(ctx, g.ruler.env.Fleet, at, a.firing(), withoutRuleLabel(found))
 	if err != nil {
 		return nil, err
+	}
+	if at.Equal(a.tracked) {
+		// Another engine has stored its alerts for this time, so their series can end only at the next.
+		found = slices.Collect(maps.Values(byLabels(slices.Concat(a.tracker.ActiveAlerts(), found))))
 	}
 	unwatched := at.Sub(a.tracked) - g.interval
 	if unwatched >= leastUnwatched {

@@ -11,8 +11,12 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 
 // restoreWithin is how old the state of an alert may be, and still be restored. It is Prometheus's default.
@@ -160,8 +164,32 @@ func (r *Ruler) retire(ctx context.Context, removed []*rule, end time.Time) {
 	for _, gone := range removed {
 		if gone.alerting != nil {
 			gone.alerting.resolveAll(ctx)
+		} else {
+			r.spareSuccessors(ctx, gone, end)
 		}
 		out.add(gone, nil)
 	}
 	out.flush(ctx)
+}
+
+// spareSuccessors keeps a removed recording rule from ending the series that an installed one with its name and labels gives,
+// as when its group is renamed. They would be absent until that one's next evaluation.
+func (r *Ruler) spareSuccessors(ctx context.Context, gone *rule, end time.Time) {
+	ask := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+		return r.ask(ctx, query.Request{Query: text, Start: at.UnixMilli(), End: at.UnixMilli(), MaxLag: query.DefaultMaxLag})
+	}
+	for _, d := range r.definitions() {
+		for i, text := range d.Rules {
+			if text.Record != gone.Name() || !labels.Equal(d.labelsOf(text), gone.Labels()) {
+				continue
+			}
+			_ = guard.Run(func() error { // A rule that fails gives no series.
+				given, err := r.newRules(d)[i].Eval(ctx, 0, d.due(end), ask, nil, d.Limit)
+				for _, sample := range given {
+					delete(gone.written, string(sample.Metric.Bytes(nil)))
+				}
+				return err
+			})
+		}
+	}
 }

@@ -238,6 +238,39 @@ func TestAnAlertOnTheStatesOfLikeRulesIsOne(t *testing.T) {
 	})
 }
 
+func TestARecordingRuleThatMovesLeavesNoHole(t *testing.T) {
+	running(t, func(t *testing.T, w *world, r *Ruler, install func(...string)) {
+		for _, host := range []string{"kept", "gone"} {
+			w.put(labels.FromStrings("__name__", "x", "host", host), time.Now().UnixMilli(), 1)
+		}
+		install(`{record: copy, expr: x}`)
+		r.Install("default", []plan.RuleGroup{{Text: `groups: [{name: renamed, rules: [{record: copy, expr: 'x{host="kept"}'}]}]`}})
+		time.Sleep(time.Minute)
+		require.NotContains(t, w.samples(t)[`{__name__="copy", host="kept"}`], "NaN")
+		require.Regexp(t, "NaN\n$", w.samples(t)[`{__name__="copy", host="gone"}`])
+	})
+}
+
+// An engine that takes a group over evaluates its last time again.
+func TestAnAlertThatALateSampleEndsAtATakeoverLeavesNoSeries(t *testing.T) {
+	w, x, at := newWorld(), labels.FromStrings("__name__", "x"), time.Unix(1_500_000_000, 0)
+	takeOver := func() *group {
+		r := w.newRuler(func() time.Time { return at })
+		r.Install("default", []plan.RuleGroup{{Text: `groups: [{name: g, rules: [{alert: A, expr: x > 0}]}]`}})
+		return r.adopt(t.Context(), r.definitions()[0])
+	}
+	w.put(x, at.UnixMilli()-2000, 1)
+	takeOver().evaluate(t.Context(), at, missing{})
+	w.put(x, at.UnixMilli()-1000, 0)
+	g := takeOver()
+	g.evaluate(t.Context(), at, missing{})
+	at = at.Add(15 * time.Second)
+	g.evaluate(t.Context(), at, missing{})
+	require.Empty(t, w.firing(at))
+	require.Regexp(t, "NaN\n$", w.samples(t)[`{__name__="ALERTS", alertname="A", alertstate="firing"}`])
+	require.Regexp(t, "NaN\n$", w.samples(t)[`{__name__="ALERTS_FOR_STATE", alertname="A"}`])
+}
+
 func TestAFailingRuleKeepsItsAlertsAndIsReported(t *testing.T) {
 	running(t, func(t *testing.T, w *world, r *Ruler, install func(...string)) {
 		install(`{alert: A, expr: vector(1)}`)
