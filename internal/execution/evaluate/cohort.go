@@ -108,7 +108,7 @@ func (index *pastIndex) describe(one *past, run *samples.Run, counter bool, shap
 
 // findPasts matches the lines with the active series of the task's memo. It reports false if the memo does not hold.
 func (w *rows) findPasts() bool {
-	r := w.task.recall
+	r := w.task.memoUse
 	if w.pasts.of != r.memo {
 		w.pasts, w.pastOf = newPastIndex(r.memo, w.task.pipeline), nil
 	}
@@ -132,7 +132,7 @@ func (w *rows) findPasts() bool {
 
 // pastAt returns nil if the task has no memo, or that lacks the line.
 func (w *rows) pastAt(i int) *past {
-	if w.task.recall == nil || w.pastOf[i] < 0 {
+	if w.task.memoUse == nil || w.pastOf[i] < 0 {
 		return nil
 	}
 	return &w.pasts.all[w.pastOf[i]]
@@ -158,7 +158,7 @@ func (w *rows) extrapolate(i int, l *line, past *past) (present, done bool) {
 	fresh, before := l.values[c.fresh:], 0
 	if past != nil {
 		before = len(key.past.t)
-	} else if t.recall != nil && t.recall.hasEnded(l.key) {
+	} else if t.memoUse != nil && t.memoUse.hasEnded(l.key) {
 		return false, false
 	}
 	w.falls = w.falls[:0]
@@ -180,7 +180,7 @@ func (w *rows) extrapolate(i int, l *line, past *past) (present, done bool) {
 		case lo == key.past.edge:
 			first = past.first
 		default:
-			first = t.recall.active.Float(past.place, lo)
+			first = t.memoUse.active.Float(past.place, lo)
 		}
 		change := fresh[int(b.hi)-1-before] - first
 		for _, fall := range w.falls {
@@ -209,7 +209,7 @@ func (w *rows) newCohort(key cohortKey) *cohort {
 	run := &samples.Run{T: times[c.fresh:search(times, t.span.To+1)]}
 	// Without a fresh float, only its staleness markers can show whether a memo holds.
 	if len(run.T) == 0 {
-		c.usable = t.recall == nil
+		c.usable = t.memoUse == nil
 		return c
 	}
 	before := 0
@@ -219,6 +219,6 @@ func (w *rows) newCohort(key cohortKey) *cohort {
 	c.beats, c.usable = w.machine.beatsOf(t.pipeline, run, t.times)
 	// A memo is checked by the lines that have beats.
 	endsInPast := func(b beat) bool { return int(b.hi) <= before }
-	c.usable = c.usable && !slices.ContainsFunc(c.beats, endsInPast) && (len(c.beats) > 0 || t.recall == nil)
+	c.usable = c.usable && !slices.ContainsFunc(c.beats, endsInPast) && (len(c.beats) > 0 || t.memoUse == nil)
 	return c
 }

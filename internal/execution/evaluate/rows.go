@@ -70,7 +70,7 @@ type rows struct {
 // takeSheet evaluates every series of a sheet for a task, and feeds them on.
 func (r *scanner) takeSheet(ctx context.Context, sh *sheet, t *task) {
 	w := rows{scanner: r, reader: sh.readerOf(t), task: t, lines: sh.lines}
-	if t.recall != nil && !w.findPasts() {
+	if t.memoUse != nil && !w.findPasts() {
 		return
 	}
 	r.rowValues = resize(r.rowValues, len(t.times)*len(sh.lines))
@@ -90,7 +90,7 @@ func (r *scanner) takeSheet(ctx context.Context, sh *sheet, t *task) {
 		default:
 			w.feedUpTo(i)
 			w.takeApart(i)
-			r.settle(ctx)
+			r.enforceBudget(ctx)
 		}
 	}
 	w.feedUpTo(len(sh.lines))
@@ -150,9 +150,9 @@ func (w *rows) compute(i int, l *line, past *past) (present, done bool) {
 	t, m := w.task, &w.machine
 	w.series.run = l.run()
 	run, g := &w.series.run, gist(nil)
-	if t.recall != nil {
-		t.recall.placed = past
-		run, g = t.recall.join(l.key, run)
+	if t.memoUse != nil {
+		t.memoUse.placed = past
+		run, g = t.memoUse.join(l.key, run)
 		if run == nil {
 			return false, true
 		}
@@ -225,8 +225,8 @@ func (w *rows) takeApart(i int) {
 		return
 	}
 	w.moveTo(w.lines[i].key)
-	if t.recall != nil {
-		t.recall.placed = w.pastAt(i)
+	if t.memoUse != nil {
+		t.memoUse.placed = w.pastAt(i)
 	}
 	t.take(s, &w.machine)
 }

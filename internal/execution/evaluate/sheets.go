@@ -128,7 +128,7 @@ func (e *Evaluator) SetSheetBytes(bytes int64) {
 func (h *holder) spanFor(scan *scan, newest int64) pane.Span {
 	for _, t := range scan.tasks {
 		need := sheetNeed{t.span.From - h.behind, newest}
-		if t.recall != nil { // A memo allows for late samples by itself.
+		if t.memoUse != nil { // A memo allows for late samples by itself.
 			need.from = t.span.From
 		}
 		if newest >= h.needs[t.selector].pane {
@@ -220,7 +220,7 @@ func (r *scanner) readSheet(ctx context.Context, snapshot *samples.Snapshot, sca
 			t.fail(err)
 		}
 		r.finishTask(ctx, t, nil)
-		r.settle(ctx)
+		r.enforceBudget(ctx)
 	}
 	return true
 }

@@ -13,10 +13,10 @@ const (
 	// longestWait is how long other queries may be expected to hold one up. A dashboard gives up after 30 seconds
 	// without telling its deadline, and then shows no reason.
 	longestWait = 10 * time.Second
-	// mostAdmitted bounds the time that an estimate takes.
-	mostAdmitted = 2048
-	// fewestBatches must have ended before a query is judged by them, and leastSpent have been spent on those.
-	fewestBatches, leastSpent = 4, 20 * time.Millisecond
+	// maxAdmitted bounds the time that an estimate takes.
+	maxAdmitted = 2048
+	// minBatches must have ended before a query is judged by them, and minSpent have been spent on those.
+	minBatches, minSpent = 4, 20 * time.Millisecond
 )
 
 // progress is what one request has cost so far. All times are of the wall, so on a busy machine work counts as longer.
@@ -30,25 +30,25 @@ type progress struct {
 	// The node's lock guards the rest.
 	sources int
 	// ended adds up the batches that have, and costliest is the one with the most time for a source.
-	ended, costliest tally
+	ended, costliest batchTotals
 	// running is the time so far of those that have not.
 	running time.Duration
 }
 
-type tally struct {
+type batchTotals struct {
 	batches, sources int
 	took             time.Duration
 }
 
-func (t tally) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
+func (t batchTotals) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
 
 func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources int) (*progress, error) {
 	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, sources: sources}
 	p.deadline, _ = ctx.Deadline()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.admitted) >= mostAdmitted {
-		return nil, wire.Errorf(wire.Busy, "the raw store is overloaded: one of its nodes has %d queries under way. Try again shortly, or add the busiest queries to the plan", mostAdmitted)
+	if len(n.admitted) >= maxAdmitted {
+		return nil, wire.Errorf(wire.Busy, "the raw store is overloaded: one of its nodes has %d queries under way. Try again shortly, or add the busiest queries to the plan", maxAdmitted)
 	}
 	n.admitted = append(n.admitted, p)
 	return p, nil
@@ -75,22 +75,22 @@ func (p *progress) endBatch(sources int, took time.Duration) {
 	if sources == 0 {
 		return
 	}
-	batch := tally{1, sources, took}
-	p.ended = tally{p.ended.batches + 1, p.ended.sources + sources, p.ended.took + took}
+	batch := batchTotals{1, sources, took}
+	p.ended = batchTotals{p.ended.batches + 1, p.ended.sources + sources, p.ended.took + took}
 	if batch.perSource() >= p.costliest.perSource() {
 		p.costliest = batch
 	}
 }
 
 // typical leaves out the costliest batch. One source, such as a cluster's exporter, can have more series than all the others.
-func (p *progress) typical() tally {
-	return tally{p.ended.batches - p.costliest.batches, p.ended.sources - p.costliest.sources, p.ended.took - p.costliest.took}
+func (p *progress) typical() batchTotals {
+	return batchTotals{p.ended.batches - p.costliest.batches, p.ended.sources - p.costliest.sources, p.ended.took - p.costliest.took}
 }
 
 // projected returns the work that is left by the batches so far, or 0 if those are too few to tell.
 func (p *progress) projected() time.Duration {
 	typical := p.typical()
-	if p.ended.batches < fewestBatches || typical.took < leastSpent {
+	if p.ended.batches < minBatches || typical.took < minSpent {
 		return 0
 	}
 	return time.Duration(typical.perSource() * float64(p.sources-p.ended.sources))

@@ -75,8 +75,8 @@ func (n *Node) Evaluate(ctx context.Context, log Log, request pull.LogPanesReque
 }
 
 const (
-	// mostPanes and latestTime are above what any engine asks for.
-	mostPanes, latestTime = 1 << 22, 1 << 43
+	// maxPanes and latestTime are above what any engine asks for.
+	maxPanes, latestTime = 1 << 22, 1 << 43
 	// emptyPaneBytes is about what a merge holds for a pane with no groups.
 	emptyPaneBytes = 160
 	// shortQuery is the longest that a query may need and still use the cores that are kept for short ones.
@@ -88,7 +88,7 @@ var errMalformed = errors.New("the request does not have the plan of one query, 
 // countPanes checks a request, and returns how many panes it wants.
 func countPanes(request pull.LogPanesRequest) (panes int64, _ error) {
 	malformed := wire.Errorf(wire.Invalid, "%v", errMalformed)
-	if request.Plan == nil || len(request.Wants) == 0 || !(request.Calls >= 0 && request.Calls <= mostPanes) {
+	if request.Plan == nil || len(request.Wants) == 0 || !(request.Calls >= 0 && request.Calls <= maxPanes) {
 		return 0, malformed
 	}
 	for _, s := range request.Plan.Summaries {
@@ -102,8 +102,8 @@ func countPanes(request pull.LogPanesRequest) (panes int64, _ error) {
 			return 0, malformed
 		}
 		panes += (want.Span.To-want.Span.From)/s.Grid[0] + 1
-		if panes > mostPanes {
-			return 0, wire.Errorf(wire.TooLarge, "the request wants over %d panes", mostPanes)
+		if panes > maxPanes {
+			return 0, wire.Errorf(wire.TooLarge, "the request wants over %d panes", maxPanes)
 		}
 	}
 	return panes, nil

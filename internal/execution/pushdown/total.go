@@ -11,8 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// mostBytes is the most that the panes of one reply may take. An engine gets one from each log.
-const mostBytes = 64 << 20
+// maxBytes is the most that the panes of one reply may take. An engine gets one from each log.
+const maxBytes = 64 << 20
 
 // total merges the results of a request's batches. It is safe for concurrent use.
 type total struct {
@@ -46,8 +46,8 @@ func (t *total) add(results []pull.Result) error {
 		t.samples += result.Samples
 		bytes += t.mergers[i].Bytes()
 	}
-	if bytes > mostBytes {
-		return wire.Errorf(wire.TooLarge, "the query's panes take over %d MiB on a raw node", mostBytes>>20)
+	if bytes > maxBytes {
+		return wire.Errorf(wire.TooLarge, "the query's panes take over %d MiB on a raw node", maxBytes>>20)
 	}
 	return t.charged.Cover(2 * bytes) // The blocks are a copy.
 }

@@ -14,7 +14,7 @@ import (
 func TestALargeGraphOfADifferenceIsEvaluatedOnce(t *testing.T) {
 	expr, err := dialect.Parse(`sum(a) - sum(b) > 0`)
 	require.NoError(t, err)
-	dialect.SettleTies(expr, nil, nil)
+	dialect.ApplyTieRule(expr, nil, nil)
 	// It has no run, so a second evaluation would panic.
 	ev := evaluation{request: &request{boundQuery: boundQuery{prepared: &prepared{binding: binding{Binding: fragment.Binding{Expr: expr}}}}}, sums: &sumTraits{}}
 	ev.sums.note(&table.Table{Series: make([]labels.Labels, 4000), Times: make([]int64, 240), Terms: []table.Terms{{Fractions: true}}})

@@ -68,14 +68,14 @@ func Parse(query string) (parser.Expr, error) {
 // @ modifier and negative offsets. A zero lookback, subquery step, sample limit or timeout in opts
 // becomes that of a Prometheus server.
 func NewEngine(opts promql.EngineOpts) *promql.Engine {
-	return newEngine(opts, func(expr parser.Expr) { SettleTies(expr, nil, nil) })
+	return newEngine(opts, func(expr parser.Expr) { ApplyTieRule(expr, nil, nil) })
 }
 
 // NewPartialEngine is NewEngine for a part of a query, over some of the sources. Its selectors stand for expressions.
-// See SettleTies and RequireUnique.
+// See ApplyTieRule and RequireUnique.
 func NewPartialEngine(opts promql.EngineOpts, sources []string, standIn func(*parser.VectorSelector) Sums) *promql.Engine {
 	return newEngine(opts, func(expr parser.Expr) {
-		SettleTies(expr, sources, standIn)
+		ApplyTieRule(expr, sources, standIn)
 		RequireUnique(expr)
 	})
 }

@@ -20,8 +20,8 @@ const (
 	SeriesBytes = 256
 	// pairBytes is what a join holds for two series that it has matched, besides their labels.
 	pairBytes = 128
-	// mostStepsAhead is how many points of a new series the engine makes room for, at most.
-	mostStepsAhead = 5000
+	// maxStepsAhead is how many points of a new series the engine makes room for, at most.
+	maxStepsAhead = 5000
 	// UsualInterval is the milliseconds between a series' samples.
 	UsualInterval = 15_000
 )
@@ -126,7 +126,7 @@ func (e *Estimate) made(out Shape, points float64, stepwise bool, operands ...fo
 	}
 	f := footprint{Shape: out, held: min(out.Series*points*each, e.MostPoints*pointBytes)}
 	if stepwise {
-		f.held = max(f.held, out.Series*min(points, mostStepsAhead)*pointBytes)
+		f.held = max(f.held, out.Series*min(points, maxStepsAhead)*pointBytes)
 	}
 	f.held += out.Series * (SeriesBytes + out.labels)
 	var before float64

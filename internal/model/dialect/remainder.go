@@ -55,7 +55,7 @@ func IsRemainder(node parser.Node) bool {
 	return ok
 }
 
-// RemainderOf returns the operator that node stands around, if SettleTies has put it there to give its Remainder.
+// RemainderOf returns the operator that node stands around, if ApplyTieRule has put it there to give its Remainder.
 func RemainderOf(node parser.Node) (*parser.BinaryExpr, bool) {
 	if call, ok := node.(*parser.Call); ok && call.Func.Name == remainderName {
 		return call.Args[0].(*parser.BinaryExpr), true

@@ -30,8 +30,8 @@ func whole(v float64) float64 {
 	return v
 }
 
-// settled rounds v to 12 significant digits, and at least one decimal. It serves where ties must be transitive, as in a ranking.
-func settled(v float64) float64 {
+// roundForTies rounds v to 12 significant digits, and at least one decimal. It serves where ties must be transitive, as in a ranking.
+func roundForTies(v float64) float64 {
 	size := math.Abs(v)
 	if !(size > 1e-290 && size < 1e14) {
 		return v
@@ -44,7 +44,7 @@ func settled(v float64) float64 {
 // CompareRanks orders two values that a topk or bottomk ranks, with NaN lowest. Labels decide between those that it finds equal.
 func CompareRanks(a, b float64, of Sums) int {
 	if of != NoSums && a != b && math.Abs(a-b) <= 2*slack(a) {
-		a, b = settled(a), settled(b)
+		a, b = roundForTies(a), roundForTies(b)
 	}
 	return cmp.Compare(a, b)
 }

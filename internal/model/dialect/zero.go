@@ -13,32 +13,32 @@ import (
 // spreads are the functions of a window that give zero for equal values.
 var spreads = []string{"delta", "idelta", "deriv", "stddev_over_time", "stdvar_over_time", "mad_over_time"}
 
-// settleZero is for the operand of an operator with a jump.
-func (s *settler) settleZero(operand *parser.Expr) {
+// snapToZero is for the operand of an operator with a jump.
+func (s *tieRewriter) snapToZero(operand *parser.Expr) {
 	if s.zeroed[*operand] {
 		return
 	}
 	switch e := (*operand).(type) {
 	case *parser.ParenExpr:
-		s.settleZero(&e.Expr)
+		s.snapToZero(&e.Expr)
 	case *parser.UnaryExpr:
-		s.settleZero(&e.Expr)
+		s.snapToZero(&e.Expr)
 	case *parser.SubqueryExpr:
-		s.settleZeroWithin(&e.Expr)
+		s.snapToZeroWithin(&e.Expr)
 	case *parser.BinaryExpr:
-		s.settleZero(&e.LHS)
-		s.settleZero(&e.RHS)
+		s.snapToZero(&e.LHS)
+		s.snapToZero(&e.RHS)
 		// Without a negation, a sum of sums cancels only where their terms are negative, and the engine has its own check for those.
 		if (e.Op == parser.SUB || e.Op == parser.ADD && (negates(e.LHS) || negates(e.RHS))) && s.sumsIn(e) == OverSeries {
 			*operand = hiddenCall(remainderName, e)
 		}
 	case *parser.AggregateExpr:
-		if s.settleZeroWithin(&e.Expr) && (e.Op == parser.STDDEV || e.Op == parser.STDVAR) {
+		if s.snapToZeroWithin(&e.Expr) && (e.Op == parser.STDDEV || e.Op == parser.STDVAR) {
 			e.Expr = hiddenCall(levelName, e.Expr)
 		}
 	case *parser.Call:
 		for i := range e.Args {
-			s.settleZero(&e.Args[i])
+			s.snapToZero(&e.Args[i])
 		}
 		if slices.Contains(spreads, e.Func.Name) && s.crossesSourcesIn(e.Args[0]) {
 			levelled := *e.Func
@@ -60,36 +60,36 @@ func negates(expr parser.Expr) bool {
 	return false
 }
 
-// settleZeroWithin is settleZero for the operand of an aggregation or a subquery, and reports whether it went there. An operand that
+// snapToZeroWithin is snapToZero for the operand of an aggregation or a subquery, and reports whether it went there. An operand that
 // stays within each source is left alone on every path, since an agent may evaluate it without knowing what stands above.
-func (s *settler) settleZeroWithin(operand *parser.Expr) bool {
+func (s *tieRewriter) snapToZeroWithin(operand *parser.Expr) bool {
 	crosses := s.crossesSourcesIn(*operand)
 	if crosses {
-		s.settleZero(operand)
+		s.snapToZero(operand)
 	}
 	return crosses
 }
 
-func (s *settler) crossesSourcesIn(expr parser.Expr) bool {
+func (s *tieRewriter) crossesSourcesIn(expr parser.Expr) bool {
 	_, crosses := s.survey(expr)
 	return crosses
 }
 
-func (s *settler) sumsIn(expr parser.Expr) Sums {
+func (s *tieRewriter) sumsIn(expr parser.Expr) Sums {
 	sums, _ := s.survey(expr)
 	return sums
 }
 
 // survey returns how expr depends on the order of additions, and whether it aggregates sums across sources.
-func (s *settler) survey(expr parser.Expr) (sums Sums, crosses bool) {
-	dry := settler{sources: s.sources, standIn: s.standIn, dry: true}
+func (s *tieRewriter) survey(expr parser.Expr) (sums Sums, crosses bool) {
+	dry := tieRewriter{sources: s.sources, standIn: s.standIn, dry: true}
 	sums = dry.walk(expr)
 	return sums, dry.crosses
 }
 
 // StandsFor returns the Sums of a selector that stands for expr.
 func StandsFor(expr parser.Expr, sources []string) Sums {
-	sums, crosses := (&settler{sources: sources}).survey(expr)
+	sums, crosses := (&tieRewriter{sources: sources}).survey(expr)
 	if crosses {
 		return OverSources
 	}
@@ -97,6 +97,6 @@ func StandsFor(expr parser.Expr, sources []string) Sums {
 }
 
 // crossesSources reports whether a group of e may have series of several sources.
-func (s *settler) crossesSources(e *parser.AggregateExpr) bool {
+func (s *tieRewriter) crossesSources(e *parser.AggregateExpr) bool {
 	return e.Without == slices.ContainsFunc(e.Grouping, func(label string) bool { return slices.Contains(s.sources, label) })
 }

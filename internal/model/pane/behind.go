@@ -95,8 +95,8 @@ func (s Selector) Metrics() Metrics {
 
 // Past these limits a label may have any value. They keep what a source reports each round to about a kilobyte.
 const (
-	mostLabelNames, mostLabelValues = 48, 8
-	longestLabel                    = 128
+	maxLabelNames, maxLabelValues = 48, 8
+	longestLabel                  = 128
 )
 
 // LabelValues has the values that the labels of some series take, so that a query for one service or region
@@ -143,7 +143,7 @@ func (v *LabelValues) Add(series labels.Labels) {
 	series.Range(func(l labels.Label) {
 		switch _, known := v.Values[l.Name]; {
 		case known || l.Name == model.MetricNameLabel:
-		case len(v.Values) == mostLabelNames || len(l.Name) > longestLabel:
+		case len(v.Values) == maxLabelNames || len(l.Name) > longestLabel:
 			v.Open = true
 		case len(l.Value) > longestLabel:
 			set(strings.Clone(l.Name), nil)
@@ -159,7 +159,7 @@ func (v *LabelValues) Add(series labels.Labels) {
 	for name, values := range v.Values {
 		switch value := series.Get(name); {
 		case len(values) == 0 || slices.Contains(values, value):
-		case len(values) == mostLabelValues || len(value) > longestLabel:
+		case len(values) == maxLabelValues || len(value) > longestLabel:
 			set(name, nil)
 		default:
 			set(name, append(slices.Clip(values), strings.Clone(value)))

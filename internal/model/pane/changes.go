@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// mostChanges bounds the size of a Changes. Past it, entries are merged, which only marks more panes.
-const mostChanges = 16
+// maxChanges bounds the size of a Changes. Past it, entries are merged, which only marks more panes.
+const maxChanges = 16
 
 // Change says that samples of some metrics may have been written at some times.
 type Change struct {
@@ -42,7 +42,7 @@ func (c Changes) Merge(more ...Change) (merged Changes) {
 		} else if len(change.Spans) > 0 {
 			merged = append(merged, change)
 		}
-		if len(merged) > mostChanges {
+		if len(merged) > maxChanges {
 			merged = merged.shorten()
 		}
 	}

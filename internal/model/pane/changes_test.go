@@ -21,12 +21,12 @@ func TestMergedChangesLoseNoWrite(t *testing.T) {
 			}
 			all, merged = append(all, change), merged.Merge(change)
 		}
-		require.LessOrEqual(t, len(merged), mostChanges)
+		require.LessOrEqual(t, len(merged), maxChanges)
 		require.Equal(t, all.Times(), merged.Times())
 		for metric := range Metric(400) {
 			want, got := all.Of(Metrics{metric}), merged.Of(Metrics{metric})
 			require.Empty(t, want.Subtract(got), "seed %d", seed)
-			if len(all) <= mostChanges {
+			if len(all) <= maxChanges {
 				require.Equal(t, want, got, "seed %d", seed)
 			}
 		}

@@ -42,7 +42,7 @@ func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 	case plan.Increase:
 		return &increases{meter: m}
 	case plan.Stddev, plan.Stdvar:
-		return &spreads{meter: m}
+		return &variances{meter: m}
 	default:
 		return &series{meter: m}
 	}

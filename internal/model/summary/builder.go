@@ -164,7 +164,7 @@ func (b *Builder) Undecided(i int) { b.panes[i] = nil }
 // UndecidedGroup leaves to the raw store only the answers at times[i] that a series' group may be part of.
 func (b *Builder) UndecidedGroup(ref Ref, i int) {
 	if b.panes[i] != nil {
-		b.spoil(b.placeOf(ref), i)
+		b.markGroupUndecided(b.placeOf(ref), i)
 	}
 }
 

@@ -55,7 +55,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	}
 	size := 32 + b.keys.bytes()
 	for _, p := range b.panes {
-		size += 16 + mostColumnBytes(len(p.values)) + len(p.cells)
+		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells)
 	}
 	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
 	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Key.Partition)} {
@@ -152,9 +152,9 @@ type decoder struct {
 	room  slab
 	// reference is the last pane that was sent as decided.
 	reference Pane
-	// spoiled is set once a pane that was sent as decided has proved not to be.
-	spoiled   bool
-	histogram histogram.FloatHistogram
+	// foundUndecided is set once a pane that was sent as decided has proved not to be.
+	foundUndecided bool
+	histogram      histogram.FloatHistogram
 }
 
 func (b *Block) read(data []byte, patch *patcher) error {
@@ -249,8 +249,8 @@ func (r *decoder) pane(t int64) Pane {
 	}
 	p.cells = append([]byte(nil), cells...)
 	// A patch could repeat, without its check, the cell that made an earlier pane undecided.
-	r.reference, r.spoiled = p, r.spoiled || !decided
-	if !decided || r.spoiled && r.patch != nil {
+	r.reference, r.foundUndecided = p, r.foundUndecided || !decided
+	if !decided || r.foundUndecided && r.patch != nil {
 		return Pane{undecided: true}
 	}
 	return p
@@ -294,7 +294,7 @@ func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
 	case plan.Increase:
 		return validRises(payload), true
 	case plan.Stddev, plan.Stdvar:
-		_, valid := readSpread(payload)
+		_, valid := readMoments(payload)
 		return valid, true
 	default:
 		return false, false

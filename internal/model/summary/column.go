@@ -63,13 +63,13 @@ func widened(reference []float64, n int) []float64 {
 	return wide
 }
 
-// mostColumnBytes is the room that appendColumn needs.
-func mostColumnBytes(values int) int { return binary.MaxVarintLen32 + (values+1)/2 + 8*values }
+// maxColumnBytes is the room that appendColumn needs.
+func maxColumnBytes(values int) int { return binary.MaxVarintLen32 + (values+1)/2 + 8*values }
 
 // appendColumn, like readColumn, takes two values at a time: one byte of tags, and at most 16 of payload.
 func appendColumn(out []byte, values, reference []float64) []byte {
 	n := len(values)
-	out, reference = binary.AppendUvarint(slices.Grow(out, mostColumnBytes(n)), uint64(n)), widened(reference, n)
+	out, reference = binary.AppendUvarint(slices.Grow(out, maxColumnBytes(n)), uint64(n)), widened(reference, n)
 	tags := out[len(out) : len(out)+(n+1)/2]
 	out, at := out[:cap(out)], len(out)+len(tags)
 	for i := 1; i < n; i += 2 {

@@ -57,15 +57,15 @@ func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
 	if n, reserved := int64(max(len(times), 1)), s.Reserved[tier].Cap(0); reserved > 0 && reserved < math.MaxInt64/n {
 		f.limit = reserved * n
 	}
-	f.empty()
+	f.reset()
 	if !slices.Contains(kinds, s.Kind) || s.Scale < 0 || s.Scale > MaxScale {
 		f.fail(invalid("this build has no summary of kind %q and scale %d: run the same version on all nodes", s.Kind, s.Scale))
 	}
 	return f
 }
 
-// empty gives the fold new accumulators, and no keys.
-func (f *fold) empty() {
+// reset gives the fold new accumulators, and no keys.
+func (f *fold) reset() {
 	s, tier, times := f.summary, f.tier, f.times
 	f.keys, f.index, f.inherited = nil, map[GroupKey]int32{}, nil
 	if ranked(s.Kind) {
@@ -74,7 +74,7 @@ func (f *fold) empty() {
 	var views []sumsAt
 	if s.Kind == plan.Sum || s.Kind == plan.Count {
 		f.totals, views = newSums(&f.meter, s.Kind == plan.Count, len(times)), make([]sumsAt, len(times))
-		f.totals.spoil = f.spoil
+		f.totals.onUndecided = f.markGroupUndecided
 	}
 	for i := range f.panes {
 		switch {
@@ -107,8 +107,8 @@ func (f *fold) checkBytes() bool {
 	return f.err == nil
 }
 
-// spoil leaves one group undecided at times[i].
-func (f *fold) spoil(group, i int) {
+// markGroupUndecided leaves one group undecided at times[i].
+func (f *fold) markGroupUndecided(group, i int) {
 	if _, known := f.holesAt(i).cover(f.keys[group]); !known {
 		f.addHoles(i, HolesOf(Hole{Labels: f.keys[group]}))
 	}

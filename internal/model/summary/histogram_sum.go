@@ -18,8 +18,8 @@ func summable(h *histogram.FloatHistogram) bool {
 // histogramTotal is a compensated sum of native histograms. Prometheus's own takes two histograms of five
 // allocations each, and allocates for every term.
 type histogramTotal struct {
-	// open is set for a sum that only raw can give. Nothing else then counts, and its group becomes a hole.
-	begun, open      bool
+	// undecided is set for a sum that only raw can give. Nothing else then counts, and its group becomes a hole.
+	begun, undecided bool
 	hint             histogram.CounterResetHint
 	merges           native.Merges
 	schema           int32
@@ -40,10 +40,10 @@ const negativePlaces = 1 << 40
 
 func (t *histogramTotal) reset() { *t = histogramTotal{buckets: t.buckets[:0], bounds: t.bounds[:0]} }
 
-// leaveOpen gives up the sum.
-func (t *histogramTotal) leaveOpen() {
+// markUndecided gives up the sum.
+func (t *histogramTotal) markUndecided() {
 	t.reset()
-	t.begun, t.open = true, true
+	t.begun, t.undecided = true, true
 }
 
 // histogramAdder works on totals, and has the scratch for that.
@@ -59,7 +59,7 @@ type histogramAdder struct {
 // edges of whichever buckets are in use at that point, unless none is near it. So does a bucket within the zero bucket.
 func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, merges native.Merges) bool {
 	widens, widest := t.begun && h.ZeroThreshold != t.zeroThreshold, max(h.ZeroThreshold, t.zeroThreshold)
-	if native.OverlapsZero(h) || widens && !(clearOf(h, widest) && clearOf(a.resultOf(t), widest)) {
+	if native.OverlapsZero(h) || widens && !(clearOfZeroThreshold(h, widest) && clearOfZeroThreshold(a.resultOf(t), widest)) {
 		return false
 	}
 	term := h.Sum
@@ -99,9 +99,9 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 	return len(t.buckets) <= native.MaxBuckets && !(math.Abs(t.sum.sum) < 1e-9*math.Abs(term))
 }
 
-// clearOf reports whether no bucket of h would reach down to a zero threshold, at any schema that a sum may come to have.
+// clearOfZeroThreshold reports whether no bucket of h would reach down to a zero threshold, at any schema that a sum may come to have.
 // That is the usual case for the defaults of client libraries, such as 2^-128 and 1e-128.
-func clearOf(h *histogram.FloatHistogram, threshold float64) bool {
+func clearOfZeroThreshold(h *histogram.FloatHistogram, threshold float64) bool {
 	const widestBucket = 1 << 16 // at the coarsest schema
 	for _, side := range []histogram.BucketIterator[float64]{h.PositiveBucketIterator(), h.NegativeBucketIterator()} {
 		if side.Next() && !(min(math.Abs(side.At().Lower), math.Abs(side.At().Upper))/widestBucket > threshold) {

@@ -19,9 +19,9 @@ import (
 //   - at most the factor w/(w-2H), for a series that is never silent for longer than H, and
 //   - less than 2.2 times its largest rise, for any series at all.
 
-// silences are the values of H. They suit scrapes every 15, 30 and 60 seconds, with Prometheus's own
+// silenceLimits are the values of H. They suit scrapes every 15, 30 and 60 seconds, with Prometheus's own
 // tolerance of a tenth. A read takes whichever gives the tightest bound.
-var silences = [...]int64{16_500, 33_000, longestPair}
+var silenceLimits = [...]int64{16_500, 33_000, longestPair}
 
 const (
 	// longestPair is the most time that a short pair spans.
@@ -51,8 +51,8 @@ const (
 	// breaks+h counts the starts and ends of silences longer than silences[h]. breakPeaks+h adds up
 	// the peaks of those series at those times.
 	breaks
-	breakPeaks = breaks + len(silences)
-	terms      = breakPeaks + len(silences)
+	breakPeaks = breaks + len(silenceLimits)
+	terms      = breakPeaks + len(silenceLimits)
 )
 
 // The marks of a cell.
@@ -95,8 +95,8 @@ func VariantOf(metricType, unit []byte) Variant {
 // hasSamples is false for a cell that only says that series have been silent.
 func (c *rises) hasSamples() bool { return c.marks&^hasLost != 0 || c.term[newcomers] > 0 }
 
-// meet is called before samples of a variant are added.
-func (c *rises) meet(v Variant) {
+// noteVariant is called before samples of a variant are added.
+func (c *rises) noteVariant(v Variant) {
 	if v != c.variant && c.hasSamples() {
 		v = severalVariants
 	}
@@ -105,7 +105,7 @@ func (c *rises) meet(v Variant) {
 
 func (c *rises) add(o *rises) {
 	if o.hasSamples() {
-		c.meet(o.variant)
+		c.noteVariant(o.variant)
 	}
 	most := max(c.term[largest], o.term[largest])
 	for i := range c.term {
@@ -162,10 +162,10 @@ func (c *rises) addPayload(payload []byte, follows bool) {
 	header, at := uvarintAt(payload, 0)
 	marks := uint8(header & (1<<markBits - 1))
 	if header&hasVariant != 0 {
-		c.meet(Variant(binary.LittleEndian.Uint32(payload[at:])))
+		c.noteVariant(Variant(binary.LittleEndian.Uint32(payload[at:])))
 		header, at = header&^hasVariant, at+variantBytes
 	} else if c.variant != Plain && (marks&^hasLost != 0 || header&(1<<(markBits+newcomers)) != 0) {
-		c.meet(Plain)
+		c.noteVariant(Plain)
 	}
 	if follows && marks&hasEntering != 0 {
 		marks = marks&^hasEntering | hasInside
@@ -220,9 +220,9 @@ func validRises(payload []byte) bool {
 	return r.Done()
 }
 
-// doubt makes c, the cell of a window's first whole pane, that of the pane before it as well,
+// addPartialPane makes c, the cell of a window's first whole pane, that of the pane before it as well,
 // in which the window starts. The pairs that start in that pane may lie in the window or not.
-func (c *rises) doubt(partial rises) {
+func (c *rises) addPartialPane(partial rises) {
 	partial.term[loose] += partial.term[inside] + c.term[entering]
 	if partial.marks&hasInside != 0 || c.marks&hasEntering != 0 {
 		partial.marks = partial.marks&^hasInside | hasLoose
@@ -248,7 +248,7 @@ func (c *rises) bound(window int64) (estimate, presence) {
 		most += (1 + extrapolation) * c.term[newcomerValues]
 	}
 	high := (1 + extrapolation) * most
-	for h, silence := range silences {
+	for h, silence := range silenceLimits {
 		if window > 2*silence {
 			peaks := min(c.term[breaks+h]*c.term[largest], c.term[breakPeaks+h]+c.term[variation])
 			high = min(high, most*float64(window)/float64(window-2*silence)+extrapolation*peaks)

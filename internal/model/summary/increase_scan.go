@@ -104,7 +104,7 @@ func (s *riseScanner) pane(t int64) rises {
 		} else {
 			c.marks |= hasBad
 		}
-		for h := 0; h < len(silences) && gap > silences[h]; h++ {
+		for h := 0; h < len(silenceLimits) && gap > silenceLimits[h]; h++ {
 			c.term[breaks+h]++
 			c.term[breakPeaks+h] += peakBefore
 		}
@@ -116,7 +116,7 @@ func (s *riseScanner) pane(t int64) rises {
 		return start < at && at <= t && (i+1 == s.next || s.ts[i+1] > at)
 	}
 	for i := s.next - 1; i >= 0 && s.ts[i]+longestPair > start; i-- {
-		for h, silence := range silences {
+		for h, silence := range silenceLimits {
 			if passes(i, silence) {
 				c.term[breaks+h]++
 				c.term[breakPeaks+h] += peak

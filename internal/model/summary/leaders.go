@@ -39,14 +39,14 @@ func (b *Block) Leaders(s *plan.Summary) *Block {
 		return b
 	}
 	groups := measurerOf(s, b)
-	return lead(s, b.Times, func(i int, offer func(leader)) (table.Terms, bool) {
+	return selectLeaders(s, b.Times, func(i int, offer func(leader)) (table.Terms, bool) {
 		return b.panes[i].terms, groups(b.panes[i], offer)
 	})
 }
 
-// leadParts returns the block of Stored(s), given each pane as the candidates of all its partitions.
-func leadParts(s *plan.Summary, times []int64, panes [][]part) *Block {
-	return lead(s, times, func(i int, offer func(leader)) (terms table.Terms, _ bool) {
+// leadersOfParts returns the block of Stored(s), given each pane as the candidates of all its partitions.
+func leadersOfParts(s *plan.Summary, times []int64, panes [][]part) *Block {
+	return selectLeaders(s, times, func(i int, offer func(leader)) (terms table.Terms, _ bool) {
 		for _, part := range panes[i] {
 			if part.pane.undecided {
 				return terms, false
@@ -65,15 +65,15 @@ type leader struct {
 	estimate
 }
 
-// lead keeps the best of the groups that are offered for each time. Offering returns the terms of their sums, and false if the pane is undecided.
-func lead(s *plan.Summary, times []int64, offering func(i int, offer func(leader)) (table.Terms, bool)) *Block {
+// selectLeaders keeps the best of the groups that are offered for each time. Offering returns the terms of their sums, and false if the pane is undecided.
+func selectLeaders(s *plan.Summary, times []int64, offering func(i int, offer func(leader)) (table.Terms, bool)) *Block {
 	var (
 		keys    []GroupKey
 		payload []byte
 	)
 	index, out, sums := map[GroupKey]int{}, make([]Pane, len(times)), sumsOf(s)
 	for i := range times {
-		contests, count := contestsOf(s.Leaders, sums), 0.0
+		contests, count := selectorsOf(s.Leaders, sums), 0.0
 		terms, decided := offering(i, func(l leader) {
 			count += l.value
 			for n := range contests {
@@ -124,9 +124,9 @@ func readEstimate(payload []byte) estimate {
 	return e
 }
 
-// contest finds the k groups with the largest values times sign. NaN comes last, and labels settle ties,
+// topKSelector finds the k groups with the largest values times sign. NaN comes last, and labels settle ties,
 // as they do when a query ranks a whole pane.
-type contest struct {
+type topKSelector struct {
 	k    int
 	sign float64
 	sums dialect.Sums
@@ -137,15 +137,15 @@ type contest struct {
 	full bool
 }
 
-func contestsOf(l plan.Leaders, sums dialect.Sums) (all []contest) {
-	for _, c := range []contest{{k: l.Top, sign: 1, sums: sums}, {k: l.Bottom, sign: -1, sums: sums}} {
+func selectorsOf(l plan.Leaders, sums dialect.Sums) (all []topKSelector) {
+	for _, c := range []topKSelector{{k: l.Top, sign: 1, sums: sums}, {k: l.Bottom, sign: -1, sums: sums}} {
 		switch {
 		case c.k == 0:
 		case l.By == plan.BySketch:
 			// A query widens a member's bounds to those of the groups that may deserve its place. So it needs the
 			// best of the rest too, by value and by bound.
 			c.k++
-			all = append(all, c, contest{k: c.k, sign: c.sign, sums: sums, byBound: true})
+			all = append(all, c, topKSelector{k: c.k, sign: c.sign, sums: sums, byBound: true})
 		default:
 			all = append(all, c)
 		}
@@ -153,21 +153,21 @@ func contestsOf(l plan.Leaders, sums dialect.Sums) (all []contest) {
 	return all
 }
 
-func (c *contest) score(l leader) float64 {
+func (c *topKSelector) score(l leader) float64 {
 	if c.byBound {
 		return max(c.sign*l.low, c.sign*l.high)
 	}
 	return c.sign * l.value
 }
 
-func (c *contest) compare(a, b leader) int {
+func (c *topKSelector) compare(a, b leader) int {
 	if order := dialect.CompareRanks(c.score(b), c.score(a), c.sums); order != 0 {
 		return order
 	}
 	return a.key.compare(b.key)
 }
 
-func (c *contest) offer(l leader) {
+func (c *topKSelector) offer(l leader) {
 	if c.full && (c.score(l) < dialect.Below(c.score(c.kept[c.k-1])) || c.compare(l, c.kept[c.k-1]) > 0) {
 		return
 	}
@@ -177,7 +177,7 @@ func (c *contest) offer(l leader) {
 	}
 }
 
-func (c *contest) winners() []leader {
+func (c *topKSelector) winners() []leader {
 	slices.SortFunc(c.kept, c.compare)
 	return c.kept[:min(c.k, len(c.kept))]
 }

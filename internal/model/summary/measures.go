@@ -27,7 +27,7 @@ func measurerOf(s *plan.Summary, b *Block) measurer {
 	case plan.ByValue:
 		measure = b.offerValues
 	case plan.ByBuckets:
-		measure = newBucketed(b, s.Leaders.Quantile).offer
+		measure = newHistogramQuantiler(b, s.Leaders.Quantile).offer
 	case plan.BySketch:
 		measure = func(p Pane, offer func(leader)) bool { return b.offerQuantiles(p, s.Leaders.Quantile, offer) }
 	case plan.ByCount:
@@ -70,18 +70,18 @@ func (b *Block) offerQuantiles(p Pane, q float64, offer func(leader)) bool {
 	return true
 }
 
-// bucketed takes histogram_quantile of the panes of a block. Like Prometheus it mends counts that fall, but gives no notice of it.
-type bucketed struct {
+// histogramQuantiler takes histogram_quantile of the panes of a block. Like Prometheus it mends counts that fall, but gives no notice of it.
+type histogramQuantiler struct {
 	block *Block
 	q     float64
 	// classics are the keys that differ in le alone, and plain those that have no le that is a number.
-	classics []classic
+	classics []classicHistogram
 	plain    []int
 	buckets  promql.Buckets
 	native   histogram.FloatHistogram
 }
 
-type classic struct {
+type classicHistogram struct {
 	key     GroupKey
 	buckets []bucket
 }
@@ -93,8 +93,8 @@ type bucket struct {
 
 var withoutBuckets = plan.Grouping{Labels: []string{labels.BucketLabel}, Without: true}
 
-func newBucketed(b *Block, q float64) *bucketed {
-	h, index := &bucketed{block: b, q: q}, map[GroupKey]int{}
+func newHistogramQuantiler(b *Block, q float64) *histogramQuantiler {
+	h, index := &histogramQuantiler{block: b, q: q}, map[GroupKey]int{}
 	var name []byte
 	for row := range b.Len() {
 		key := b.GroupKey(row)
@@ -106,7 +106,7 @@ func newBucketed(b *Block, q float64) *bucketed {
 		name = key.Regroup(name[:0], withoutBuckets)
 		n, known := index[GroupKey(name)]
 		if !known {
-			n, h.classics = len(h.classics), append(h.classics, classic{key: GroupKey(name)})
+			n, h.classics = len(h.classics), append(h.classics, classicHistogram{key: GroupKey(name)})
 			index[h.classics[n].key] = n
 		}
 		h.classics[n].buckets = append(h.classics[n].buckets, bucket{row, bound})
@@ -117,7 +117,7 @@ func newBucketed(b *Block, q float64) *bucketed {
 	return h
 }
 
-func (h *bucketed) offer(p Pane, offer func(leader)) bool {
+func (h *histogramQuantiler) offer(p Pane, offer func(leader)) bool {
 	// A float that is no bucket, or both forms of histogram side by side, may call for a warning.
 	if slices.ContainsFunc(h.plain, p.Has) || len(p.cells) > 0 && len(p.values) > 0 {
 		return false

@@ -128,7 +128,7 @@ func assemble(s *plan.Summary, pulled [][]*Block) (blocks []*Block, _ error) {
 		times = own
 	}
 	if s.Leaders.Only() {
-		return []*Block{leadParts(s, times, panes)}, nil
+		return []*Block{leadersOfParts(s, times, panes)}, nil
 	}
 	return []*Block{joinParts(s, times, panes)}, nil
 }

@@ -144,7 +144,7 @@ func (rd *reading) valueOf(cells [][]byte, scratch *[]float64) float64 {
 		}
 		return dialect.Quantile(rd.Quantile, values)
 	}
-	s, _ := readSpread(cells[0])
+	s, _ := readMoments(cells[0])
 	if rd.Summary.Kind == plan.Stddev {
 		return math.Sqrt(s.squares / s.count)
 	}

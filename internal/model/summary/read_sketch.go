@@ -3,9 +3,9 @@ package summary
 // maxSliding is the most series for which a read keeps a sketch each.
 const maxSliding = 8192
 
-// gathered reads quantiles one series at a time: it sorts the cells of some panes by series, and folds each
+// quantileReader reads quantiles one series at a time: it sorts the cells of some panes by series, and folds each
 // series' cells in the same sketch. That sketch soon has all the buckets in use, so nothing is allocated or moved.
-type gathered struct {
+type quantileReader struct {
 	payloads [][][]byte
 	scratch  *sketches
 }
@@ -16,18 +16,18 @@ func (rd *reading) newSketches(n int) *sketches {
 	return a
 }
 
-func (rd *reading) newGathered() *gathered {
-	return &gathered{make([][][]byte, len(rd.out.Series)), rd.newSketches(1)}
+func (rd *reading) newQuantileReader() *quantileReader {
+	return &quantileReader{make([][][]byte, len(rd.out.Series)), rd.newSketches(1)}
 }
 
-func (g *gathered) add(p Pane, m Mapping) {
+func (g *quantileReader) add(p Pane, m Mapping) {
 	for series, payload := range m.cells(p.cells) {
 		g.payloads[series] = append(g.payloads[series], payload)
 	}
 }
 
 // take returns a series' quantile, and forgets its cells.
-func (g *gathered) take(series int, q float64) (estimate, presence) {
+func (g *quantileReader) take(series int, q float64) (estimate, presence) {
 	payloads, bytes := g.payloads[series], 0
 	if len(payloads) == 0 {
 		return estimate{}, absent
@@ -46,8 +46,8 @@ func (g *gathered) take(series int, q float64) (estimate, presence) {
 	return g.scratch.groups[0].quantile(q, g.scratch.scale)
 }
 
-// setGathered reads out one step. A graph's steps are shared among cores, so only an instant shares its series.
-func (rd *reading) setGathered(i int, g *gathered) {
+// setQuantiles reads out one step. A graph's steps are shared among cores, so only an instant shares its series.
+func (rd *reading) setQuantiles(i int, g *quantileReader) {
 	if len(rd.out.Times) > 1 {
 		rd.setColumn(i, func(series int) (estimate, presence) { return g.take(series, rd.Quantile) })
 		return
@@ -60,7 +60,7 @@ func (rd *reading) setGathered(i int, g *gathered) {
 	}
 	estimates, presences := make([]estimate, len(g.payloads)), make([]presence, len(g.payloads))
 	inBatches(len(g.payloads), work, func(from, to int) {
-		own := gathered{g.payloads, rd.newSketches(1)}
+		own := quantileReader{g.payloads, rd.newSketches(1)}
 		for series := from; series < to; series++ {
 			estimates[series], presences[series] = own.take(series, rd.Quantile)
 		}
@@ -69,11 +69,11 @@ func (rd *reading) setGathered(i int, g *gathered) {
 }
 
 func (rd *reading) quantiles(from, to int) {
-	g := rd.newGathered()
+	g := rd.newQuantileReader()
 	for i := from; i < to; i++ {
 		if !rd.undecided[i] {
 			g.add(rd.source.Pane(rd.out.Times[i]))
-			rd.setGathered(i, g)
+			rd.setQuantiles(i, g)
 		}
 	}
 }
@@ -87,11 +87,11 @@ func (rd *reading) pooled(from, to int) {
 		rd.slide(from, to)
 		return
 	}
-	g := rd.newGathered()
+	g := rd.newQuantileReader()
 	for i := from; i < to; i++ {
 		if !rd.undecided[i] {
 			rd.source.Merge(times[i]-rd.Window, times[i], g.add)
-			rd.setGathered(i, g)
+			rd.setQuantiles(i, g)
 		}
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// crowd returns the labels that over half of the keys share, if those keys are more than the whole summary was planned for.
+// dominantLabels returns the labels that over half of the keys share, if those keys are more than the whole summary was planned for.
 // When one pod puts ids in a label, these are its service's.
-func (f *fold) crowd() (Hole, bool) {
+func (f *fold) dominantLabels() (Hole, bool) {
 	// Boyer and Moore's vote finds, for each label, the only value that can have a majority.
 	type vote struct {
 		value       string
@@ -60,7 +60,7 @@ func (f *fold) Shed() bool {
 	if f.err != nil || KeepsSeries(f.summary.Kind) {
 		return false
 	}
-	hole, found := f.crowd()
+	hole, found := f.dominantLabels()
 	shed := f.shed.Union(HolesOf(hole))
 	if !found || shed == f.shed { // The key that stands for what was shed may itself be over a tiny cap.
 		return false
@@ -70,7 +70,7 @@ func (f *fold) Shed() bool {
 	old, limit := f.keys, f.limit
 	defer func() { f.limit = limit }()
 	f.limit = math.MaxInt64 // If the rest is still too much, the caller sheds again.
-	f.empty()
+	f.reset()
 	if err := (&Merger{fold: f}).Add(rest); err != nil {
 		return false
 	}

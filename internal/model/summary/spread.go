@@ -12,12 +12,12 @@ import (
 // hugeRoot is the least finite value that makes a deviation undecided. As with huge, whether its square overflows depends on the order.
 const hugeRoot = 1e140
 
-// spread is what a variance is made from. It keeps squares about the mean, because squares about zero cancel:
+// moments is what a variance is made from. It keeps squares about the mean, because squares about zero cancel:
 // the variance of timestamps or of memory sizes would have no right digit.
-type spread struct{ count, mean, squares float64 }
+type moments struct{ count, mean, squares float64 }
 
 // join adds the values of o, by the formula of Chan, Golub and LeVeque. A value that is not finite makes squares NaN for good.
-func (s *spread) join(o spread) {
+func (s *moments) join(o moments) {
 	if s.count == 0 {
 		*s = o
 		return
@@ -27,42 +27,42 @@ func (s *spread) join(o spread) {
 	s.count, s.mean = count, s.mean+delta*(o.count/count)
 }
 
-func readSpread(payload []byte) (s spread, valid bool) {
+func readMoments(payload []byte) (s moments, valid bool) {
 	r := varint.Reader{Rest: payload}
-	s = spread{readNumber(&r), readNumber(&r), readNumber(&r)}
+	s = moments{readNumber(&r), readNumber(&r), readNumber(&r)}
 	return s, r.Done() && s.count >= 1 && s.count <= maxCount && !(s.squares < 0)
 }
 
-// spreads accumulates Stddev and Stdvar. Histograms are ignored, as in Prometheus.
-type spreads struct {
+// variances accumulates Stddev and Stdvar. Histograms are ignored, as in Prometheus.
+type variances struct {
 	*meter
-	groups []spread
+	groups []moments
 }
 
-func (a *spreads) resize(n int) { a.groups = extend(a.meter, a.groups, n, spread{}) }
+func (a *variances) resize(n int) { a.groups = extend(a.meter, a.groups, n, moments{}) }
 
-func (a *spreads) reset() { a.groups = a.groups[:0] }
+func (a *variances) reset() { a.groups = a.groups[:0] }
 
-func (a *spreads) add(group int, v float64) bool {
+func (a *variances) add(group int, v float64) bool {
 	if math.IsNaN(v) || math.IsInf(v, 0) {
-		a.groups[group].join(spread{1, 0, math.NaN()})
+		a.groups[group].join(moments{1, 0, math.NaN()})
 		return true
 	}
-	a.groups[group].join(spread{1, v, 0})
+	a.groups[group].join(moments{1, v, 0})
 	return math.Abs(v) < hugeRoot
 }
 
-func (*spreads) addHistogram(int, *histogram.FloatHistogram, native.Merges) bool { return true }
+func (*variances) addHistogram(int, *histogram.FloatHistogram, native.Merges) bool { return true }
 
-func (a *spreads) merge(p Pane, m Mapping) bool {
+func (a *variances) merge(p Pane, m Mapping) bool {
 	for group, payload := range m.cells(p.cells) {
-		s, _ := readSpread(payload)
+		s, _ := readMoments(payload)
 		a.groups[group].join(s)
 	}
 	return true
 }
 
-func (a *spreads) pane() (p Pane) {
+func (a *variances) pane() (p Pane) {
 	var payload []byte
 	for group, s := range a.groups {
 		if s.count > 0 {

@@ -89,8 +89,8 @@ type sums struct {
 	stripe     [][stripeRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
-	// spoil, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
-	spoil func(group, at int)
+	// onUndecided, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
+	onUndecided func(group, at int)
 }
 
 func newSums(m *meter, counting bool, times int) *sums {
@@ -267,11 +267,11 @@ func (a *sums) fill(panes []Pane, order []int32) {
 			}
 			total := &a.histograms[group][at]
 			switch {
-			case !total.open && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
+			case !total.undecided && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
 				payload = appendHistogram(payload[:0], a.adder.resultOf(total), total.merges)
 				cells = appendCell(cells, key, payload)
-			case a.spoil != nil:
-				a.spoil(group, at)
+			case a.onUndecided != nil:
+				a.onUndecided(group, at)
 			default:
 				p.undecided = true
 			}
@@ -308,8 +308,8 @@ func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges nat
 	if a.counting {
 		return a.add(group, 1)
 	}
-	if t := a.histogramAt(group, a.at); !t.open && (!summable(h) || !a.adder.add(t, h, merges)) {
-		t.leaveOpen()
+	if t := a.histogramAt(group, a.at); !t.undecided && (!summable(h) || !a.adder.add(t, h, merges)) {
+		t.markUndecided()
 	}
 	return true
 }
@@ -324,8 +324,8 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 	for group, payload := range m.cells(p.cells) {
 		t := a.histogramAt(group, a.at)
 		merges := readHistogram(&varint.Reader{Rest: payload}, &a.term)
-		if !t.open && !a.adder.add(t, &a.term, merges) {
-			t.leaveOpen()
+		if !t.undecided && !a.adder.add(t, &a.term, merges) {
+			t.markUndecided()
 		}
 	}
 	return true

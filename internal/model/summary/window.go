@@ -118,7 +118,7 @@ func (rd *reading) setIncreases(i int, head int64, sum, forward, partial *increa
 			c.add(&forward.groups[series])
 		}
 		if !aligned {
-			c.doubt(partial.groups[series])
+			c.addPartialPane(partial.groups[series])
 		}
 		return c.bound(rd.Window)
 	})

@@ -4,14 +4,14 @@ import "github.com/pellucid-freight/terrace/internal/model/plan"
 
 // bundle joins the summaries that one form of a query reads, and so on through the summaries that forms share.
 // One that is folded by aggregators takes calls of its own, and joins none.
-func (s *search) bundle(all []*kept) {
-	index := map[*candidate]*kept{}
+func (s *search) bundle(all []*chosen) {
+	index := map[*candidate]*chosen{}
 	for _, k := range all {
-		if at := k.placements[k.placed]; at.tier != plan.Aggregator && !k.rides {
-			index[k.candidate], k.bundle = k, &[]*kept{k}
+		if at := k.placements[k.placed]; at.tier != plan.Aggregator && !k.derived {
+			index[k.candidate], k.bundle = k, &[]*chosen{k}
 		}
 	}
-	first := map[*request]*kept{}
+	first := map[*request]*chosen{}
 	for _, d := range s.active() {
 		for _, u := range d.options[d.chosen].uses {
 			switch k, lead := index[u.candidate], first[d.form]; {
@@ -29,7 +29,7 @@ func (s *search) bundle(all []*kept) {
 
 // splitAlike gives the summaries of a bundle that are split by one label as many partitions as any of them has,
 // so that one engine can answer a request for one value.
-func (s *search) splitAlike(all []*kept) {
+func (s *search) splitAlike(all []*chosen) {
 	for _, k := range all {
 		if k.bundle == nil || k.load.split.held() == 1 {
 			continue
@@ -43,8 +43,8 @@ func (s *search) splitAlike(all []*kept) {
 }
 
 // nameBundles gives each summary its bundle. The summaries are in the order of all.
-func nameBundles(all []*kept, summaries []*plan.Summary) {
-	bundles := map[*[]*kept]plan.Bundle{}
+func nameBundles(all []*chosen, summaries []*plan.Summary) {
+	bundles := map[*[]*chosen]plan.Bundle{}
 	for i, k := range all {
 		if k.bundle != nil && len(*k.bundle) > 1 {
 			b, known := bundles[k.bundle]

@@ -18,11 +18,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// A matcher that copies give different values is widened to a list of them, up to mostListed. With more, or with
-// over mostPatterns that are no plain values, it is left out, and another team's copy then needs no new summary.
+// A matcher that copies give different values is widened to a list of them, up to maxListed. With more, or with
+// over maxPatterns that are no plain values, it is left out, and another team's copy then needs no new summary.
 const (
-	mostListed   = 32
-	mostPatterns = 8
+	maxListed   = 32
+	maxPatterns = 8
 )
 
 // FoldCopies marks the queries that differ from an earlier one only in the values of their matchers, and drops
@@ -140,9 +140,9 @@ func fold(queries []plan.Query, family []*template) {
 			continue
 		}
 		differing = append(differing, i)
-		if !plain && len(seen) <= mostPatterns {
+		if !plain && len(seen) <= maxPatterns {
 			apart = append(apart, i)
-		} else if plain && len(seen) <= mostListed {
+		} else if plain && len(seen) <= maxListed {
 			values[i] = slices.Sorted(maps.Keys(seen))
 		}
 	}

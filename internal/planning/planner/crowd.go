@@ -10,8 +10,8 @@ import (
 // for each panel that they serve are left to raw. Large ones are never left out in this way: they fit, or the plan is refused.
 
 const (
-	// mostSummaries bounds what every node needs outside its budget, however small they are: about 10 KiB each on an engine.
-	mostSummaries = 32_000
+	// maxSummaries bounds what every node needs outside its budget, however small they are: about 10 KiB each on an engine.
+	maxSummaries = 32_000
 	// smallShare is the most of any budget that a small summary takes.
 	smallShare = 1.0 / 64
 	// largeShare is how much of a budget the other summaries may have when small ones are left out.
@@ -20,8 +20,8 @@ const (
 	crowdedCost = 2
 )
 
-// tenant is a query whose summaries are all small.
-type tenant struct {
+// smallQuery is a query whose summaries are all small.
+type smallQuery struct {
 	query   int
 	demands []*demand
 	// price is its part of the budgets that are short, for each of its copies.
@@ -33,15 +33,15 @@ func (s *search) active() []*demand {
 	return slices.DeleteFunc(slices.Clone(s.demands), func(d *demand) bool { return d.idle })
 }
 
-// rest takes demands out of the plan, and wake puts them back with the options that they had.
-func (s *search) rest(demands []*demand) {
+// suspend takes demands out of the plan, and wake puts them back with the options that they had.
+func (s *search) suspend(demands []*demand) {
 	for _, d := range demands {
 		s.count(d, -1)
 		d.idle = true
 	}
 }
 
-func (s *search) wake(demands []*demand) {
+func (s *search) resume(demands []*demand) {
 	for _, d := range demands {
 		d.idle = false
 		s.count(d, 1)
@@ -56,18 +56,18 @@ func (s *search) crowdOut() {
 		return
 	}
 	reason := s.whyCrowded()
-	tenants, wasShort := s.tenants(), s.used
+	tenants, wasShort := s.smallQueries(), s.used
 	for _, t := range tenants {
-		s.rest(t.demands)
+		s.suspend(t.demands)
 	}
-	var out []tenant
+	var out []smallQuery
 	worthwhile := s.overflow() == 0 && s.leavesRoom(wasShort)
 	for _, t := range tenants {
-		s.wake(t.demands)
+		s.resume(t.demands)
 		if worthwhile && s.overflow() > 0 {
 			worthwhile = len(out) > 0 || s.pressure*min(t.price, over/s.panels[t.query]) >= crowdedCost*s.model.rawCost()
 			if worthwhile {
-				s.rest(t.demands)
+				s.suspend(t.demands)
 				out = append(out, t)
 			}
 		}
@@ -80,7 +80,7 @@ func (s *search) crowdOut() {
 func (s *search) whyCrowded() string {
 	short := s.shortage(nil)
 	if short.needed <= short.free {
-		return fmt.Sprintf("it is crowded out: all queries together need %s summaries, and a plan has up to %s", count(float64(s.open)), count(mostSummaries))
+		return fmt.Sprintf("it is crowded out: all queries together need %s summaries, and a plan has up to %s", count(float64(s.open)), count(maxSummaries))
 	}
 	where := [...]string{"an agent", "an aggregator", "the engines"}[short.tier]
 	return fmt.Sprintf("it is crowded out: all queries together need %s on %s, and %s is free", amount(short.resource, short.needed), where, amount(short.resource, short.free))
@@ -98,8 +98,8 @@ func (s *search) leavesRoom(earlier [len(tiers)]usage) bool {
 	return true
 }
 
-// tenants returns the small queries, the cheapest first. Queries that share a summary share its price.
-func (s *search) tenants() (all []tenant) {
+// smallQueries returns the small queries, the cheapest first. Queries that share a summary share its price.
+func (s *search) smallQueries() (all []smallQuery) {
 	byQuery := group(s.active(), func(d *demand) int { return d.query })
 	readers := map[*candidate]float64{}
 	for _, demands := range byQuery {
@@ -108,7 +108,7 @@ func (s *search) tenants() (all []tenant) {
 		}
 	}
 	for _, demands := range byQuery {
-		t, small := tenant{query: demands[0].query, demands: demands}, true
+		t, small := smallQuery{query: demands[0].query, demands: demands}, true
 		for _, c := range readBy(demands) {
 			most, ofShort := s.shares(c)
 			small = small && most <= smallShare
@@ -118,7 +118,7 @@ func (s *search) tenants() (all []tenant) {
 			all = append(all, t)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b tenant) int { return cmp.Compare(a.price, b.price) })
+	slices.SortStableFunc(all, func(a, b smallQuery) int { return cmp.Compare(a.price, b.price) })
 	return all
 }
 
@@ -154,8 +154,8 @@ func (s *search) shares(c *candidate) (most, ofShort float64) {
 			}
 		}
 	}
-	if s.open > mostSummaries {
-		ofShort += 1.0 / mostSummaries
+	if s.open > maxSummaries {
+		ofShort += 1.0 / maxSummaries
 	}
 	return most, ofShort
 }

@@ -73,8 +73,8 @@ func Join(lists ...[]plan.Query) []plan.Query {
 	return all
 }
 
-// mostRolledUp is the most groups of another query's summary that a query may merge, and still count as served by it.
-const mostRolledUp = 1000
+// maxRolledUp is the most groups of another query's summary that a query may merge, and still count as served by it.
+const maxRolledUp = 1000
 
 // Serves reports whether a plan that was made for other queries serves all that one more declares, as a plan for it would.
 func Serves(index *fragment.Index, q plan.Query) bool {
@@ -107,7 +107,7 @@ func readsWell(b fragment.Binding, filters []string) bool {
 	return !slices.ContainsFunc(b.Leaves, func(l fragment.Leaf) bool {
 		s := l.Summary
 		apart := s != first && (s.Bundle.Number == 0 || s.Bundle.Number != first.Bundle.Number)
-		dear := len(l.Matchers) == 0 && !l.Equal(s.Grouping) && s.Reserved[plan.Engine].Groups > mostRolledUp
+		dear := len(l.Matchers) == 0 && !l.Equal(s.Grouping) && s.Reserved[plan.Engine].Groups > maxRolledUp
 		return apart || dear || s.Kind.AcrossTime() || slices.ContainsFunc(filters, func(label string) bool { return !s.Keeps(label) })
 	})
 }

@@ -15,8 +15,8 @@ import (
 // An agent pays only for the summaries whose metrics it has. So the search keeps a total for each profile of agents,
 // and their budgets bind on the worst. Each bound here errs towards charging more.
 const (
-	// mostProfiles is how many are told apart. As many again are for metrics that no agent is known to have.
-	mostProfiles = 1024
+	// maxProfiles is how many are told apart. As many again are for metrics that no agent is known to have.
+	maxProfiles = 1024
 	// A metric of more than widespread profiles, or of over half of them, is taken to be on all agents.
 	widespread = 128
 )
@@ -34,7 +34,7 @@ func (m Measured) WithProfiles(reported []plan.Profile) Measured {
 		return m // That agent may have any metric, and so is the worst.
 	}
 	profiles := distinctProfiles(reported)
-	m.presences, m.profiles = map[pane.Metric]presence{}, min(len(profiles), mostProfiles)
+	m.presences, m.profiles = map[pane.Metric]presence{}, min(len(profiles), maxProfiles)
 	for i, profile := range profiles {
 		number := i * m.profiles / len(profiles) // Neighbours are the most alike.
 		for _, metric := range profile.Metrics {
@@ -96,14 +96,14 @@ func (m *model) presenceOf(c *candidate, g guess) presence {
 	case c.found.agents > 0 || g == usual || len(c.metrics) == 0:
 		return c.found
 	}
-	services := min(max(m.Sources/fewSources, 1), mostProfiles)
+	services := min(max(m.Sources/fewSources, 1), maxProfiles)
 	if g == absent {
-		services = mostProfiles
+		services = maxProfiles
 	}
 	guessed := presence{agents: math.Ceil(float64(m.Agents.Count) / float64(services))}
 	for _, name := range c.metrics {
 		application, _, _ := strings.Cut(name, "_")
-		number := mostProfiles + int(xxhash.Sum64String(application)%uint64(services))
+		number := maxProfiles + int(xxhash.Sum64String(application)%uint64(services))
 		if services > 1 && !slices.Contains(guessed.profiles, number) {
 			guessed.profiles = append(guessed.profiles, number)
 		}
@@ -163,7 +163,7 @@ func (t *agentTotals) worst() usage {
 func (t *agentTotals) runnersUp(room usage) (over float64) {
 	for r, worst := range t.worst() {
 		if worst > room[r] {
-			over += max(t.sum[r]-t.most[r], 0) / max(room[r], epsilon) / (2 * mostProfiles)
+			over += max(t.sum[r]-t.most[r], 0) / max(room[r], epsilon) / (2 * maxProfiles)
 		}
 	}
 	return over

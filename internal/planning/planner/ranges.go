@@ -82,7 +82,7 @@ func (p *problem) demandSpare(like request, first int, twins []fragment.Site) {
 	if len(own) == 0 || own[0].candidate.measured.series == 0 {
 		return
 	}
-	if len(p.candidates) > maxCandidates/4 || p.tokens > maxTokens/4 || !p.affords(like.query.Spare) { // The rest is for declared forms.
+	if len(p.candidates) > maxCandidates/4 || p.tokens > maxTokens/4 || !p.withinLimits(like.query.Spare) { // The rest is for declared forms.
 		return
 	}
 	// What cannot be served of a spare form is no gap in the query.
@@ -123,7 +123,7 @@ func (p *problem) demandRange(like request, forms []plan.Form, twins []fragment.
 			return false
 		}
 		for _, d := range p.demands[before:] {
-			d.options = slices.DeleteFunc(d.options, func(o option) bool { return !sure(o) })
+			d.options = slices.DeleteFunc(d.options, func(o option) bool { return !isMeasuredAndComplete(o) })
 			if len(d.options) == 0 {
 				return false
 			}
@@ -132,8 +132,8 @@ func (p *problem) demandRange(like request, forms []plan.Form, twins []fragment.
 	return true
 }
 
-// sure reports whether an option answers all its requests, from summaries whose sizes were measured.
-func sure(o option) bool {
+// isMeasuredAndComplete reports whether an option answers all its requests, from summaries whose sizes were measured.
+func isMeasuredAndComplete(o option) bool {
 	return o.drawback <= oftenRaw && !slices.ContainsFunc(o.uses, func(u use) bool {
 		return u.candidate.measured.series == 0 || u.candidate.Kind == plan.Increase
 	})
@@ -165,14 +165,14 @@ func (s *search) admitSpare() (admitted bool) {
 		if !s.halfEmpty() {
 			break
 		}
-		s.wake(demands)
+		s.resume(demands)
 		for _, d := range demands {
 			s.chooseBest(d)
 		}
 		if s.overflow() == 0 && s.halfEmpty() && built.add(demands) {
 			admitted = true
 		} else {
-			s.rest(demands)
+			s.suspend(demands)
 		}
 	}
 	return admitted
@@ -181,13 +181,13 @@ func (s *search) admitSpare() (admitted bool) {
 func (s *search) withdrawSpare() {
 	for _, demands := range s.spare {
 		if !demands[0].idle {
-			s.rest(demands)
+			s.suspend(demands)
 		}
 	}
 }
 
 func (s *search) halfEmpty() bool {
-	if s.open > spareShare*mostSummaries {
+	if s.open > spareShare*maxSummaries {
 		return false
 	}
 	for tier, used := range s.used {
@@ -214,7 +214,7 @@ func (b *rebuild) add(demands []*demand) bool {
 	total := b.total
 	for _, d := range demands {
 		o := &d.options[d.chosen]
-		if !sure(*o) {
+		if !isMeasuredAndComplete(*o) {
 			return false
 		}
 		for _, u := range o.uses {

@@ -33,11 +33,11 @@ type shortage struct {
 	tier, resource int
 	needed, free   float64
 	// alone is the summary that no engine has room for, if that is the shortage.
-	alone *kept
+	alone *chosen
 }
 
 // of returns what k takes of it.
-func (short *shortage) of(k *kept) float64 {
+func (short *shortage) of(k *chosen) float64 {
 	if short.tier == agents && short.resource == disk {
 		return keptAlone(k.candidate)
 	}
@@ -45,7 +45,7 @@ func (short *shortage) of(k *kept) float64 {
 }
 
 // shortage names an agent's processor only if nothing else is short, since splitting a summary trades memory for it.
-func (s *search) shortage(all []*kept) (worst shortage) {
+func (s *search) shortage(all []*chosen) (worst shortage) {
 	consider := func(short shortage) {
 		if worst.needed == 0 || short.needed*max(worst.free, epsilon) > worst.needed*max(short.free, epsilon) {
 			worst = short
@@ -68,7 +68,7 @@ func (s *search) shortage(all []*kept) (worst shortage) {
 }
 
 // refuse fills in why the closest plan does not fit, and what would.
-func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
+func (r *Report) refuse(s *search, all []*chosen, running *plan.Plan) {
 	short := s.shortage(all)
 	slowest := slices.MaxFunc(s.active(), func(a, b *demand) int { return cmp.Compare(a.options[a.chosen].late, b.options[b.chosen].late) })
 	var culprits []int
@@ -101,8 +101,8 @@ func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 }
 
 // blame says what is short and which summary takes most of it, and returns the queries that read that one.
-func (r *Report) blame(s *search, all []*kept, short shortage) []int {
-	largest := slices.SortedStableFunc(slices.Values(all), func(a, b *kept) int { return cmp.Compare(short.of(b), short.of(a)) })
+func (r *Report) blame(s *search, all []*chosen, short shortage) []int {
+	largest := slices.SortedStableFunc(slices.Values(all), func(a, b *chosen) int { return cmp.Compare(short.of(b), short.of(a)) })
 	worst := cmp.Or(short.alone, largest[0])
 	culprit := worst.queries[0]
 	if i := slices.IndexFunc(worst.queries, func(q int) bool { return s.queries[q].Groups+s.queries[q].GroupsPerAgent > 0 }); i >= 0 {

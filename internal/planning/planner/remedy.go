@@ -36,8 +36,8 @@ func eachForm(q *plan.Query, change func(*plan.Form) bool) (changed bool) {
 	return changed
 }
 
-// ladders are the kinds of change that make a query cheaper, the mildest kind first. Each gives up more from rung to rung.
-func ladders() [][]edit {
+// editsByKind are the kinds of change that make a query cheaper, the mildest kind first. Each gives up more from rung to rung.
+func editsByKind() [][]edit {
 	var errors, steps, histories []edit
 	for _, target := range []float64{0.02, 0.05} {
 		errors = append(errors, edit{fmt.Sprintf("set the error of %%s to %g%%%%", 100*target), func(q *plan.Query) bool {
@@ -96,7 +96,7 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 	rest, whom := leftOut(s, culprits)
 	// If the plan does not fit without those queries, no change to them alone can help.
 	alone := fits(rest)
-	for _, ladder := range ladders() {
+	for _, ladder := range editsByKind() {
 		var rungs []string
 		var plans [][]plan.Query
 		for _, e := range ladder {
@@ -197,7 +197,7 @@ func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 		tries = 1
 	}
 	for try := range tries {
-		short := s.shortage(s.kept())
+		short := s.shortage(s.chosenCandidates())
 		if short.tier == agents && short.resource == cores {
 			// More cores would not help, since an agent evaluates on one. Fewer partitions would, and those take more memory.
 			if !slices.ContainsFunc(s.candidates, (*candidate).splitOnAgents) {

@@ -147,7 +147,7 @@ func TestAnAgentIsChargedOnlyForItsOwnMetrics(t *testing.T) {
 }
 
 func TestAPlanHasNoMoreThanSoManySummaries(t *testing.T) {
-	queries := make([]plan.Query, mostSummaries+10)
+	queries := make([]plan.Query, maxSummaries+10)
 	for i := range queries {
 		queries[i] = plan.Query{Expr: fmt.Sprintf("sum(x%d)", i), Groups: 1}
 	}
@@ -155,7 +155,7 @@ func TestAPlanHasNoMoreThanSoManySummaries(t *testing.T) {
 	topology.Agents.Memory = 1 << 30
 	r := Plan(queries, topology, Measured{}, nil)
 	require.True(t, r.Fits, r.Reason)
-	require.Len(t, r.Summaries, mostSummaries)
+	require.Len(t, r.Summaries, maxSummaries)
 	require.Equal(t, 10, r.CrowdedOut)
 }
 

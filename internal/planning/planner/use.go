@@ -61,7 +61,7 @@ func (u Use) Admissible() bool {
 }
 
 // use returns what the search has taken of the whole room, whatever other plans have of that.
-func (s *search) use(all []*kept) (u Use) {
+func (s *search) use(all []*chosen) (u Use) {
 	alone := s.topology
 	alone.Taken = Shares{}
 	room := Shares(roomOf(&alone, nil).of)

@@ -20,8 +20,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 )
 
-// mostChecks bounds how often the fleet is measured and planned for. The last few tries leave out half of what is left.
-const mostChecks = 10
+// maxChecks bounds how often the fleet is measured and planned for. The last few tries leave out half of what is left.
+const maxChecks = 10
 
 // entry is one query of a query file.
 type entry struct {
@@ -122,14 +122,14 @@ func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ erro
 		for i, e := range entries {
 			var suspect bool
 			switch {
-			case blamed >= 0 && try <= mostChecks/2:
+			case blamed >= 0 && try <= maxChecks/2:
 				suspect = i == blamed
 			case longest > 0: // It may pass the store's retention, for which no query is blamed.
-				suspect = e.History == longest || e.History > 0 && try > mostChecks/4
+				suspect = e.History == longest || e.History > 0 && try > maxChecks/4
 			default:
 				suspect = i >= len(entries)/2
 			}
-			if try < mostChecks && (!suspect || e.narrow()) {
+			if try < maxChecks && (!suspect || e.narrow()) {
 				kept = append(kept, e)
 			} else {
 				leftOut = append(leftOut, fmt.Sprintf("Left out, since the plan would be refused: %.300q", e.Expr))

@@ -20,8 +20,8 @@ func kindOf(name string) kind {
 const (
 	// costLife is how long a cost is believed. A cheap query that once met a stalled store must get another chance.
 	costLife = 30 * time.Second
-	// mostKinds bounds the costs that are remembered.
-	mostKinds = 4096
+	// maxKinds bounds the costs that are remembered.
+	maxKinds = 4096
 )
 
 // costs has how long the last work of each kind took.
@@ -57,9 +57,9 @@ func (q *Queue) learn(from *Turn, cost time.Duration, whole bool) {
 		return
 	}
 	now := time.Now()
-	if len(q.costs) >= mostKinds {
+	if len(q.costs) >= maxKinds {
 		maps.DeleteFunc(q.costs, func(_ kind, m measured) bool { return now.Sub(m.at) >= costLife })
-		if len(q.costs) > mostKinds/2 {
+		if len(q.costs) > maxKinds/2 {
 			clear(q.costs)
 		}
 	}

@@ -68,14 +68,14 @@ var (
 	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 )
 
-// mostExpansion bounds what a damaged block can have its reader allocate, as a multiple of its size.
-const mostExpansion = 32
+// maxExpansion bounds what a damaged block can have its reader allocate, as a multiple of its size.
+const maxExpansion = 32
 
 // Encode returns a value as the catalog's log stores it. Equal values give equal bytes.
 func Encode(value any) ([]byte, error) {
 	body, err := encoder.Marshal(value)
 	block := s2.EncodeBetter(nil, body)
-	if len(body) > mostExpansion*len(block) {
+	if len(body) > maxExpansion*len(block) {
 		block = s2.EncodeSnappy(nil, body) // That cannot reach it.
 	}
 	return block, err
@@ -84,7 +84,7 @@ func Encode(value any) ([]byte, error) {
 // Decode returns what Encode was given.
 func Decode[T any](data []byte) (*T, error) {
 	size, err := s2.DecodedLen(data)
-	if err != nil || size > mostExpansion*len(data) {
+	if err != nil || size > maxExpansion*len(data) {
 		return nil, ErrDamaged
 	}
 	body, err := s2.Decode(nil, data)

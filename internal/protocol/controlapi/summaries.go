@@ -23,8 +23,8 @@ const (
 	allFlags = 1<<iota - 1
 )
 
-// leastReportBytes is the shortest code of a report.
-const leastReportBytes = 7
+// minReportBytes is the shortest code of a report.
+const minReportBytes = 7
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (all SummaryReports) MarshalBinary() ([]byte, error) {
@@ -58,7 +58,7 @@ var errReports = errors.New("the reports on summaries are malformed")
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (all *SummaryReports) UnmarshalBinary(data []byte) error {
 	r := varint.Reader{Rest: data}
-	*all = make(SummaryReports, r.UpTo(len(data)/leastReportBytes))
+	*all = make(SummaryReports, r.UpTo(len(data)/minReportBytes))
 	for i := range *all {
 		s, flags := &(*all)[i], r.UpTo(allFlags)
 		if flags&isUnusual != 0 {

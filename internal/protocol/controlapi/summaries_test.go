@@ -33,6 +33,6 @@ func FuzzSummaryReports(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var read SummaryReports
 		_ = read.UnmarshalBinary(data)
-		require.LessOrEqual(t, leastReportBytes*len(read), len(data))
+		require.LessOrEqual(t, minReportBytes*len(read), len(data))
 	})
 }

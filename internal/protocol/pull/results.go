@@ -103,7 +103,7 @@ var errResults = errors.New("the list of results is malformed, or too long")
 // many summaries, and the same bad block would come again in every round.
 func readResults(data []byte, readBlock func(int, []byte) (*summary.Block, error)) (ResultList, error) {
 	r := varint.Reader{Rest: data}
-	count := r.UpTo(min(len(data), mostWants))
+	count := r.UpTo(min(len(data), maxWants))
 	all := slices.Grow(ResultList(nil), count)[:count]
 	var lastBlank pane.Spans
 	for i := range all {

@@ -48,8 +48,8 @@ func (all Wants) MarshalBinary() ([]byte, error) {
 	return data, nil
 }
 
-// mostWants bounds what a request of a few bytes for each can make its reader allocate.
-const mostWants = 1 << 20
+// maxWants bounds what a request of a few bytes for each can make its reader allocate.
+const maxWants = 1 << 20
 
 var errWants = errors.New("the list of wanted panes is malformed, or too long")
 
@@ -57,7 +57,7 @@ var errWants = errors.New("the list of wanted panes is malformed, or too long")
 func (all *Wants) UnmarshalBinary(data []byte) error {
 	r := varint.Reader{Rest: data}
 	count := r.Count()
-	if count > mostWants {
+	if count > maxWants {
 		return errWants
 	}
 	*all = nil

@@ -24,7 +24,7 @@ type batch struct {
 	repeats   map[place]int
 	exemplars int
 	// dropped counts the samples that relabelling has dropped.
-	dropped tally
+	dropped sampleCounts
 }
 
 type place struct {
@@ -200,10 +200,10 @@ func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
 	return nil
 }
 
-// tally counts samples as the sender does: one that it sent twice is two.
-type tally struct{ floats, histograms int }
+// sampleCounts counts samples as the sender does: one that it sent twice is two.
+type sampleCounts struct{ floats, histograms int }
 
-func (b *batch) count(into *tally, i int, s series.Sample, sign int) {
+func (b *batch) count(into *sampleCounts, i int, s series.Sample, sign int) {
 	n := sign
 	if b.repeats != nil {
 		n *= 1 + b.repeats[place{b.origin[i], s.T}]
@@ -211,7 +211,7 @@ func (b *batch) count(into *tally, i int, s series.Sample, sign int) {
 	into.add(s, n)
 }
 
-func (t *tally) add(s series.Sample, n int) {
+func (t *sampleCounts) add(s series.Sample, n int) {
 	if s.H != nil {
 		t.histograms += n
 	} else {
@@ -219,8 +219,8 @@ func (t *tally) add(s series.Sample, n int) {
 	}
 }
 
-// settle records what the store refused, and returns what it kept.
-func (b *batch) settle(refusals []series.Refusal) (written tally) {
+// applyRefusals records what the store refused, and returns what it kept.
+func (b *batch) applyRefusals(refusals []series.Refusal) (written sampleCounts) {
 	for i, s := range b.series {
 		for _, sample := range s.Samples {
 			b.count(&written, i, sample, 1)

@@ -199,7 +199,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	var invalid []problem
 	d.pairs = d.pairs[:0]
 	first := len(d.slab)
-	recalled, message := d.recallSent(message)
+	recalled, message := d.lookUpSent(message)
 	fields := protofield.Read(message)
 	for fields.Next() {
 		switch n := fields.Number; {

@@ -71,7 +71,7 @@ func Handler(write func(context.Context, []series.Series) ([]series.Refusal, err
 	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusServiceUnavailable} {
 		r.requests.WithLabelValues(strconv.Itoa(status))
 	}
-	r.settle(&batch{}, nil)
+	r.applyRefusals(&batch{}, nil)
 	return r
 }
 
@@ -88,7 +88,7 @@ func (r *Receiver) Collect(ch chan<- prometheus.Metric) {
 }
 
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	var written tally
+	var written sampleCounts
 	f, err := formatOf(w, req)
 	if err == nil {
 		written, err = r.store(w, req, f)
@@ -125,8 +125,8 @@ func formatOf(w http.ResponseWriter, req *http.Request) (format, error) {
 }
 
 // store writes the valid series of a request.
-func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (tally, error) {
-	var written tally
+func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (sampleCounts, error) {
+	var written sampleCounts
 	err := r.receive(w, req, f, func(b *batch) (err error) {
 		if err := b.keepRecent(req.Context(), r.limits); err != nil {
 			return err
@@ -138,7 +138,7 @@ func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (ta
 				return err
 			}
 		}
-		written = r.settle(b, refusals)
+		written = r.applyRefusals(b, refusals)
 		if len(b.problems) > 0 {
 			return &failure{http.StatusBadRequest, b.report()}
 		}
@@ -147,8 +147,8 @@ func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (ta
 	return written, err
 }
 
-func (r *Receiver) settle(b *batch, refusals []series.Refusal) tally {
-	written := b.settle(refusals)
+func (r *Receiver) applyRefusals(b *batch, refusals []series.Refusal) sampleCounts {
+	written := b.applyRefusals(refusals)
 	refused := 0
 	for _, p := range b.problems {
 		refused += len(p.times)

@@ -99,25 +99,25 @@ func splitLabels(message []byte) (sent, rest []byte) {
 	return message[:end], message[end:]
 }
 
-// recall is what seenLabels has said of the series that is being decoded.
-type recall struct {
+// labelsLookup is what seenLabels has said of the series that is being decoded.
+type labelsLookup struct {
 	checkedLabels
 	key           labelsKey
 	hasKey, found bool
 }
 
-func (s *seenLabels) recall(key labelsKey, hasKey bool) recall {
+func (s *seenLabels) lookUp(key labelsKey, hasKey bool) labelsLookup {
 	checked, found := s.byKey[key]
-	return recall{checked, key, hasKey, found && hasKey}
+	return labelsLookup{checked, key, hasKey, found && hasKey}
 }
 
-// recallSent returns the fields of a series that must still be decoded.
-func (d *decoder) recallSent(message []byte) (recall, []byte) {
+// lookUpSent returns the fields of a series that must still be decoded.
+func (d *decoder) lookUpSent(message []byte) (labelsLookup, []byte) {
 	if d.seen == nil || d.version != v1 {
-		return recall{}, message
+		return labelsLookup{}, message
 	}
 	sent, rest := splitLabels(message)
-	r := d.seen.recall(keyOf(sent), len(sent) > 0)
+	r := d.seen.lookUp(keyOf(sent), len(sent) > 0)
 	if r.found {
 		return r, rest
 	}
@@ -125,9 +125,9 @@ func (d *decoder) recallSent(message []byte) (recall, []byte) {
 }
 
 // labelsOnce is labels, unless the same have been checked before.
-func (d *decoder) labelsOnce(r recall) (_ labels.Labels, cause string) {
+func (d *decoder) labelsOnce(r labelsLookup) (_ labels.Labels, cause string) {
 	if d.seen != nil && d.version == v2 {
-		r = d.seen.recall(d.seen.keyOfPairs(d.pairs))
+		r = d.seen.lookUp(d.seen.keyOfPairs(d.pairs))
 	}
 	if r.found {
 		d.grown += r.size

@@ -168,7 +168,7 @@ func (c *Client) toOwner(ctx context.Context, log int, attempt func(owner wire.P
 			suspect = owner.URL
 			c.forget(log, owner)
 		} else {
-			c.endDoubt(log)
+			c.markAnswered(log)
 		}
 		return err
 	})
@@ -201,7 +201,7 @@ func callHeld[Request, Reply any](ctx context.Context, c *Client, method Method[
 		exchange := c.beginExchange(ctx, log, owner)
 		defer exchange.end()
 		return exchange.await(held, func() error {
-			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: c.inDoubt(log), Replaces: c.replaces(layout)}
+			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: c.isUnanswered(log), Replaces: c.replaces(layout)}
 			reply, err = method.Call(exchange.ctx, c.transport, owner, envelope)
 			return err
 		})

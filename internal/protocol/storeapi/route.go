@@ -47,8 +47,8 @@ func (c *Client) forget(log int, owner wire.Peer) {
 	}
 }
 
-// beginDoubt returns since when a log's calls have gone unanswered. That outlasts a call, whose deadline may be short.
-func (c *Client) beginDoubt(log int) time.Time {
+// markUnanswered returns since when a log's calls have gone unanswered. That outlasts a call, whose deadline may be short.
+func (c *Client) markUnanswered(log int) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.doubted[log].IsZero() {
@@ -57,13 +57,13 @@ func (c *Client) beginDoubt(log int) time.Time {
 	return c.doubted[log]
 }
 
-func (c *Client) inDoubt(log int) bool {
+func (c *Client) isUnanswered(log int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return !c.doubted[log].IsZero()
 }
 
-func (c *Client) endDoubt(log int) {
+func (c *Client) markAnswered(log int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.doubted, log)
@@ -210,8 +210,8 @@ func (e *exchange) await(held time.Duration, step func() error) error {
 }
 
 func (e *exchange) watch(ctx context.Context) {
-	began := e.client.beginDoubt(e.log)
-	vouched := time.Since(began) < doubtAfter && e.ownerVouches(ctx)
+	began := e.client.markUnanswered(e.log)
+	vouched := time.Since(began) < doubtAfter && e.ownerConfirms(ctx)
 	if vouched {
 		await.Sleep(ctx, earlyDoubtEvery)
 	}
@@ -237,8 +237,8 @@ func (e *exchange) endIfMoved(ctx context.Context) {
 	}
 }
 
-// ownerVouches reports whether the node soon answers that the bucket still names it as the owner.
-func (e *exchange) ownerVouches(ctx context.Context) bool {
+// ownerConfirms reports whether the node soon answers that the bucket still names it as the owner.
+func (e *exchange) ownerConfirms(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
 	request := Envelope[wire.Empty]{Store: e.client.layout.Load().Store, Log: e.log}

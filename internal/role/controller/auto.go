@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// A query is planned once it has been drawn in leastDraws different spans of drawSpan milliseconds, with no pause of over forgetAfter.
-	leastDraws, drawSpan, forgetAfter = 3, 10_000, 10 * time.Minute
+	// A query is planned once it has been drawn in minDraws different spans of drawSpan milliseconds, with no pause of over forgetAfter.
+	minDraws, drawSpan, forgetAfter = 3, 10_000, 10 * time.Minute
 	// It leaves when it has not been drawn for unusedAfter. One that has no exact summary in the spare room is tried again after that too.
 	unusedAfter = time.Hour
-	// Each change builds all automatic queries again, so there are at most mostAuto, and changes are autoGap apart.
-	mostAuto, autoGap = 32, 20 * time.Second
-	// mostWatched bounds the queries whose draws are counted.
-	mostWatched = 4096
+	// Each change builds all automatic queries again, so there are at most maxAuto, and changes are autoGap apart.
+	maxAuto, autoGap = 32, 20 * time.Second
+	// maxWatched bounds the queries whose draws are counted.
+	maxWatched = 4096
 )
 
 // queryUsage is how one query has been drawn.
@@ -42,7 +42,7 @@ type queryUsages map[string]*queryUsage
 func (all queryUsages) note(reports rules.Reports) {
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		for _, d := range reports[id].Drawn {
-			if all[d.Expr] == nil && len(all) < mostWatched {
+			if all[d.Expr] == nil && len(all) < maxWatched {
 				all[d.Expr] = &queryUsage{Drawn: plan.Drawn{Expr: d.Expr}}
 			}
 			h := all[d.Expr]
@@ -78,14 +78,14 @@ func (all queryUsages) inUse(planned []plan.Query) (used []plan.Query) {
 func (all queryUsages) candidates(beside []plan.Query) (due []*queryUsage) {
 	for expr, h := range all {
 		planned := slices.ContainsFunc(beside, func(q plan.Query) bool { return q.Expr == expr })
-		if !planned && h.draws >= leastDraws && time.Since(h.seen) < forgetAfter && time.Since(h.refused) > unusedAfter {
+		if !planned && h.draws >= minDraws && time.Since(h.seen) < forgetAfter && time.Since(h.refused) > unusedAfter {
 			due = append(due, h)
 		}
 	}
 	slices.SortFunc(due, func(a, b *queryUsage) int {
 		return cmp.Or(cmp.Compare(b.Seconds, a.Seconds), cmp.Compare(a.Expr, b.Expr))
 	})
-	return due[:min(len(due), max(0, mostAuto-len(beside)))]
+	return due[:min(len(due), max(0, maxAuto-len(beside)))]
 }
 
 // query asks for exact answers, since nobody has agreed to others.

@@ -119,7 +119,7 @@ func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, que
 		return nil, err
 	}
 	g.candidates = planner.Candidates(queries, g.catalog.SourceLabels)
-	err = charge(ctx, askedBytes*int64(min(mostAsked, len(g.candidates)*len(byAggregator(g.catalog.Shards, 0)))))
+	err = charge(ctx, askedBytes*int64(min(maxAsked, len(g.candidates)*len(byAggregator(g.catalog.Shards, 0)))))
 	if err != nil {
 		return nil, err
 	}

@@ -140,8 +140,8 @@ type answer[Reply any] struct {
 	err   error
 }
 
-// A call and its reply take askedBytes for each summary that they name. All calls under way name at most mostAsked.
-const askedBytes, mostAsked = 768, 3 << 19
+// A call and its reply take askedBytes for each summary that they name. All calls under way name at most maxAsked.
+const askedBytes, maxAsked = 768, 3 << 19
 
 // askEach calls the aggregators about so many summaries, and returns their answers in order of id.
 func askEach[Reply any](ctx context.Context, catalog *plan.Catalog, shardsOf map[string][]int, summaries int, timeout time.Duration,
@@ -149,7 +149,7 @@ func askEach[Reply any](ctx context.Context, catalog *plan.Catalog, shardsOf map
 ) []answer[Reply] {
 	answers := make([]answer[Reply], len(shardsOf))
 	var calls sync.WaitGroup
-	underWay := await.NewGate(max(1, mostAsked/max(summaries, 1)))
+	underWay := await.NewGate(max(1, maxAsked/max(summaries, 1)))
 	for i, id := range slices.Sorted(maps.Keys(shardsOf)) {
 		n, _ := catalog.Node(id)
 		underWay.MustEnter()

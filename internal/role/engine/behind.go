@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// A raw answer asks the raw store about at most mostRechecked sources, for at most recheckTimeout.
+	// A raw answer asks the raw store about at most maxRechecked sources, for at most recheckTimeout.
 	// Past either, or while recheckAtOnce others ask, the last round's count stands.
-	mostRechecked, recheckAtOnce = 500, 4
-	recheckTimeout               = 500 * time.Millisecond
+	maxRechecked, recheckAtOnce = 500, 4
+	recheckTimeout              = 500 * time.Millisecond
 	// Once no round has ended for censusLife, queries take a census of their own from the raw store.
 	// Each serves the same selectors for rawCensusLife, as a round's would.
 	censusLife, rawCensusLife = 25 * time.Second, 15 * time.Second
@@ -115,7 +115,7 @@ func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector,
 // caughtUp returns the sources that are behind in a census, and are known not to be in the raw store.
 func (e *Engine) caughtUp(ctx context.Context, last dated, selectors []pane.Selector, at int64) (names []string) {
 	n := last.Count(at, selectors...).Behind
-	if n == 0 || n > mostRechecked {
+	if n == 0 || n > maxRechecked {
 		return nil
 	}
 	err := e.rechecks.Enter(ctx)

@@ -13,8 +13,8 @@ const (
 	keptCensuses = 8
 	// censusShare divides the process's ceiling into the most that the reports of one round may take.
 	censusShare = 64
-	// mostCensusBytes is that limit on a large engine, or on one without a ceiling.
-	mostCensusBytes = 64 << 20
+	// maxCensusBytes is that limit on a large engine, or on one without a ceiling.
+	maxCensusBytes = 64 << 20
 )
 
 // dated is the census of a round that began at asOf. It has the sources that are behind at some time up to through.
@@ -38,7 +38,7 @@ type censusRoom struct {
 }
 
 func newCensusRoom(account *memory.Account) censusRoom {
-	room := censusRoom{each: mostCensusBytes, hold: account.Open(memory.Upkeep, func(error) {})}
+	room := censusRoom{each: maxCensusBytes, hold: account.Open(memory.Upkeep, func(error) {})}
 	if ceiling := account.Usage().Ceiling; ceiling > 0 {
 		room.each = min(room.each, ceiling/censusShare)
 	}

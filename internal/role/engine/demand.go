@@ -17,7 +17,7 @@ var roundMethod = wire.Method[int64, wire.Empty]{Name: "engine/round"}
 const (
 	// The rules of a group run one after another, and each needs a round of its own. But a round costs an aggregator about
 	// 0.2 ms for each agent. So the period of demanded rounds grows with the largest shard, and they take a tenth of a core for each.
-	demandPeriodPerAgent, leastDemandPeriod = 2 * time.Millisecond, 50 * time.Millisecond
+	demandPeriodPerAgent, minDemandPeriod = 2 * time.Millisecond, 50 * time.Millisecond
 	// repeatDemandAfter is when a demand is sent again, in case the call was lost.
 	repeatDemandAfter = 500 * time.Millisecond
 	// panePoll is how often a waiting query looks for panes that may have landed on another engine.
@@ -60,7 +60,7 @@ func (c *collector) serveDemands(ctx context.Context) {
 func (c *collector) untilNextDemandTick() time.Duration {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	period := leastDemandPeriod
+	period := minDemandPeriod
 	for _, s := range c.shards {
 		period = max(period, time.Duration(s.agents)*demandPeriodPerAgent)
 	}

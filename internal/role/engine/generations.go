@@ -16,8 +16,8 @@ import (
 // linger is how long a retired generation, or a copy that has moved, stays readable for engines that have not heard yet.
 const linger = 10 * time.Second
 
-// mostGenerations is how many of one track the planner leaves room for.
-const mostGenerations = 2
+// maxGenerations is how many of one track the planner leaves room for.
+const maxGenerations = 2
 
 // generation is what this engine holds of one plan. Only rounds change it, so they may read it without the lock.
 type generation struct {
@@ -100,7 +100,7 @@ func (c *collector) retire(state catalog.State) {
 			g.stop()
 		}
 		held[g.track]++
-		if held[g.track] > mostGenerations || time.Since(g.retired) > linger {
+		if held[g.track] > maxGenerations || time.Since(g.retired) > linger {
 			c.discard(number)
 		}
 	}

@@ -18,8 +18,8 @@ import (
 
 const (
 	defaultRetention = plan.DefaultRetention * time.Millisecond
-	// leastRetention keeps every sample that an agent accepts.
-	leastRetention = remotewrite.DefaultPast
+	// minRetention keeps every sample that an agent accepts.
+	minRetention = remotewrite.DefaultPast
 	// defaultBucketLogs is enough for 40,000 hosts. A folder has one log.
 	defaultBucketLogs = 16
 )
@@ -55,8 +55,8 @@ func (c Config) check() error {
 func (c Config) minShards(region string) int { return 2 * c.Aggregators[region] }
 
 func checkRetention(retention time.Duration) error {
-	if retention < leastRetention {
-		return fmt.Errorf("a retention of %v is too short, since writes are accepted back to %v: set it to that or more", retention, leastRetention)
+	if retention < minRetention {
+		return fmt.Errorf("a retention of %v is too short, since writes are accepted back to %v: set it to that or more", retention, minRetention)
 	}
 	return nil
 }

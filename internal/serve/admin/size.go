@@ -13,21 +13,21 @@ type item struct{}
 
 func (*item) UnmarshalJSON([]byte) error { return nil }
 
-// tally adds up the lengths of the lists decoded into it. A key may be repeated, and each of its values costs memory.
-type tally int
+// listLengths adds up the lengths of the lists decoded into it. A key may be repeated, and each of its values costs memory.
+type listLengths int
 
-func (t *tally) UnmarshalJSON(list []byte) error {
+func (t *listLengths) UnmarshalJSON(list []byte) error {
 	var items []item
 	_ = json.Unmarshal(list, &items)
-	*t += tally(len(items))
+	*t += listLengths(len(items))
 	return nil
 }
 
 // listsOfQueries adds up the lists within a list of queries.
-type listsOfQueries tally
+type listsOfQueries listLengths
 
 func (l *listsOfQueries) UnmarshalJSON(list []byte) error {
-	var queries []struct{ Forms, Filters, Pinned tally }
+	var queries []struct{ Forms, Filters, Pinned listLengths }
 	_ = json.Unmarshal(list, &queries)
 	for _, q := range queries {
 		*l += listsOfQueries(q.Forms + q.Filters + q.Pinned)
@@ -38,7 +38,7 @@ func (l *listsOfQueries) UnmarshalJSON(list []byte) error {
 // checkCounts refuses a request that would take far more memory decoded than it does as text.
 // It leaves any other fault for the real decoding to name.
 func checkCounts(body []byte) error {
-	var outline struct{ Queries tally }
+	var outline struct{ Queries listLengths }
 	_ = json.Unmarshal(body, &outline)
 	if outline.Queries > maxQueries {
 		return fmt.Errorf("the request has more than %d queries; send fewer", maxQueries)

@@ -19,7 +19,7 @@ func FuzzCounts(f *testing.F) {
 	f.Add([]byte(`{"queries":[{"name":"a","forms":[{}],"filters":["a"]},null]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var request PlanRequest
-		var outline struct{ Queries tally }
+		var outline struct{ Queries listLengths }
 		if checkCounts(body) == nil && json.Unmarshal(body, &request) == nil {
 			require.NoError(t, json.Unmarshal(body, &outline))
 			require.GreaterOrEqual(t, int(outline.Queries), len(request.Queries))

@@ -19,8 +19,8 @@ import (
 const (
 	// paneStep divides the times that every summary has panes for.
 	paneStep = 15 * time.Second
-	// The files' evaluations of one time begin over a sixth of their interval, and over at most mostSpread.
-	mostSpread = 10 * time.Second
+	// The files' evaluations of one time begin over a sixth of their interval, and over at most maxSpread.
+	maxSpread = 10 * time.Second
 	// readerDelay lets a group that reads recorded metrics see what the other groups of its file record for the same time.
 	readerDelay = 2 * time.Second
 )
@@ -71,7 +71,7 @@ func (d *definition) schedule(hash uint64) {
 	if d.interval%paneStep == 0 {
 		d.phase = time.Duration(hash%uint64(d.interval/paneStep)) * paneStep
 	}
-	d.delay = d.settle + min(d.interval/6, mostSpread)*time.Duration(hash>>56)/256
+	d.delay = d.settle + min(d.interval/6, maxSpread)*time.Duration(hash>>56)/256
 	if d.readsOtherGroups() {
 		d.delay += readerDelay
 	}

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// fewestByColumn is the number of keys from which a dictionary is filtered by columns.
-	fewestByColumn = 256
-	// A label gets a column only if it has at most mostColumnValues, and fewestKeysPerValue keys share each.
+	// minByColumn is the number of keys from which a dictionary is filtered by columns.
+	minByColumn = 256
+	// A label gets a column only if it has at most maxColumnValues, and minKeysPerValue keys share each.
 	// Otherwise the column would save little, and building it would take memory that no request is charged for.
-	mostColumnValues, fewestKeysPerValue = 2048, 4
+	maxColumnValues, minKeysPerValue = 2048, 4
 )
 
 // hotKeys is the keySet of a dictionary. Each viewer of a dashboard brings another filter on the same label, so the cache
@@ -26,7 +26,7 @@ type hotKeys struct {
 }
 
 func (h hotKeys) matching(matchers []*labels.Matcher, from int) []int32 {
-	if from > 0 || h.len() < fewestByColumn {
+	if from > 0 || h.len() < minByColumn {
 		return h.keySlice.matching(matchers, from)
 	}
 	t := keyTable{keys: h.len()}
@@ -58,7 +58,7 @@ func columnOf(keys keySlice, name string) (c *labelColumn, bytes int) {
 		value := valueOf(key, name)
 		n, known := index[value]
 		if !known {
-			if len(c.values) > min(mostColumnValues, len(keys)/fewestKeysPerValue) {
+			if len(c.values) > min(maxColumnValues, len(keys)/minKeysPerValue) {
 				return nil, 0
 			}
 			n = uint32(len(c.values))

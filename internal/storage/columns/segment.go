@@ -14,8 +14,8 @@ import (
 const (
 	// pageBytes is about the size of a page: little more to read from a disk than one sector, and some microseconds to decode.
 	pageBytes = 32 << 10
-	// mostPageKeys bounds the columns that a page of few values decodes to.
-	mostPageKeys = 512
+	// maxPageKeys bounds the columns that a page of few values decodes to.
+	maxPageKeys = 512
 	// directoryEntry is a page's length and checksum.
 	directoryEntry = 8
 )

@@ -91,7 +91,7 @@ func (d *draft) write() (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.pageKeys = int(min(max(pageBytes*int64(len(keys))/bytes, 1), mostPageKeys))
+	s.pageKeys = int(min(max(pageBytes*int64(len(keys))/bytes, 1), maxPageKeys))
 	s.data, err = d.append(func(write func([]byte) error) error { return d.writePages(s, rows, write) })
 	return s, err
 }

@@ -118,7 +118,7 @@ func (p *Pending) Wait(ctx context.Context) (Position, error) {
 	case <-l.Done():
 		err = l.Err()
 	case <-ctx.Done():
-		err = l.gaveUp(ctx)
+		err = l.waitError(ctx)
 	}
 	select {
 	case <-p.batch.done:
@@ -206,7 +206,7 @@ func (l *Log) writeSegment(s *segment, object []byte) error {
 		if errors.Is(err, bucket.ErrExists) {
 			return errCloned
 		}
-		l.noteTrouble(err)
+		l.recordFailure(err)
 		if !await.Sleep(l.ctx, longestPause) {
 			return l.Err()
 		}

@@ -144,8 +144,8 @@ func queueLog(c *copier, m *manifest, segments segmentKeys) (RecordID, error) {
 	if err != nil {
 		return RecordID{}, err
 	}
-	if replayed.breach != "" {
-		return RecordID{}, fmt.Errorf("%w: %s; try again once a raw node has run for a few minutes", ErrDamaged, replayed.breach)
+	if replayed.damage != "" {
+		return RecordID{}, fmt.Errorf("%w: %s; try again once a raw node has run for a few minutes", ErrDamaged, replayed.damage)
 	}
 	for _, p := range m.Pages {
 		key := historyDir + p.Name.String()
@@ -209,12 +209,12 @@ func pin(ctx context.Context, objects bucket.Bucket) (unpin func()) {
 	return func() {
 		stop()
 		renewer.Wait()
-		tidy(ctx, objects, prefix)
+		deleteBestEffort(ctx, objects, prefix)
 	}
 }
 
-// tidy tries to delete objects that do no harm if they stay. It does so even if ctx has ended.
-func tidy(ctx context.Context, b bucket.Bucket, prefix string) {
+// deleteBestEffort tries to delete objects that do no harm if they stay. It does so even if ctx has ended.
+func deleteBestEffort(ctx context.Context, b bucket.Bucket, prefix string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 30*time.Second)
 	defer cancel()
 	_ = deleteAll(ctx, b, prefix)

@@ -97,7 +97,7 @@ func (l *Log) draftManifest() *manifest {
 	n := l.newName()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.forgetGaps()
+	l.dropClearedGaps()
 	next := *l.manifest
 	next.Name = n
 	next.Gaps = l.gaps

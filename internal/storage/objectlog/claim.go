@@ -174,7 +174,7 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 		if err != nil {
 			return nil, err
 		}
-		err = s.survey(ctx, c.Log, won)
+		err = s.listAfterClaim(ctx, c.Log, won)
 		if err != nil {
 			return nil, err
 		}
@@ -186,8 +186,8 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 	}
 }
 
-// survey finds what a log holds after a claim. It beats meanwhile, since other nodes time the owner's silence from its claim.
-func (s *Store) survey(ctx context.Context, log int, won *claimed) (err error) {
+// listAfterClaim finds what a log holds after a claim. It beats meanwhile, since other nodes time the owner's silence from its claim.
+func (s *Store) listAfterClaim(ctx context.Context, log int, won *claimed) (err error) {
 	var beater sync.WaitGroup
 	defer beater.Wait()
 	ctx, stop := context.WithCancel(ctx)

@@ -17,19 +17,19 @@ import (
 const (
 	// ownClaimInterval is how often a look also reads the owner's own claim.
 	ownClaimInterval = time.Second
-	// lull is how long after the last look the next also lists the manifests. It is less than any wait for a takeover.
-	lull = 5 * time.Second
+	// relistAfter is how long after the last look the next also lists the manifests. It is less than any wait for a takeover.
+	relistAfter = 5 * time.Second
 )
 
-// round is all that one look at the fence confirms: the segments whose writes returned, and the reads that arrived,
+// fenceRound is all that one look at the fence confirms: the segments whose writes returned, and the reads that arrived,
 // before the look began.
-type round struct {
+type fenceRound struct {
 	batches []*batch
 	wanted  bool
 	done    chan struct{} // Closed once the look has passed, and the batches are applied.
 }
 
-func newRound() *round { return &round{done: make(chan struct{})} }
+func newFenceRound() *fenceRound { return &fenceRound{done: make(chan struct{})} }
 
 // Head is the end of a log.
 type Head struct {
@@ -62,14 +62,14 @@ func (l *Log) barrier(ctx context.Context) error {
 	next := l.round
 	next.wanted = true
 	l.mu.Unlock()
-	l.lookWanted.Send()
+	l.fenceWanted.Send()
 	select {
 	case <-next.done:
 		return nil
 	case <-l.Done():
 		return l.Err()
 	case <-ctx.Done():
-		return l.gaveUp(ctx)
+		return l.waitError(ctx)
 	}
 }
 
@@ -81,14 +81,14 @@ func (l *Log) confirmLater(b *batch) {
 	l.round.batches = append(l.round.batches, b)
 	l.round.wanted = true
 	l.mu.Unlock()
-	l.lookWanted.Send()
+	l.fenceWanted.Send()
 }
 
 func (l *Log) fenceLoop(beforeClaim time.Time) {
-	last := lastLooks{any: beforeClaim}
+	last := lastFenceChecks{any: beforeClaim}
 	for {
 		select {
-		case <-l.lookWanted:
+		case <-l.fenceWanted:
 		case <-l.Done():
 			return
 		}
@@ -114,32 +114,32 @@ func (l *Log) fenceLoop(beforeClaim time.Time) {
 }
 
 // closeRound returns the round that has been gathering. Whatever comes from now on waits for the next.
-func (l *Log) closeRound() *round {
+func (l *Log) closeRound() *fenceRound {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	current := l.round
-	l.round = newRound()
+	l.round = newFenceRound()
 	return current
 }
 
-// lastLooks holds when the last looks that passed began.
-type lastLooks struct{ any, withOwnClaim time.Time }
+// lastFenceChecks holds when the last looks that passed began.
+type lastFenceChecks struct{ any, withOwnClaim time.Time }
 
 // passFence looks until the bucket answers. It returns nil if this node still owns the log.
-func (l *Log) passFence(last *lastLooks) error {
+func (l *Log) passFence(last *lastFenceChecks) error {
 	for {
-		err := l.look(last)
+		err := l.checkFence(last)
 		if err == nil || errors.Is(err, ErrDeposed) || errors.Is(err, ErrStoreChanged) {
 			return err
 		}
-		l.noteTrouble(err)
+		l.recordFailure(err)
 		if !await.Sleep(l.ctx, longestPause) {
 			return l.Err()
 		}
 	}
 }
 
-func (l *Log) look(last *lastLooks) error {
+func (l *Log) checkFence(last *lastFenceChecks) error {
 	this := *last
 	this.any = time.Now()
 	group, ctx := errgroup.WithContext(l.ctx)
@@ -150,7 +150,7 @@ func (l *Log) look(last *lastLooks) error {
 		group.Go(func() error { return l.checkOwnClaim(ctx) })
 	}
 	err := group.Wait()
-	if err == nil && time.Since(last.any) >= lull {
+	if err == nil && time.Since(last.any) >= relistAfter {
 		err = l.checkNoLaterManifest(l.ctx)
 	}
 	if err != nil {
@@ -254,7 +254,7 @@ func (l *Log) acknowledge(b *batch) {
 	if l.queue.bytes == 0 {
 		l.queue.newest = nil
 	}
-	l.trouble = nil
+	l.lastFailure = nil
 	l.mu.Unlock()
 	b.entries = nil // A Pending that its caller keeps must not hold the data.
 	close(b.done)

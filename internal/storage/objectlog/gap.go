@@ -259,9 +259,9 @@ func (l *Log) applyClear(id RecordID, gapID string) {
 	}
 }
 
-// forgetGaps drops the oldest cleared gaps, if there are many, and no replay can meet their records again. It must be
+// dropClearedGaps drops the oldest cleared gaps, if there are many, and no replay can meet their records again. It must be
 // called with l.mu held.
-func (l *Log) forgetGaps() {
+func (l *Log) dropClearedGaps() {
 	surplus := len(l.gaps) - keptGaps
 	var kept []storedGap
 	for _, g := range l.gaps {

@@ -65,7 +65,7 @@ func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, erro
 	if err != nil {
 		return nil, err
 	}
-	verdicts, err := l.judgeAll(ctx, positions)
+	verdicts, err := l.verdictsOf(ctx, positions)
 	if err != nil || !slices.Contains(verdicts, Lacking) {
 		return verdicts, err
 	}
@@ -74,7 +74,7 @@ func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, erro
 	if err != nil {
 		return nil, err
 	}
-	verdicts, err = l.judgeAll(ctx, positions)
+	verdicts, err = l.verdictsOf(ctx, positions)
 	if err != nil {
 		return nil, err
 	}
@@ -99,10 +99,10 @@ func (l *Log) Contains(ctx context.Context, p Position) error {
 	return verdicts[0].Err()
 }
 
-func (l *Log) judgeAll(ctx context.Context, positions []Position) ([]Verdict, error) {
+func (l *Log) verdictsOf(ctx context.Context, positions []Position) ([]Verdict, error) {
 	verdicts := make([]Verdict, len(positions))
 	for i, p := range positions {
-		verdict, err := l.judge(ctx, p)
+		verdict, err := l.verdictOf(ctx, p)
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +111,7 @@ func (l *Log) judgeAll(ctx context.Context, positions []Position) ([]Verdict, er
 	return verdicts, nil
 }
 
-func (l *Log) judge(ctx context.Context, p Position) (Verdict, error) {
+func (l *Log) verdictOf(ctx context.Context, p Position) (Verdict, error) {
 	switch {
 	case p.IsZero():
 		return Contained, nil

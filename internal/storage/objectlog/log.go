@@ -73,7 +73,7 @@ type Log struct {
 	workers sync.WaitGroup
 
 	writeWanted await.Signal
-	lookWanted  await.Signal
+	fenceWanted await.Signal
 	sweepWanted await.Signal
 	called      atomic.Bool // Whether there has been a call since the last beat.
 	replaying   atomic.Bool
@@ -86,18 +86,18 @@ type Log struct {
 	sweeper sweeper
 	pages   pageCache
 
-	mu        sync.Mutex
-	manifest  *manifest // The last one that passed the fence.
-	tail      []span    // The durable segments after manifest.Base. The last may not be applied yet.
-	head      RecordID  // The last record that was applied.
-	gaps      []storedGap
-	newGaps   []queuedGap
-	queue     queue
-	round     *round // What the next look at the fence will confirm.
-	counter   uint64 // The last number that this epoch gave to a manifest, a page or a folder.
-	uploads   map[string]*upload
-	abandoned []string // The folders that were closed since the last sweep, and that no checkpoint tried to name.
-	trouble   error    // The last failure of the bucket, until a segment is next acknowledged.
+	mu          sync.Mutex
+	manifest    *manifest // The last one that passed the fence.
+	tail        []span    // The durable segments after manifest.Base. The last may not be applied yet.
+	head        RecordID  // The last record that was applied.
+	gaps        []storedGap
+	newGaps     []queuedGap
+	queue       queue
+	round       *fenceRound // What the next look at the fence will confirm.
+	counter     uint64      // The last number that this epoch gave to a manifest, a page or a folder.
+	uploads     map[string]*upload
+	abandoned   []string // The folders that were closed since the last sweep, and that no checkpoint tried to name.
+	lastFailure error    // The last failure of the bucket, until a segment is next acknowledged.
 }
 
 // Take makes the caller the owner of a log, and deposes any other. It returns once machine has the whole log. If it
@@ -133,7 +133,7 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 		epoch:        won.epoch,
 		claim:        won.object,
 		writeWanted:  await.NewSignal(),
-		lookWanted:   await.NewSignal(),
+		fenceWanted:  await.NewSignal(),
 		sweepWanted:  await.NewSignal(),
 		manifestGate: await.NewGate(1),
 		sweeper:      sweeper{gate: await.NewGate(1)},
@@ -142,7 +142,7 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 		head:         won.manifest.Base,
 		gaps:         won.manifest.Gaps,
 		queue:        queue{full: make(chan struct{})},
-		round:        newRound(),
+		round:        newFenceRound(),
 		uploads:      map[string]*upload{},
 	}
 	l.options.Logger = l.options.Logger.With("log", logName(l.number), "epoch", l.epoch)
@@ -177,8 +177,8 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 		return err
 	}
 	var gap *storedGap
-	if replayed.breach != "" {
-		gap = newGap(l.number, Damaged, replayed.breach, replayed.last.Time)
+	if replayed.damage != "" {
+		gap = newGap(l.number, Damaged, replayed.damage, replayed.last.Time)
 		gap.Stranded = rangesOf(replayed.stranded)
 	}
 
@@ -242,23 +242,23 @@ func (l *Log) Release(ctx context.Context, successor Owner) error {
 	return err
 }
 
-// noteTrouble keeps a failure of the bucket, to tell callers who give up waiting.
-func (l *Log) noteTrouble(err error) {
+// recordFailure keeps a failure of the bucket, to tell callers who give up waiting.
+func (l *Log) recordFailure(err error) {
 	l.mu.Lock()
-	first := l.trouble == nil
-	l.trouble = err
+	first := l.lastFailure == nil
+	l.lastFailure = err
 	l.mu.Unlock()
 	if first && l.Err() == nil {
 		l.options.Logger.Warn("The bucket fails. Trying again until it works.", "err", err)
 	}
 }
 
-// gaveUp returns the error for a caller whose context ended while it waited for the bucket.
-func (l *Log) gaveUp(ctx context.Context) error {
+// waitError returns the error for a caller whose context ended while it waited for the bucket.
+func (l *Log) waitError(ctx context.Context) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.trouble == nil {
+	if l.lastFailure == nil {
 		return fmt.Errorf("waiting for the bucket: %w", ctx.Err())
 	}
-	return fmt.Errorf("waiting for the bucket: %w (its last failure: %s)", ctx.Err(), l.trouble.Error())
+	return fmt.Errorf("waiting for the bucket: %w (its last failure: %s)", ctx.Err(), l.lastFailure.Error())
 }

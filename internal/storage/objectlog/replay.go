@@ -74,8 +74,8 @@ type replayer struct {
 
 	// last is the last record of the unbroken log so far.
 	last RecordID
-	// breach says why the log ends at last though it should go on, or is empty.
-	breach string
+	// damage says why the log ends at last though it should go on, or is empty.
+	damage string
 	// stranded is the segments from the breach on.
 	stranded segmentKeys
 }
@@ -91,8 +91,8 @@ func replay(ctx context.Context, objects bucket.Bucket, m *manifest, listed segm
 		if next.err != nil && !isLost(next.err) {
 			return nil, fmt.Errorf("%s: %w", next.key, next.err)
 		}
-		r.breach = r.checkFollows(next)
-		if r.breach != "" {
+		r.damage = r.checkFollows(next)
+		if r.damage != "" {
 			break
 		}
 		err := visit(next)
@@ -106,12 +106,12 @@ func replay(ctx context.Context, objects bucket.Bucket, m *manifest, listed segm
 			return nil, err
 		}
 	}
-	if r.breach == "" && r.last.Seq < m.Head.Seq {
-		r.breach = fmt.Sprintf("the segment with record %d is missing", r.last.Seq+1)
+	if r.damage == "" && r.last.Seq < m.Head.Seq {
+		r.damage = fmt.Sprintf("the segment with record %d is missing", r.last.Seq+1)
 	}
 	later := listed.filter(func(n name) bool { return n.Epoch > m.Name.Epoch })
-	if r.breach == "" && len(later) > 0 {
-		r.breach = fmt.Sprintf("the manifest of epoch %d is missing", later.lastEpoch())
+	if r.damage == "" && len(later) > 0 {
+		r.damage = fmt.Sprintf("the manifest of epoch %d is missing", later.lastEpoch())
 	}
 	r.stranded = append(r.stranded, later...)
 	return r, nil

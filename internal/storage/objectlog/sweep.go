@@ -17,17 +17,17 @@ const (
 // sweeper is what one sweep leaves for the next. Its gate guards the rest.
 type sweeper struct {
 	gate    await.Gate
-	garbage sightings // Objects of Data that nothing needs.
-	pins    sightings
+	garbage firstSeen // Objects of Data that nothing needs.
+	pins    firstSeen
 }
 
-// sightings holds when each of some keys was first seen.
-type sightings map[string]time.Time
+// firstSeen holds when each of some keys was first seen.
+type firstSeen map[string]time.Time
 
 // update forgets all but the given keys, and returns those of them that were first seen at least age ago.
-func (s *sightings) update(keys []string, age time.Duration) (old []string) {
+func (s *firstSeen) update(keys []string, age time.Duration) (old []string) {
 	now := time.Now()
-	updated := make(sightings, len(keys))
+	updated := make(firstSeen, len(keys))
 	for _, key := range keys {
 		first, seen := (*s)[key]
 		if !seen {
@@ -81,7 +81,7 @@ func (l *Log) Sweep(ctx context.Context) error {
 		}
 		listed = append(listed, keys...)
 	}
-	needs, err := l.settledNeeds(ctx)
+	needs, err := l.stableLiveSet(ctx)
 	if err != nil {
 		return err
 	}
@@ -125,29 +125,29 @@ func (l *Log) deleteKeys(ctx context.Context, keys []string) error {
 	return nil
 }
 
-// needs is what a log must keep, at one moment. Nothing that existed then and is not among it is ever needed again.
-type needs struct {
+// liveSet is what a log must keep, at one moment. Nothing that existed then and is not among it is ever needed again.
+type liveSet struct {
 	manifest *manifest
 	open     map[string]bool
 	counter  uint64
 }
 
-// settledNeeds returns the log's needs at a moment when no successor can load an earlier manifest, or one that failed.
-func (l *Log) settledNeeds(ctx context.Context) (needs, error) {
+// stableLiveSet returns the log's needs at a moment when no successor can load an earlier manifest, or one that failed.
+func (l *Log) stableLiveSet(ctx context.Context) (liveSet, error) {
 	err := l.manifestGate.Enter(ctx)
 	if err != nil {
-		return needs{}, err
+		return liveSet{}, err
 	}
 	defer l.manifestGate.Leave()
 	if l.manifestInDoubt || l.hasUnsavedGap() {
 		err := l.commitManifest(ctx, l.draftManifest())
 		if err != nil {
-			return needs{}, err
+			return liveSet{}, err
 		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	current := needs{manifest: l.manifest, open: map[string]bool{}, counter: l.counter}
+	current := liveSet{manifest: l.manifest, open: map[string]bool{}, counter: l.counter}
 	for folder := range l.uploads {
 		current.open[folder] = true
 	}
@@ -163,13 +163,13 @@ func (l *Log) hasUnsavedGap() bool {
 	})
 }
 
-func (needs needs) has(dir string, n name) bool {
+func (needs liveSet) has(dir string, n name) bool {
 	m := needs.manifest
 	switch dir {
 	case manifestDir:
 		return n == m.Name
 	case segmentDir:
-		return m.hasSegment(n) || m.strands(n)
+		return m.hasSegment(n) || m.keepsForGap(n)
 	case historyDir:
 		return slices.ContainsFunc(m.Pages, func(p page) bool { return p.Name == n })
 	case dataDir:
@@ -179,7 +179,7 @@ func (needs needs) has(dir string, n name) bool {
 	}
 }
 
-// strands reports whether one of the manifest's gaps keeps a segment.
-func (m *manifest) strands(n name) bool {
+// keepsForGap reports whether one of the manifest's gaps keeps a segment.
+func (m *manifest) keepsForGap(n name) bool {
 	return slices.ContainsFunc(m.Gaps, func(g storedGap) bool { return g.keeps(n) })
 }

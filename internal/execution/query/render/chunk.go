@@ -126,11 +126,11 @@ func (c *Chunk) parseHeader(text []byte) (at int, ok bool) {
 		*field, at = value, at+n
 	}
 	c.steps = int(steps)
-	return at, steps >= 1 && steps <= mostSteps
+	return at, steps >= 1 && steps <= maxSteps
 }
 
-// mostSteps bounds what a damaged chunk can make its reader allocate.
-const mostSteps = 1 << 16
+// maxSteps bounds what a damaged chunk can make its reader allocate.
+const maxSteps = 1 << 16
 
 // Tag returns the chunk's tag.
 func (c *Chunk) Tag() Tag {

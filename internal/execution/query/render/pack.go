@@ -18,9 +18,9 @@ import (
 const largestChunk = 1 << 30
 
 // A short decimal is one that appendFixed can print.
-const mostDecimals, digitsLimit = 7, 1e8
+const maxDecimals, digitsLimit = 7, 1e8
 
-var powersOfTen = [mostDecimals + 1]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7}
+var powersOfTen = [maxDecimals + 1]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7}
 
 // The options are valid.
 var (
@@ -119,7 +119,7 @@ func parseDecimal(text []byte) (d decimal, ok bool) {
 	if negative {
 		text = text[1:]
 	}
-	if len(text) > len("0.")+mostDecimals {
+	if len(text) > len("0.")+maxDecimals {
 		return d, false
 	}
 	for i, c := range text {
@@ -136,7 +136,7 @@ func parseDecimal(text []byte) (d decimal, ok bool) {
 		d.digits = -d.digits
 	}
 	d.present = true
-	return d, d.decimals <= mostDecimals && negative == (d.digits < 0)
+	return d, d.decimals <= maxDecimals && negative == (d.digits < 0)
 }
 
 // unpack returns the text of a chunk. The caller checks it against its tag.
@@ -189,7 +189,7 @@ func cutSized(data []byte) (first, rest []byte, ok bool) {
 
 // appendSums prints the values of one series from their differences, and returns what follows those.
 func appendSums(text, coded []byte, steps int, unit int64, decimals int) (_, rest []byte, ok bool) {
-	if decimals > mostDecimals || steps > len(coded) {
+	if decimals > maxDecimals || steps > len(coded) {
 		return nil, nil, false
 	}
 	text = slices.Grow(text, steps*valueRoom)

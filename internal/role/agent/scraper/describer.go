@@ -15,8 +15,8 @@ import (
 
 const (
 	describeAgain = 15 * time.Second
-	// mostDescriptions bounds those that wait. Others come again with a later scrape.
-	mostDescriptions = 10_000
+	// maxDescriptions bounds those that wait. Others come again with a later scrape.
+	maxDescriptions = 10_000
 )
 
 // describer stores the metadata of scrapes apart from their samples. It changes seldom, so it is not sent
@@ -43,7 +43,7 @@ func (d *describer) add(series []series.Series) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, s := range series {
-		if len(s.Samples) == 0 && len(d.waiting) < mostDescriptions {
+		if len(s.Samples) == 0 && len(d.waiting) < maxDescriptions {
 			d.waiting[description{s.Family(), s.Metadata}] = s
 			d.arrived.Send()
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/scrape"
 )
 
-// mostLanes bounds what is remembered of targets that come and go.
-const mostLanes = 10_000
+// maxLanes bounds what is remembered of targets that come and go.
+const maxLanes = 10_000
 
 // laneOf returns the lane of the scrape that ctx belongs to. A write can fail for one source alone, as when its log
 // has no owner. So each source has a lane, and so has a target whose exporter names the sources.
@@ -56,7 +56,7 @@ func (l *lanes) succeeded(sent []spooled, trial bool) {
 	if trial {
 		l.aside = l.aside[1:]
 	}
-	if l.worked == nil || len(l.worked) > mostLanes {
+	if l.worked == nil || len(l.worked) > maxLanes {
 		l.worked = map[lane]bool{}
 	}
 	for _, scrape := range sent {

@@ -23,8 +23,8 @@ import (
 const (
 	// Each edit builds all queries while there are only fewQueries. A plan of more leaves editRoom to the small one.
 	fewQueries, editRoom = 128, 1.0 / 16
-	// mostSmallNeeds bounds the small plan. Its last quarter is for edits of up to slightEdit needs.
-	mostSmallNeeds, slightEdit = 512, 8
+	// maxSmallNeeds bounds the small plan. Its last quarter is for edits of up to slightEdit needs.
+	maxSmallNeeds, slightEdit = 512, 8
 	// smallRoom and autoRoom are the most that those plans take of the room for one generation.
 	smallRoom, autoRoom = 1.0 / 8, 1.0 / 16
 	// foldAfter is the longest that an edit stays out of the large plan.
@@ -237,7 +237,7 @@ func (s *State) SmallPlan() (p SmallPlan) {
 	for _, a := range additions {
 		// The sum of uses is only a bound, so a slight edit is tried whatever it says.
 		count := len(p.Needs) + len(a.needs)
-		fits := len(a.needs) <= slightEdit && count <= mostSmallNeeds || count <= mostSmallNeeds*3/4 && taken.Plus(a.use).Fit()
+		fits := len(a.needs) <= slightEdit && count <= maxSmallNeeds || count <= maxSmallNeeds*3/4 && taken.Plus(a.use).Fit()
 		if !fits || a.owner.Unfit {
 			p.LeftOut = append(p.LeftOut, a.owner)
 			continue

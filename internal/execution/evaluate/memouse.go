@@ -23,8 +23,8 @@ type Followed struct {
 // gistHeaderBytes is an entry of pasts.gists, in a slice that has grown.
 const gistHeaderBytes = 32
 
-// recall is a task's use of a memo. The task then scans only the memo's fresh times.
-type recall struct {
+// memoUse is a task's use of a memo. The task then scans only the memo's fresh times.
+type memoUse struct {
 	*memo
 	name string
 	// excerpts is at the next active series, and needs are what the task needs of it.
@@ -72,8 +72,8 @@ func (t *task) joins() bool {
 
 func (t *task) panes() pane.Span { return pane.Span{From: t.times[0], To: t.times[len(t.times)-1]} }
 
-// recall gives a memo to each task that has one, or is due one.
-func (c *call) recall(ctx context.Context, querier storage.Querier, edition samples.Edition) {
+// attachMemos gives a memo to each task that has one, or is due one.
+func (c *call) attachMemos(ctx context.Context, querier storage.Querier, edition samples.Edition) {
 	var due []*task
 	for _, t := range c.tasks {
 		if t.suitsMemo() {
@@ -97,8 +97,8 @@ func (c *call) recall(ctx context.Context, querier storage.Querier, edition samp
 }
 
 func (t *task) use(name string, m *memo) {
-	t.recall = &recall{memo: m, name: name, excerpts: m.active.Excerpts, needs: t.addWindows(samples.NoNeeds(nil))}
-	t.recall.excerpts.Next()
+	t.memoUse = &memoUse{memo: m, name: name, excerpts: m.active.Excerpts, needs: t.addWindows(samples.NoNeeds(nil))}
+	t.memoUse.excerpts.Next()
 	t.aim(m.fresh, pane.Span{To: -1})
 }
 
@@ -229,7 +229,7 @@ func (r *recording) finish(feeds []*feed) *memo {
 }
 
 // join returns the fresh samples of a series after its past, or nil if there is nothing to evaluate.
-func (r *recall) join(key samples.Key, read *samples.Run) (_ *samples.Run, g gist) {
+func (r *memoUse) join(key samples.Key, read *samples.Run) (_ *samples.Run, g gist) {
 	fresh := read.Within(r.fresh)
 	if r.stale || fresh.Span().Empty() {
 		return nil, nil
@@ -260,26 +260,26 @@ func (r *recall) join(key samples.Key, read *samples.Run) (_ *samples.Run, g gis
 	return run, g
 }
 
-// recallIdle hands a join the series that have ended, which its scan has not met.
-func (r *scanner) recallIdle(ctx context.Context, t *task) {
-	list := t.recall.idle
+// addIdleSeries hands a join the series that have ended, which its scan has not met.
+func (r *scanner) addIdleSeries(ctx context.Context, t *task) {
+	list := t.memoUse.idle
 	list.Next()
 	for n := 0; len(list.Key()) > 0 && t.wanted(); n++ {
 		r.moveTo(list.Key())
-		list.Read(&t.recall.run, t.recall.needs)
-		if t.recall.run.Wild {
-			setHints(&t.recall.run)
+		list.Read(&t.memoUse.run, t.memoUse.needs)
+		if t.memoUse.run.Wild {
+			setHints(&t.memoUse.run)
 		}
-		t.evaluate(&r.series, &r.machine, &t.recall.run, list.gist(n))
-		r.settle(ctx)
+		t.evaluate(&r.series, &r.machine, &t.memoUse.run, list.gist(n))
+		r.enforceBudget(ctx)
 		r.account.yield()
 		list.Next()
 	}
 }
 
-// finishRecall adds the ended series to a task's jobs, or has the call start again if its memo did not hold.
-func (c *call) finishRecall(t *task) {
-	r := t.recall
+// finishMemo adds the ended series to a task's jobs, or has the call start again if its memo did not hold.
+func (c *call) finishMemo(t *task) {
+	r := t.memoUse
 	if r == nil || !t.wanted() {
 		return
 	}

@@ -7,9 +7,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// keeping is the disk that the open candidates have the worst agent fill, past the days for which it keeps everything.
+// agentDiskUse is the disk that the open candidates have the worst agent fill, past the days for which it keeps everything.
 // An agent keeps all of their metrics for as long as the longest needs, and a metric once however many read it.
-type keeping struct {
+type agentDiskUse struct {
 	// running is what agents keep already.
 	running plan.Keep
 	metrics map[string]*keptMetric
@@ -38,8 +38,8 @@ type longKept struct {
 	more     bool
 }
 
-func newKeeping(running *plan.Plan) keeping {
-	k := keeping{metrics: map[string]*keptMetric{}, ages: map[int64]int{}}
+func newAgentDiskUse(running *plan.Plan) agentDiskUse {
+	k := agentDiskUse{metrics: map[string]*keptMetric{}, ages: map[int64]int{}}
 	if running != nil {
 		k.running = plan.KeepFor(running)
 	}
@@ -47,7 +47,7 @@ func newKeeping(running *plan.Plan) keeping {
 }
 
 // watch lets c be updated.
-func (k *keeping) watch(c *candidate) {
+func (k *agentDiskUse) watch(c *candidate) {
 	name := c.Input.Metric()
 	if k.metrics[name] == nil {
 		k.metrics[name] = &keptMetric{name: name}
@@ -57,7 +57,7 @@ func (k *keeping) watch(c *candidate) {
 }
 
 // update takes in a change to c's spec or placement.
-func (k *keeping) update(c *candidate) {
+func (k *agentDiskUse) update(c *candidate) {
 	kept, metric := c.long, c.long.metric
 	age, rate := keptOf(c)
 	if age == kept.age && rate == kept.rate && slices.Equal(c.load.profiles, kept.profiles) {
@@ -79,7 +79,7 @@ func (k *keeping) update(c *candidate) {
 	k.rates.add(usage{disk: metric.most.rate}, metric.most.profiles, 1)
 }
 
-func (k *keeping) count(kept *longKept, n int) {
+func (k *agentDiskUse) count(kept *longKept, n int) {
 	if kept.age == 0 {
 		return
 	}
@@ -97,7 +97,7 @@ func (k *keeping) count(kept *longKept, n int) {
 	}
 }
 
-func (k *keeping) bytes() float64 {
+func (k *agentDiskUse) bytes() float64 {
 	if k.more == 0 { // Refusing what agents keep already would free nothing, and move its reads to the raw store.
 		return 0
 	}

@@ -23,19 +23,19 @@ const (
 
 // SumsIn returns how the value of expr depends on the order of additions.
 func SumsIn(expr parser.Expr) Sums {
-	return (&settler{dry: true}).walk(expr)
+	return (&tieRewriter{dry: true}).walk(expr)
 }
 
-// SettleTies rewrites expr in place, once, so that its operators follow the rule for ties. If some of its selectors stand for
+// ApplyTieRule rewrites expr in place, once, so that its operators follow the rule for ties. If some of its selectors stand for
 // expressions, standIn says what those hold. sources are the labels that name a series' source.
 // An engine from NewEngine does this to the queries that it parses.
-func SettleTies(expr parser.Expr, sources []string, standIn func(*parser.VectorSelector) Sums) {
-	(&settler{sources: sources, standIn: standIn, zeroed: map[parser.Expr]bool{}}).walk(expr)
+func ApplyTieRule(expr parser.Expr, sources []string, standIn func(*parser.VectorSelector) Sums) {
+	(&tieRewriter{sources: sources, standIn: standIn, zeroed: map[parser.Expr]bool{}}).walk(expr)
 }
 
-type settler struct {
+type tieRewriter struct {
 	sources []string
-	// zeroed has the nodes that settleZero has been to.
+	// zeroed has the nodes that snapToZero has been to.
 	zeroed  map[parser.Expr]bool
 	standIn func(*parser.VectorSelector) Sums
 	// dry leaves the tree as it is.
@@ -44,7 +44,7 @@ type settler struct {
 	crosses bool
 }
 
-func (s *settler) walk(node parser.Node) (sums Sums) {
+func (s *tieRewriter) walk(node parser.Node) (sums Sums) {
 	for child := range parser.ChildrenIter(node) {
 		sums = max(sums, s.walk(child))
 	}
@@ -59,7 +59,7 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 			sums, s.crosses = OverSeries, s.crosses || s.crossesSources(e)
 		}
 		if !s.dry {
-			s.settleAggregation(e, sums)
+			s.rewriteAggregation(e, sums)
 		}
 	case *parser.Call:
 		switch e.Func.Name {
@@ -67,39 +67,39 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 			return max(sums, OverTime)
 		}
 		if !s.dry && sums == OverSeries {
-			s.settleCall(e)
+			s.rewriteCall(e)
 		}
 	case *parser.BinaryExpr:
 		if !s.dry && sums == OverSeries {
-			s.settleBinary(e)
+			s.rewriteBinary(e)
 		}
 	}
 	return sums
 }
 
-func (s *settler) settleAggregation(e *parser.AggregateExpr, sums Sums) {
+func (s *tieRewriter) rewriteAggregation(e *parser.AggregateExpr, sums Sums) {
 	switch k, constant := Constant(e.Param); {
 	case e.Op == parser.COUNT_VALUES && sums == OverSeries:
-		s.settleZeroWithin(&e.Expr)
+		s.snapToZeroWithin(&e.Expr)
 		e.Expr = toSettled.around(e.Expr)
 	case (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) && constant && k >= 1:
 		e.Expr = shortlistFor(e, k, sums)
 	}
 }
 
-func (s *settler) settleCall(e *parser.Call) {
+func (s *tieRewriter) rewriteCall(e *parser.Call) {
 	switch e.Func.Name {
 	case "floor", "ceil":
-		s.settleZero(&e.Args[0])
+		s.snapToZero(&e.Args[0])
 		e.Args[0] = toWhole.around(e.Args[0])
 	case "round":
-		s.settleZero(&e.Args[0])
+		s.snapToZero(&e.Args[0])
 		e.Args[0] = toSettled.around(e.Args[0])
 	case "sgn", "sqrt", "ln", "log2", "log10":
-		s.settleZero(&e.Args[0])
+		s.snapToZero(&e.Args[0])
 	case "changes", "resets":
 		if subquery, ok := Unparen(e.Args[0]).(*parser.SubqueryExpr); ok {
-			s.settleZeroWithin(&subquery.Expr)
+			s.snapToZeroWithin(&subquery.Expr)
 			subquery.Expr = toSettled.around(subquery.Expr)
 		}
 	case "histogram_quantile":
@@ -111,12 +111,12 @@ func (s *settler) settleCall(e *parser.Call) {
 	}
 }
 
-func (s *settler) settleBinary(e *parser.BinaryExpr) {
+func (s *tieRewriter) rewriteBinary(e *parser.BinaryExpr) {
 	if e.Op.IsComparisonOperator() || e.Op == parser.MOD {
-		s.settleZero(&e.LHS)
+		s.snapToZero(&e.LHS)
 	}
 	if e.Op.IsComparisonOperator() || e.Op == parser.MOD || e.Op == parser.DIV {
-		s.settleZero(&e.RHS)
+		s.snapToZero(&e.RHS)
 	}
 	// A filter hands on the values of one side, so it is the other side that moves: sum(a) / (sum(a) > 5) stays exactly 1.
 	bar, raise, lower := &e.RHS, toAbove, toBelow
@@ -147,7 +147,7 @@ var (
 	toAbove     = adjustment{"tie:above", Above}
 	toBelow     = adjustment{"tie:below", Below}
 	toWhole     = adjustment{"tie:whole", whole}
-	toSettled   = adjustment{"tie:settled", settled}
+	toSettled   = adjustment{"tie:settled", roundForTies}
 	adjustments = []adjustment{toAbove, toBelow, toWhole, toSettled}
 )
 
@@ -182,7 +182,7 @@ func Whole(expr parser.Expr) parser.Expr { return toWhole.around(expr) }
 // IsWhole reports whether a call is one that Whole makes.
 func IsWhole(call *parser.Call) bool { return call.Func.Name == toWhole.name }
 
-// Adjustment returns what a call from SettleTies or Whole does to each float of its one argument, or nil if it is no such call.
+// Adjustment returns what a call from ApplyTieRule or Whole does to each float of its one argument, or nil if it is no such call.
 func Adjustment(call *parser.Call) func(float64) float64 {
 	for _, a := range adjustments {
 		if a.name == call.Func.Name {
@@ -192,7 +192,7 @@ func Adjustment(call *parser.Call) func(float64) float64 {
 	return nil
 }
 
-// Prepared undoes what SettleTies put around the operand of a histogram_quantile, topk or bottomk, for an evaluator that
+// Prepared undoes what ApplyTieRule put around the operand of a histogram_quantile, topk or bottomk, for an evaluator that
 // follows the rule for ties by itself. It returns the operand as it was, and the sums that the rule is to allow for.
 func Prepared(expr parser.Expr) (parser.Expr, Sums) {
 	call, ok := expr.(*parser.Call)
