@@ -139,9 +139,6 @@ func appendKeys(out []byte, keys keyList, from, to int) []byte {
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks all that later code relies on.
 func (b *Block) UnmarshalBinary(data []byte) error { return b.read(data, nil) }
 
-// OfFirstRelease reports whether an encoded block is of the oldest version. Its sums may be wrong, whatever plan they are for.
-func OfFirstRelease(data []byte) bool { return len(data) > 0 && data[0] == oldestVersion }
-
 // decoder reads the panes of one block.
 type decoder struct {
 	varint.Reader

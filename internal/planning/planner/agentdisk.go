@@ -28,7 +28,7 @@ type keptMetric struct {
 	most    longKept
 }
 
-// longKept is what one candidate adds to a keeping. Its age is 0 while it adds nothing.
+// longKept is what one candidate adds to an agentDiskUse. Its age is 0 while it adds nothing.
 type longKept struct {
 	metric *keptMetric
 	age    int64

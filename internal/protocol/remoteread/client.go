@@ -53,12 +53,6 @@ func (q *Reads) Stream(resp *http.Response, from, to int64) storage.SeriesSet {
 	return s
 }
 
-// IsStream reports whether a set came from Reads.Stream.
-func IsStream(set storage.SeriesSet) bool {
-	_, ok := set.(*stream)
-	return ok
-}
-
 // Close ends the responses that are still arriving.
 func (q *Reads) Close() error {
 	q.mu.Lock()

@@ -31,7 +31,7 @@ func FuzzEarlierRequestsChangeNoLaterOne(f *testing.F) {
 		outcome := func(message []byte, limits Limits) string {
 			b, err := decode(message, map[bool]*version{false: v1, true: v2}[isV2], limits, func(int) bool { return true })
 			for i := range b.problems {
-				b.problems[i].series = "" // Labels that are recalled are named in sorted order.
+				b.problems[i].series = "" // Labels from seenLabels are named in sorted order.
 			}
 			return fmt.Sprintf("%x %v %v", Encode(b.series), b.problems, err)
 		}

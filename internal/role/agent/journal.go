@@ -96,28 +96,5 @@ func (e *entry) merge(o entry) {
 	e.Spans = coarsen(e.Spans.Union(o.Spans), maxSpans)
 }
 
-// coarsen closes the gaps of up to spanJoin, and then the smallest, until at most so many spans are left.
-func coarsen(spans pane.Spans, most int) pane.Spans {
-	if len(spans) < 2 {
-		return spans
-	}
-	widest := int64(spanJoin)
-	if len(spans) > most {
-		gaps := make([]int64, len(spans)-1)
-		for i := range gaps {
-			gaps[i] = spans[i+1].From - spans[i].To
-		}
-		slices.Sort(gaps)
-		widest = max(widest, gaps[len(gaps)-most])
-	}
-	joined := pane.Spans{spans[0]}
-	for _, span := range spans[1:] {
-		last := &joined[len(joined)-1]
-		if span.From-last.To <= widest {
-			last.To = span.To
-		} else {
-			joined = append(joined, span)
-		}
-	}
-	return joined
-}
+// coarsen closes the gaps of up to spanJoin, and then the smallest, until at most limit spans are left.
+func coarsen(spans pane.Spans, limit int) pane.Spans { return spans.Coarsen(spanJoin, limit) }

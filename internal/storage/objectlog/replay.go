@@ -76,7 +76,7 @@ type replayer struct {
 	last RecordID
 	// damage says why the log ends at last though it should go on, or is empty.
 	damage string
-	// stranded is the segments from the breach on.
+	// stranded is the segments from the damage on.
 	stranded segmentKeys
 }
 

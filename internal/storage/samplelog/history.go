@@ -187,30 +187,7 @@ func extendSpans(spans pane.Spans, t int64) pane.Spans {
 }
 
 // joinSpans closes the gaps of up to spanJoin, and then the smallest, until at most maxSpans are left.
-func joinSpans(spans pane.Spans) pane.Spans {
-	if len(spans) < 2 {
-		return spans
-	}
-	widest := int64(spanJoin)
-	if len(spans) > maxSpans {
-		gaps := make([]int64, len(spans)-1)
-		for i := range gaps {
-			gaps[i] = spans[i+1].From - spans[i].To
-		}
-		slices.Sort(gaps)
-		widest = max(widest, gaps[len(gaps)-maxSpans])
-	}
-	joined := pane.Spans{spans[0]}
-	for _, span := range spans[1:] {
-		last := &joined[len(joined)-1]
-		if span.From-last.To <= widest {
-			last.To = span.To
-		} else {
-			joined = append(joined, span)
-		}
-	}
-	return joined
-}
+func joinSpans(spans pane.Spans) pane.Spans { return spans.Coarsen(spanJoin, maxSpans) }
 
 // metricSet sorts some metrics in place, and returns them as a set.
 func metricSet(metrics pane.Metrics) pane.Metrics {
