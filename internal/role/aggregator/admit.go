@@ -31,7 +31,7 @@ func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var shares []share
-	for _, c := range s.roster.contributors {
+	for _, c := range s.table.contributors {
 		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
 		if len(recent) > 0 {
 			shares = append(shares, share{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics})
@@ -112,7 +112,7 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
-	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measureHedgeDelay}
+	total, agents := pull.NewMeasurement(len(summaries)), &hedgeGroup{delay: measureHedgeDelay}
 	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
 		total.Add(pull.MeasureReply{Profiles: shares[i].profile(index)})
 		numbers := slices.Collect(index.Select(shares[i].metrics).All())
@@ -146,7 +146,7 @@ func (sh share) profile(index *plan.Index) []plan.Profile {
 
 const vetoTimeout = 4 * time.Second
 
-func (s *shard) measureOne(ctx context.Context, sh share, agents *crowd, summaries []*plan.Summary) (pull.MeasureReply, error) {
+func (s *shard) measureOne(ctx context.Context, sh share, agents *hedgeGroup, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	sources := pull.SourcesOf(sh.sources)
 	standIn := func(ctx context.Context) (pull.MeasureReply, error) {
 		sizes, err := s.standIns.measure(ctx, s.scope(sh.cursor, sources), summaries, s.now())

@@ -18,8 +18,8 @@ import (
 const (
 	// storeTimeout bounds a small call to the raw store.
 	storeTimeout = 10 * time.Second
-	// mostUnconfirmed is how many positions of stand-ins a reply carries. More are first confirmed, and so become one.
-	mostUnconfirmed = 4
+	// maxUnconfirmed is how many positions of stand-ins a reply carries. More are first confirmed, and so become one.
+	maxUnconfirmed = 4
 )
 
 // history is the one history of a log in which all of a shard's state lies. It is safe for concurrent use.
@@ -90,7 +90,7 @@ func (h *history) positions() []objectlog.Position {
 
 // fewPositions is positions for a reply.
 func (h *history) fewPositions(ctx context.Context) ([]objectlog.Position, error) {
-	if len(h.positions()) > 1+mostUnconfirmed {
+	if len(h.positions()) > 1+maxUnconfirmed {
 		err := h.include(ctx)
 		if err != nil {
 			return nil, err

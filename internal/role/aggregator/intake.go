@@ -97,8 +97,8 @@ func (a *Aggregator) roomFor(id int) *header.Room {
 func (s *shard) sourceTableBytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.roster == nil {
+	if s.table == nil {
 		return 0
 	}
-	return s.roster.bytes
+	return s.table.bytes
 }

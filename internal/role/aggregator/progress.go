@@ -28,8 +28,8 @@ const (
 	progressLasts = 15 * 60_000
 )
 
-// pace is what rounds know of when a source's series are due.
-type pace struct {
+// sourceProgress is what rounds know of when a source's series are due.
+type sourceProgress struct {
 	// moved means that it has records which progress does not reflect.
 	moved bool
 	// progress is nil once the source has ended, or has long been silent.
@@ -47,8 +47,8 @@ func (src *source) noteWrite(writer *agent, h header.Header) {
 	src.noteBacklog(writer, h)
 }
 
-// errand is what a census asks of one agent, or of the store alone, and what comes of it.
-type errand struct {
+// progressCall is what a census asks of one agent, or of the store alone, and what comes of it.
+type progressCall struct {
 	agent   *agent
 	request pull.ProgressRequest
 	sources []*source
@@ -75,35 +75,35 @@ func (s *shard) takeCensus(ctx context.Context) error {
 	defer turn.Leave()
 
 	now := s.now().UnixMilli()
-	errands, cut := s.errands(now)
-	agents := &crowd{patience: progressPatience}
+	calls, cut := s.progressCalls(now)
+	agents := &hedgeGroup{delay: progressHedgeDelay}
 	s.probe(ctx, agents)
-	err = each(ctx, len(errands), func(ctx context.Context, i int) error { return s.run(ctx, agents, errands[i]) })
+	err = each(ctx, len(calls), func(ctx context.Context, i int) error { return s.runProgressCall(ctx, agents, calls[i]) })
 	if err != nil {
-		s.postpone(errands)
+		s.postpone(calls)
 		return err
 	}
-	fresh, vouched := s.noteReplies(errands)
-	s.addBacklogs(ctx, cut, fresh, vouched, now)
+	fresh, fromAgent := s.noteReplies(calls)
+	s.addBacklogs(ctx, cut, fresh, fromAgent, now)
 	s.silences.note(s.noteProgress(fresh, now), now)
 	s.silences.lookUp(ctx)
 	return nil
 }
 
-// errands returns those for the sources that have moved, or that another agent might now answer for.
-func (s *shard) errands(now int64) (errands []*errand, cut objectlog.Position) {
+// progressCalls returns those for the sources that have moved, or that another agent might now answer for.
+func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	open := map[*agent]*errand{}
-	errandOf := func(a *agent) *errand {
+	open := map[*agent]*progressCall{}
+	errandOf := func(a *agent) *progressCall {
 		e := open[a]
 		if e == nil || e.size.full() {
-			e = &errand{agent: a, request: pull.ProgressRequest{Cut: s.roster.cut}}
-			open[a], errands = e, append(errands, e)
+			e = &progressCall{agent: a, request: pull.ProgressRequest{Cut: s.table.cursor}}
+			open[a], calls = e, append(calls, e)
 		}
 		return e
 	}
-	for _, src := range s.roster.sources {
+	for _, src := range s.table.sources {
 		moved := src.moved
 		src.moved = false
 		if max(src.newest.Time, src.span.To) < now-progressLasts {
@@ -116,20 +116,20 @@ func (s *shard) errands(now int64) (errands []*errand, cut objectlog.Position) {
 			e.size.add(src.name)
 		}
 	}
-	for _, e := range errands {
+	for _, e := range calls {
 		e.request.Sources = neededOf(e.sources)
 		if e.agent != nil {
 			e.request.Agent, e.agent.called = e.agent.id, time.Now()
 		}
 	}
-	return errands, s.roster.cut
+	return calls, s.table.cursor
 }
 
 // postpone leaves errands to the next census.
-func (s *shard) postpone(errands []*errand) {
+func (s *shard) postpone(calls []*progressCall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, e := range errands {
+	for _, e := range calls {
 		for _, src := range e.sources {
 			src.moved = true
 		}
@@ -137,7 +137,7 @@ func (s *shard) postpone(errands []*errand) {
 }
 
 // probe calls the agents that have had nothing to say lately, without waiting for them. That tells which are silent, or back.
-func (s *shard) probe(ctx context.Context, agents *crowd) {
+func (s *shard) probe(ctx context.Context, agents *hedgeGroup) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, a := range s.watchedAgents() {
@@ -147,13 +147,13 @@ func (s *shard) probe(ctx context.Context, agents *crowd) {
 		}
 		if time.Since(a.called) >= every {
 			a.called = time.Now()
-			go s.run(context.WithoutCancel(ctx), agents, &errand{agent: a, request: pull.ProgressRequest{Agent: a.id}}) //nolint:errcheck // With no sources it cannot fail.
+			go s.runProgressCall(context.WithoutCancel(ctx), agents, &progressCall{agent: a, request: pull.ProgressRequest{Agent: a.id}}) //nolint:errcheck // With no sources it cannot fail.
 		}
 	}
 }
 
-// run asks an errand's agent, and the store for what the agent does not give.
-func (s *shard) run(ctx context.Context, agents *crowd, e *errand) (err error) {
+// runProgressCall asks an errand's agent, and the store for what the agent does not give.
+func (s *shard) runProgressCall(ctx context.Context, agents *hedgeGroup, e *progressCall) (err error) {
 	sources := pull.SourcesOf(e.request.Sources)
 	if e.agent == nil {
 		e.found, err = s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())
@@ -189,7 +189,7 @@ func (s *shard) run(ctx context.Context, agents *crowd, e *errand) (err error) {
 	return err
 }
 
-func (s *shard) askProgress(ctx context.Context, e *errand) (pull.ProgressReply, error) {
+func (s *shard) askProgress(ctx context.Context, e *progressCall) (pull.ProgressReply, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), progressTimeout)
 	defer cancel()
 	reply, err := pull.AgentProgress.Call(ctx, s.agents, e.agent.peer(), e.request)
@@ -199,7 +199,7 @@ func (s *shard) askProgress(ctx context.Context, e *errand) (pull.ProgressReply,
 	e.agent.quiet.end()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e.agent.idle = time.Since(e.agent.stirred).Milliseconds() > progressLasts
+	e.agent.idle = time.Since(e.agent.lastActive).Milliseconds() > progressLasts
 	e.agent.memory, e.agent.budget, e.agent.process = reply.Memory, reply.Budget, reply.Process
 	return reply, nil
 }
@@ -207,12 +207,12 @@ func (s *shard) askProgress(ctx context.Context, e *errand) (pull.ProgressReply,
 // noteReplies moves sources to and from the agents that have answered. It returns each source's progress, which may be nil,
 // and the sources for which an agent gave it.
 // What an agent says of a source that it was not asked about is ignored.
-func (s *shard) noteReplies(errands []*errand) (_ map[*source]*pane.Progress, vouched map[*source]bool) {
+func (s *shard) noteReplies(calls []*progressCall) (_ map[*source]*pane.Progress, fromAgent map[*source]bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fresh, changed := map[*source]*pane.Progress{}, false
-	vouched = map[*source]bool{}
-	for _, e := range errands {
+	fromAgent = map[*source]bool{}
+	for _, e := range calls {
 		found := bySource(e.found)
 		for _, src := range e.sources {
 			fresh[src] = found[src.name]
@@ -225,23 +225,23 @@ func (s *shard) noteReplies(errands []*errand) (_ map[*source]*pane.Progress, vo
 			if declined[src.name] {
 				changed = src.decline(e.agent) || changed
 			} else {
-				vouched[src] = true
+				fromAgent[src] = true
 				changed = src.accept(e.agent) || changed
 			}
 		}
 	}
 	if changed {
-		s.roster.regroup()
+		s.table.regroup()
 	}
-	return fresh, vouched
+	return fresh, fromAgent
 }
 
 // noteProgress ends a census, and returns what it has learned of each source that may count as behind or silent.
-func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (sightings []sighting) {
+func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (observations []observation) {
 	catalog := s.follower.Catalog()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, src := range s.roster.sources {
+	for _, src := range s.table.sources {
 		progress, refreshed := fresh[src]
 		if refreshed {
 			src.progress = progress
@@ -249,7 +249,7 @@ func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (sight
 		if max(src.newest.Time, src.span.To) < now-progressLasts {
 			src.progress, src.backlog = nil, nil
 		}
-		seen := sighting{source: src.name, inherited: src.inherited, metrics: src.metrics, removed: src.isRemoved(catalog)}
+		seen := observation{source: src.name, inherited: src.inherited, metrics: src.metrics, removed: src.isRemoved(catalog)}
 		if !src.moved {
 			seen.changed, src.written = src.written, nil
 		}
@@ -257,17 +257,17 @@ func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (sight
 			seen.progress = *src.progress
 		}
 		if src.progress != nil || src.span.To > now-census.SilentFor {
-			sightings = append(sightings, seen)
+			observations = append(observations, seen)
 		}
 	}
-	return sightings
+	return observations
 }
 
 // census returns the sources that are behind at some time up to through, and those that are silent.
 func (s *shard) census(through int64) census.Report {
 	s.mu.Lock()
 	var overdue []pane.Progress
-	for _, src := range s.roster.sources {
+	for _, src := range s.table.sources {
 		if src.progress != nil {
 			overdue = append(overdue, pane.Through([]pane.Progress{*src.progress}, through)...)
 		}
@@ -280,7 +280,7 @@ func (s *shard) census(through int64) census.Report {
 func (s *shard) activeAgents() []*agent {
 	since := s.now().UnixMilli() - census.SilentFor
 	var agents []*agent
-	for _, c := range s.roster.contributors {
+	for _, c := range s.table.contributors {
 		// An agent's contributors are neighbours.
 		if c.agent != nil && c.span.To > since && (len(agents) == 0 || agents[len(agents)-1] != c.agent) {
 			agents = append(agents, c.agent)
@@ -297,7 +297,7 @@ func (s *shard) watchedAgents() (agents []*agent) {
 	for _, a := range s.activeAgents() {
 		active[a] = true
 	}
-	for _, a := range s.roster.agents {
+	for _, a := range s.table.agents {
 		wasActive := a.served && a.wrote > since && !a.idle
 		if wasActive || active[a] && (!a.idle || !a.isSilent()) {
 			agents = append(agents, a)

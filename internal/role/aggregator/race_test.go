@@ -55,7 +55,7 @@ func TestRace(t *testing.T) {
 					quiet.begin(0)
 					time.Sleep(c.silentFor)
 				}
-				agents, began := &crowd{patience: liveHedgeDelay}, time.Now()
+				agents, began := &hedgeGroup{delay: liveHedgeDelay}, time.Now()
 				var races sync.WaitGroup
 				for range c.agents {
 					races.Go(func() { agents.race(t.Context(), &quiet, c.agent.attempt, c.standIn.attempt) })

@@ -51,5 +51,5 @@ func (s *shard) checkReads(ctx context.Context) error {
 func (s *shard) anySource() []plan.Source {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return pull.SourcesOf(neededOf(s.roster.sources[:min(1, len(s.roster.sources))]))
+	return pull.SourcesOf(neededOf(s.table.sources[:min(1, len(s.table.sources))]))
 }

@@ -13,8 +13,8 @@ import (
 // Of a large plan, each host has the metrics of only a few summaries. The source table knows every metric that a source has had
 // up to its cut, so all other panes are blank, and need no call, merge or cache. journal/summaries-follow-metrics.md has the figures.
 
-// mostArchived bounds the summaries of one plan that a shard archives. Each bundle takes a file for every window.
-const mostArchived = 1024
+// maxArchived bounds the summaries of one plan that a shard archives. Each bundle takes a file for every window.
+const maxArchived = 1024
 
 // planName tells apart all plans that were ever installed.
 type planName struct{ generation, id uint64 }
@@ -52,12 +52,12 @@ type selections struct {
 
 // selectionsOf returns those of an installed plan, at the source table's cursor. The caller holds the lock.
 func (s *shard) selectionsOf(p *plan.Plan) *selections {
-	known := s.roster.selections[nameOf(p)]
+	known := s.table.selections[nameOf(p)]
 	if known != nil {
 		return known
 	}
 	found, index, counts := &selections{}, s.indexes.of(p), map[int]int{}
-	for _, c := range s.roster.contributors {
+	for _, c := range s.table.contributors {
 		selected := index.Select(c.metrics)
 		found.each = append(found.each, selected)
 		for n := range selected.All() {
@@ -66,8 +66,8 @@ func (s *shard) selectionsOf(p *plan.Plan) *selections {
 		}
 	}
 	byCount := slices.SortedStableFunc(found.all.All(), func(a, b int) int { return cmp.Compare(counts[b], counts[a]) })
-	found.archived.Add(byCount[:min(len(byCount), mostArchived)]...)
-	s.roster.selections[nameOf(p)] = found
+	found.archived.Add(byCount[:min(len(byCount), maxArchived)]...)
+	s.table.selections[nameOf(p)] = found
 	return found
 }
 
@@ -87,8 +87,8 @@ func (a *Aggregator) keepSelections(plans map[uint64]*plan.Plan) {
 	defer a.mu.Unlock()
 	for _, s := range a.shards {
 		s.mu.Lock()
-		if s.roster != nil {
-			maps.DeleteFunc(s.roster.selections, func(name planName, _ *selections) bool { return !name.isAmong(plans) })
+		if s.table != nil {
+			maps.DeleteFunc(s.table.selections, func(name planName, _ *selections) bool { return !name.isAmong(plans) })
 		}
 		s.mu.Unlock()
 	}

@@ -41,7 +41,7 @@ type silences struct {
 	find func(ctx context.Context, sources []plan.Source, from int64) (map[plan.Source]evaluate.Ending, error)
 
 	mu      sync.Mutex
-	sources map[plan.Source]*heard
+	sources map[plan.Source]*sourceActivity
 	// now is the time of the last round.
 	now int64
 	// looking is set while a look-up runs. lookedUp is when the last one ended, and failed whether it did so in error.
@@ -50,8 +50,8 @@ type silences struct {
 	failed   bool
 }
 
-// heard is what is known of one source's last samples. It goes by metric, since a ruler may write a source whose host is gone.
-type heard struct {
+// sourceActivity is what is known of one source's last samples. It goes by metric, since a ruler may write a source whose host is gone.
+type sourceActivity struct {
 	// live means that the last round found some metric punctual or behind. until is when that would end.
 	live    bool
 	until   int64
@@ -62,12 +62,12 @@ type heard struct {
 	silent map[pane.Metric]int64
 	listed pane.Metrics
 	// unread is the time from which it may have samples that the rest does not reflect. pressing means that this is likely.
-	unread   int64
-	pressing bool
+	unread int64
+	urgent bool
 }
 
-// sighting is what a round learned of one source.
-type sighting struct {
+// observation is what a round learned of one source.
+type observation struct {
 	source   plan.Source
 	progress pane.Progress
 	// changed has the times of all that was written to it since the last round.
@@ -80,14 +80,14 @@ type sighting struct {
 }
 
 // note takes in a round. Its sightings have all the shard's sources that may be live or silent.
-func (s *silences) note(sightings []sighting, now int64) {
+func (s *silences) note(observations []observation, now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := make(map[plan.Source]*heard, len(sightings))
-	for _, seen := range sightings {
+	next := make(map[plan.Source]*sourceActivity, len(observations))
+	for _, seen := range observations {
 		h := s.sources[seen.source]
 		if h == nil {
-			h = &heard{silent: map[pane.Metric]int64{}, unread: nothingUnread}
+			h = &sourceActivity{silent: map[pane.Metric]int64{}, unread: nothingUnread}
 			if seen.hasUnseenEnd(now) {
 				h.reread(now-census.SilentFor, true)
 			}
@@ -99,7 +99,7 @@ func (s *silences) note(sightings []sighting, now int64) {
 }
 
 // hasUnseenEnd reports whether some metric of the source may have stopped before the first round.
-func (seen sighting) hasUnseenEnd(now int64) bool {
+func (seen observation) hasUnseenEnd(now int64) bool {
 	if !seen.inherited {
 		return false
 	}
@@ -113,7 +113,7 @@ func (seen sighting) hasUnseenEnd(now int64) bool {
 	return len(seen.metrics) == 0 || !hasAll(live, seen.metrics)
 }
 
-func (h *heard) note(seen sighting, now int64) {
+func (h *sourceActivity) note(seen observation, now int64) {
 	var until int64
 	for _, lag := range seen.progress.Lags {
 		until = max(until, silentFrom(lag))
@@ -125,7 +125,7 @@ func (h *heard) note(seen sighting, now int64) {
 		// Most likely it has ended its series. But its agent may only have forgotten it.
 		h.reread(h.newest, h.until <= now+silentAhead)
 	case !h.live:
-		h.suspect(seen.changed, now)
+		h.noteWrites(seen.changed, now)
 	}
 	h.live, h.until, h.removed = until > now, until, seen.removed
 	h.newest = max(h.newest, samples.Newest(seen.progress))
@@ -134,7 +134,7 @@ func (h *heard) note(seen sighting, now int64) {
 func silentFrom(lag pane.Lag) int64 { return lag.Spans.Hull().To + 1 }
 
 // noteMetrics takes in the metrics that are falling silent, and those that are back.
-func (h *heard) noteMetrics(lags []pane.Lag, now int64) {
+func (h *sourceActivity) noteMetrics(lags []pane.Lag, now int64) {
 	// An agent may have forgotten the staleness marker that followed an older sample.
 	lags = slices.DeleteFunc(slices.Clone(lags), func(lag pane.Lag) bool { return silentFrom(lag) < now-remembered })
 	// A metric may be in several lags, and the last to end counts.
@@ -168,13 +168,13 @@ func (h *heard) noteMetrics(lags []pane.Lag, now int64) {
 }
 
 // reread has the source's samples from a time on looked up.
-func (h *heard) reread(from int64, pressing bool) {
+func (h *sourceActivity) reread(from int64, pressing bool) {
 	h.unread = min(h.unread, from)
-	h.pressing = h.pressing || pressing
+	h.urgent = h.urgent || pressing
 }
 
 // ended takes in what a look-up found. A round may have learned more meanwhile, and the next corrects that.
-func (h *heard) ended(ending evaluate.Ending, now int64) {
+func (h *sourceActivity) ended(ending evaluate.Ending, now int64) {
 	for metric, e := range ending {
 		h.newest = max(h.newest, e.Newest)
 		delete(h.silent, metric)
@@ -185,8 +185,8 @@ func (h *heard) ended(ending evaluate.Ending, now int64) {
 	}
 }
 
-// suspect takes in writes to a source that is not live. If they are recent, they can only be staleness markers.
-func (h *heard) suspect(changed pane.Spans, now int64) {
+// noteWrites takes in writes to a source that is not live. If they are recent, they can only be staleness markers.
+func (h *sourceActivity) noteWrites(changed pane.Spans, now int64) {
 	changed = changed.Intersect(pane.Spans{{From: max(h.newest-census.BehindFor, now-census.SilentFor), To: math.MaxInt64}})
 	if len(changed) == 0 {
 		return
@@ -234,14 +234,14 @@ func (s *silences) beginLookUp() map[plan.Source]int64 {
 	for source, h := range s.sources {
 		if h.unread != nothingUnread && !h.removed {
 			unread[source] = h.unread
-			pressing = pressing || h.pressing
+			pressing = pressing || h.urgent
 		}
 	}
 	if len(unread) == 0 || !pressing && !rested {
 		return nil
 	}
 	for source := range unread {
-		s.sources[source].unread, s.sources[source].pressing = nothingUnread, false
+		s.sources[source].unread, s.sources[source].urgent = nothingUnread, false
 	}
 	s.looking = true
 	return unread

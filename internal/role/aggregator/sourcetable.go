@@ -16,8 +16,8 @@ import (
 
 // sourceTable is a shard's part of the log's table of sources, cut into contributors. The shard's lock guards it and all that it holds.
 type sourceTable struct {
-	// cut is the position up to which it has every header.
-	cut objectlog.Position
+	// cursor is the position up to which it has every header.
+	cursor objectlog.Position
 	// sources are in the order in which they came. Each is in exactly one of contributors, once regroup has run.
 	sources      []*source
 	byName       map[plan.Source]*source
@@ -80,7 +80,7 @@ type source struct {
 	contributor *contributor
 	// inherited means that it had records before the source table was read, so rounds have not seen all its writes.
 	inherited bool
-	pace
+	sourceProgress
 }
 
 // contributor is the sources for which one agent is asked, or none. Its sources never change: regroup replaces it.
@@ -99,7 +99,7 @@ type contributor struct {
 }
 
 func newSourceTable(cut objectlog.Position, rows []header.Source, pool *pull.Pool) *sourceTable {
-	r := &sourceTable{cut: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, selections: map[planName]*selections{}, pool: pool}
+	r := &sourceTable{cursor: cut, byName: make(map[plan.Source]*source, len(rows)), agents: map[address]*agent{}, selections: map[planName]*selections{}, pool: pool}
 	for _, row := range rows {
 		if len(row.Spans) == 0 {
 			continue
@@ -145,9 +145,9 @@ func (r *sourceTable) apply(head confirmedHead, headers []header.Header) {
 	for c, changed := range changes {
 		c.invalidate(pane.Changes{}.Merge(changed...))
 	}
-	r.cut = head.position
+	r.cursor = head.position
 	for _, c := range r.contributors {
-		c.cursor = r.cut
+		c.cursor = r.cursor
 	}
 	grown := len(r.sources) > before
 	shrunk := r.dropExpired(head.forgottenBefore)
@@ -184,7 +184,7 @@ func (r *sourceTable) applyHeader(h header.Header) *source {
 	var writer *agent
 	if h.Writer.Address != "" {
 		writer = r.agentOf(h.Writer)
-		writer.wrote, writer.stirred, writer.idle = h.Position.Time, time.Now(), false
+		writer.wrote, writer.lastActive, writer.idle = h.Position.Time, time.Now(), false
 		src.noteWriter(writer, h.Written)
 	}
 	if isNew {
@@ -240,7 +240,7 @@ func (r *sourceTable) regroup() {
 }
 
 func (r *sourceTable) newContributor(a *agent, sources []*source) *contributor {
-	c := &contributor{agent: a, sources: slices.Clone(sources), cursor: r.cut, cache: r.pool.NewCache()}
+	c := &contributor{agent: a, sources: slices.Clone(sources), cursor: r.cursor, cache: r.pool.NewCache()}
 	if a != nil {
 		a.served = true
 	}
@@ -271,12 +271,12 @@ func (r *sourceTable) covered() pane.Changes {
 		}
 		changes = append(changes, pane.Change{Spans: pane.Set(spans...), Metrics: c.metrics})
 	}
-	return pane.OfAll(fromWindowStart(pane.Span{From: r.cut.Time, To: r.cut.Time})).Merge(changes...)
+	return pane.OfAll(fromWindowStart(pane.Span{From: r.cursor.Time, To: r.cursor.Time})).Merge(changes...)
 }
 
 // firstSample returns the time of the shard's oldest sample, or that of its cut if it has none before.
 func (r *sourceTable) firstSample() int64 {
-	first := r.cut.Time
+	first := r.cursor.Time
 	for _, c := range r.contributors {
 		first = min(first, c.span.From)
 	}

@@ -32,8 +32,8 @@ type agent struct {
 	quiet silence
 	// wrote is the time of its newest record by the store's clock, or 0 if that is unknown.
 	wrote int64
-	// stirred is when a round last found a write of it, or first heard of it.
-	stirred time.Time
+	// lastActive is when a round last found a write of it, or first heard of it.
+	lastActive time.Time
 	// idle means that it has answered long after that. Nothing is missing if it then stops.
 	idle bool
 	// served means that it has been asked for some source.
@@ -58,7 +58,7 @@ func (a *agent) isRemoved(catalog *plan.Catalog) bool { return catalog.HasRemove
 func (r *sourceTable) agentOf(writer header.Writer) *agent {
 	at := address{writer.ID, writer.Address}
 	if r.agents[at] == nil {
-		r.agents[at] = &agent{address: at, stirred: time.Now(), prepared: map[uint64]bool{}}
+		r.agents[at] = &agent{address: at, lastActive: time.Now(), prepared: map[uint64]bool{}}
 	}
 	return r.agents[at]
 }
@@ -174,12 +174,12 @@ func (s *shard) declined(a *agent, names []plan.Source) {
 	defer s.mu.Unlock()
 	changed := false
 	for _, name := range names {
-		src := s.roster.byName[name]
+		src := s.table.byName[name]
 		if src != nil && src.decline(a) {
 			changed = true
 		}
 	}
 	if changed {
-		s.roster.regroup()
+		s.table.regroup()
 	}
 }

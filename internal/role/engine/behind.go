@@ -52,7 +52,7 @@ func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pan
 
 // countSince counts by the newest census too, which knows of more times. It does not do alone: a host that has
 // just caught up still counts until the panes that lack its samples are repaired.
-func (c *collector) countSince(then dated, selectors []pane.Selector, at int64) census.Count {
+func (c *collector) countSince(then datedCensus, selectors []pane.Selector, at int64) census.Count {
 	newest := c.censusAt(math.MaxInt64)
 	count := newest.Count(at, selectors...)
 	if then.asOf != newest.asOf {
@@ -70,12 +70,12 @@ type behindRequest struct {
 func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (census.Count, error) {
 	compiling := memory.Share{Hold: memory.HoldOf(ctx)}
 	defer compiling.Release()
-	compiled, err := compile(&compiling, request.Selectors...)
+	compiled, err := compileMatchers(&compiling, request.Selectors...)
 	if err != nil {
 		return census.Count{}, err
 	}
 	then := e.censusFrom(request.AsOf)
-	if then.Census == nobody {
+	if then.Census == emptyCensus {
 		return census.Count{}, wire.Errorf(wire.NotReady, "engine %s has completed no round", e.id)
 	}
 	return e.countSince(then, compiled, request.At), nil
@@ -85,7 +85,7 @@ func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (censu
 func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, asOf int64) census.Count {
 	e, request := v.engine, behindRequest{At: at, AsOf: asOf + v.ahead}
 	for _, selector := range selectors {
-		request.Selectors = append(request.Selectors, onTheWire(selector))
+		request.Selectors = append(request.Selectors, encodeMatchers(selector))
 	}
 	asking, stop := context.WithTimeout(ctx, holderCountTimeout)
 	defer stop()
@@ -113,7 +113,7 @@ func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector,
 }
 
 // caughtUp returns the sources that are behind in a census, and are known not to be in the raw store.
-func (e *Engine) caughtUp(ctx context.Context, last dated, selectors []pane.Selector, at int64) (names []string) {
+func (e *Engine) caughtUp(ctx context.Context, last datedCensus, selectors []pane.Selector, at int64) (names []string) {
 	n := last.Count(at, selectors...).Behind
 	if n == 0 || n > maxRechecked {
 		return nil
@@ -179,7 +179,7 @@ func (e *Engine) writtenSince(ctx context.Context, suspects []pane.Progress, sin
 
 // rawCensus finds in the raw store which sources are behind for some selectors, or returns last if it cannot in time.
 // A read that failed is not soon repeated, since the store has all the queries while there are no rounds.
-func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last dated) dated {
+func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last datedCensus) datedCensus {
 	key, now := fmt.Sprint(selectors), e.clock.now()
 	taken, ok := e.rawCensuses.Get(key)
 	if ok && taken.asOf > last.asOf {

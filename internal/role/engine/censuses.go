@@ -17,18 +17,18 @@ const (
 	maxCensusBytes = 64 << 20
 )
 
-// dated is the census of a round that began at asOf. It has the sources that are behind at some time up to through.
-type dated struct {
+// datedCensus is the census of a round that began at asOf. It has the sources that are behind at some time up to through.
+type datedCensus struct {
 	asOf, through int64
 	*census.Census
 }
 
 // outdated reports whether sources may have fallen behind since c, for an answer at some time that reflects the writes before asOf.
-func (c dated) outdated(selectors []pane.Selector, at, asOf int64) bool {
+func (c datedCensus) outdated(selectors []pane.Selector, at, asOf int64) bool {
 	return len(selectors) > 0 && at > c.through && asOf-c.asOf > censusLife.Milliseconds()
 }
 
-var nobody = census.New()
+var emptyCensus = census.New()
 
 // censusRoom is the memory of an engine's censuses. Only rounds use it, one at a time.
 type censusRoom struct {
@@ -60,7 +60,7 @@ func (r *censusRoom) release() {
 }
 
 // recordCensus keeps a round's census. The caller holds the lock.
-func (c *collector) recordCensus(newest dated) {
+func (c *collector) recordCensus(newest datedCensus) {
 	c.censuses = append(slices.Clone(c.censuses[max(0, len(c.censuses)+1-keptCensuses):]), newest)
 	c.censusRoom.kept = 0
 	for _, kept := range c.censuses {
@@ -69,8 +69,8 @@ func (c *collector) recordCensus(newest dated) {
 }
 
 // censusAt returns the last census taken by asOf, or else the oldest.
-func (c *collector) censusAt(asOf int64) dated {
-	found := dated{Census: nobody}
+func (c *collector) censusAt(asOf int64) datedCensus {
+	found := datedCensus{Census: emptyCensus}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for i, kept := range c.censuses {
@@ -82,7 +82,7 @@ func (c *collector) censusAt(asOf int64) dated {
 }
 
 // censusFrom returns the first census taken at asOf or later, or else the newest.
-func (c *collector) censusFrom(asOf int64) dated {
+func (c *collector) censusFrom(asOf int64) datedCensus {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for i, kept := range c.censuses {
@@ -90,5 +90,5 @@ func (c *collector) censusFrom(asOf int64) dated {
 			return kept
 		}
 	}
-	return dated{Census: nobody}
+	return datedCensus{Census: emptyCensus}
 }

@@ -25,7 +25,7 @@ func TestCensusesAreChargedAndBoundedAndNeverStopARound(t *testing.T) {
 	round := func() {
 		defer c.censusRoom.release()
 		taken := census.New(census.Shard{Report: report.Within(c.censusRoom.reserve(1))})
-		c.recordCensus(dated{Census: taken})
+		c.recordCensus(datedCensus{Census: taken})
 		require.Equal(t, hosts, taken.Count(5, nil).Behind)
 	}
 

@@ -80,7 +80,7 @@ func (c *collector) round(ctx context.Context) error {
 	c.update(func() {
 		c.asOf, c.completed, c.through, c.cut = began.Add(shift).UnixMilli(), number, through, cut
 		c.reopenBundles()
-		c.recordCensus(dated{c.asOf, through, absent})
+		c.recordCensus(datedCensus{c.asOf, through, absent})
 		c.closeGaps(knownGaps, heads)
 		c.expireLandings()
 		c.confirm()
