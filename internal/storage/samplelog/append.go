@@ -204,9 +204,9 @@ func (l *Log) checkSource(name plan.Source) error {
 	return nil
 }
 
-// appendSource judges and queues one source's samples. It reads blocks between trials, while it holds no lock.
+// appendSource judges and queues one source's samples. It reads blocks between transactions, while it holds no lock.
 func (p *Pending) appendSource(ctx context.Context, w *Write, r *rules, g *group) error {
-	e := &evidence{share: memory.Share{Hold: memory.HoldOf(ctx)}}
+	e := &existingSamples{share: memory.Share{Hold: memory.HoldOf(ctx)}}
 	defer e.share.Release()
 	for {
 		v, done, err := p.attempt(ctx, w, r, g, e)
@@ -217,7 +217,7 @@ func (p *Pending) appendSource(ctx context.Context, w *Write, r *rules, g *group
 			continue
 		}
 		resume := w.Yield()
-		err = p.log.gather(ctx, v, e, r.now)
+		err = p.log.readExisting(ctx, v, e, r.now)
 		resume()
 		if errors.Is(err, memory.ErrTooLarge) {
 			// It is the blocks that are too large. A sender would drop a write that was called so.
@@ -232,80 +232,80 @@ func (p *Pending) appendSource(ctx context.Context, w *Write, r *rules, g *group
 // sweepEvery is how often a source that is at a limit looks for series that have become inactive.
 const sweepEvery = time.Minute
 
-// attempt runs one trial, and queues its record unless another trial is needed.
-func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *evidence) (v view, done bool, err error) {
+// attempt runs one transaction, and queues its record unless another transaction is needed.
+func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *existingSamples) (v view, done bool, err error) {
 	l := p.log
-	j, v, err := l.lockJudge(ctx, g.source, w.Yield)
+	a, v, err := l.lockAppender(ctx, g.source, w.Yield)
 	if err != nil {
 		return v, false, err
 	}
-	defer l.unlockJudge(j)
-	if j.hasOldTeams(v) && j.lastSeq > v.applied {
+	defer l.unlockAppender(a)
+	if a.hasOldTeams(v) && a.lastSeq > v.applied {
 		defer w.Yield()()
 		return v, false, l.drain(ctx)
 	}
-	j.catchUp(v, r)
+	a.catchUp(v, r)
 	e.begin(v)
-	e.teach(j, v)
-	j.flushChanges()
+	e.addActiveTo(a, v)
+	a.flushChanges()
 
-	t := newTrial(j, v, r, e)
+	t := newTransaction(a, v, r, e)
 	defer t.recycle()
 	err = t.decide(w.Series, g)
 	if errors.Is(err, errStale) {
 		p.Outcomes = append(p.Outcomes, Outcome{Source: g.source, Stale: true})
 		return v, true, nil
 	}
-	mustSweep := t.atLimit && !e.swept && distance(r.now, j.sweptAt) >= sweepEvery.Milliseconds()
+	mustSweep := t.atLimit && !e.swept && distance(r.now, a.sweptAt) >= sweepEvery.Milliseconds()
 	if err == nil && e.suffices() && !mustSweep {
 		keepsPast := t.hasCopy && l.keepsPast(ctx, w, t)
 		done, err = p.queue(w.Writer, t, keepsPast)
 	}
 	if !done {
-		j.truncate(t.knownBefore)
-		j.watch = nil
+		a.rollBack(t.knownBefore)
+		a.watch = nil
 	}
 	if mustSweep {
-		j.sweep(v, r.now)
+		a.sweep(v, r.now)
 		e.swept = true
 	}
 	return v, done, err
 }
 
-// queue makes a record of a trial's verdict. It reports false if the verdict is void.
-func (p *Pending) queue(writer header.Writer, t *trial, keepsPast bool) (bool, error) {
-	l, j := p.log, t.judge
-	if len(t.kept) == 0 && j.home == nil {
+// queue makes a record of a transaction's verdict. It reports false if the verdict is void.
+func (p *Pending) queue(writer header.Writer, t *transaction, keepsPast bool) (bool, error) {
+	l, a := p.log, t.appender
+	if len(t.kept) == 0 && a.home == nil {
 		p.needsLook = true
 		p.count(t)
 		return true, nil
 	}
 	rec := &record{writer: writer, updates: []update{t.update(keepsPast)}}
 	u := &rec.updates[0]
-	hasNewSeries := len(j.series) > len(t.knownBefore)
-	err := l.resources.admit(rec.bytes()+j.usage().all-t.bytesBefore, t.fillPercent())
+	hasNewSeries := len(a.series) > len(t.knownBefore)
+	err := l.resources.admit(rec.bytes()+a.usage().all-t.bytesBefore, t.fillPercent())
 	if err != nil && hasNewSeries {
 		t.needActive()
 	}
-	if !t.evidence.suffices() {
+	if !t.existing.suffices() {
 		return false, nil
 	}
 	if err != nil {
 		return false, err
 	}
-	h := l.homeOf(j, writer)
+	h := l.homeOf(a, writer)
 	u.home = h
-	pending, err := l.enqueue(rec, j.period)
+	pending, err := l.enqueue(rec, a.period)
 	if pending == nil {
 		return false, err
 	}
-	j.home = &h
+	a.home = &h
 	t.commit(u, pending.Seq())
 	p.records = append(p.records, queuedRecord{rec, pending})
-	p.Outcomes = append(p.Outcomes, Outcome{Source: j.name, Edition: j.edition, Refusals: t.continuedRefusals})
+	p.Outcomes = append(p.Outcomes, Outcome{Source: a.name, Edition: a.edition, Refusals: t.continuedRefusals})
 	for i := range t.kept {
 		k := &t.kept[i]
-		if k.index >= 0 && k.samples[len(k.samples)-1].T == j.series[k.at].latest {
+		if k.index >= 0 && k.samples[len(k.samples)-1].T == a.series[k.at].latest {
 			p.Refs[k.index] = k.ref + 1
 		}
 	}
@@ -314,7 +314,7 @@ func (p *Pending) queue(writer header.Writer, t *trial, keepsPast bool) (bool, e
 	return true, nil
 }
 
-func (p *Pending) count(t *trial) {
+func (p *Pending) count(t *transaction) {
 	p.refusals = append(p.refusals, t.refusals...)
 	if len(t.offenders) > 0 {
 		p.log.offenders.add(t.offenders...)
@@ -326,16 +326,16 @@ func (p *Pending) count(t *trial) {
 	}
 }
 
-// homeOf returns the home of a judge's source, and chooses one if the source is new.
-func (l *Log) homeOf(j *judge, writer header.Writer) home {
-	if j.home != nil {
-		return *j.home
+// homeOf returns the home of an appender's source, and chooses one if the source is new.
+func (l *Log) homeOf(a *appender, writer header.Writer) home {
+	if a.home != nil {
+		return *a.home
 	}
 	minShards := l.minShards(writer.Region)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	h := l.placement.choose(writer, minShards)
-	l.placement.note(j.name, h)
+	l.placement.note(a.name, h)
 	return h
 }
 
@@ -380,7 +380,7 @@ func (p *Pending) appendMetadata(w *Write) error {
 	if len(sent) == 0 {
 		return nil
 	}
-	news := p.log.current().families.news(sent, time.Now().UnixMilli(), p.log.resources.maxMetadataBytes())
+	news := p.log.current().families.unrecorded(sent, time.Now().UnixMilli(), p.log.resources.maxMetadataBytes())
 	if len(news) == 0 {
 		return nil
 	}

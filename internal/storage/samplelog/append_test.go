@@ -254,7 +254,7 @@ func TestEveryReadShowsEachRecordWholeWhileAllStepsRace(t *testing.T) {
 	for _, step := range []func(){
 		func() { check() },
 		func() { assert.NoError(t, log.RollUp(t.Context())) },
-		func() { assert.NoError(t, log.tidy(t.Context())) },
+		func() { assert.NoError(t, log.mergeDueSegments(t.Context())) },
 		func() { assert.NoError(t, errors.Join(log.Cut(t.Context()), log.Compact(t.Context()))) },
 	} {
 		others.Go(func() {

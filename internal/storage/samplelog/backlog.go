@@ -13,7 +13,7 @@ import (
 // held to the limits on active series. So history loads if it could have been written live, and a flood cannot pass by
 // being old.
 //
-// A cut makes the judge forget such series, and they must not count again when they return. So it keeps a sample of
+// A cut makes the appender forget such series, and they must not count again when they return. So it keeps a sample of
 // their keys. The zero value is empty.
 type backlog struct {
 	sampled map[sampledSeries]struct{}
@@ -60,9 +60,9 @@ func (b *backlog) add(s sampledSeries) {
 	b.counts[s.backlogGroup]++
 }
 
-// admitOld counts a series that the judge does not know and whose newest sample is old, unless that passes a limit.
-func (t *trial) admitOld(s *knownSeries, name labels.Labels, newest int64) *breach {
-	before := &t.judge.backlog
+// admitOld counts a series that the appender does not know and whose newest sample is old, unless that passes a limit.
+func (t *transaction) admitOld(s *knownSeries, name labels.Labels, newest int64) *limitViolation {
+	before := &t.appender.backlog
 	before.usedAt = t.rules.now
 	team := name.Get(t.limits.TeamLabel)
 	quota, hasQuota := t.limits.Quota(team)
@@ -72,7 +72,7 @@ func (t *trial) admitOld(s *knownSeries, name labels.Labels, newest int64) *brea
 		id    uint32
 		limit int64
 	}{
-		{cardinality.Source, string(t.judge.name), 0, t.limits.SeriesPerSource},
+		{cardinality.Source, string(t.appender.name), 0, t.limits.SeriesPerSource},
 		{cardinality.Metric, name.Get(model.MetricNameLabel), uint32(s.metric), t.limits.SeriesPerMetric},
 		{cardinality.Team, team, uint32(teamOf(team)), quota},
 	}
@@ -94,7 +94,7 @@ func (t *trial) admitOld(s *knownSeries, name labels.Labels, newest int64) *brea
 		}
 		if int64(before.counts[group]+t.backlog.counts[group]) >= most {
 			t.needActive()
-			return breachOf(c.kind, c.name, "the %s %.200q is at its series limit of %d for the hour of that sample; %s", c.kind, c.name, c.limit, raiseLimit)
+			return newViolation(c.kind, c.name, "the %s %.200q is at its series limit of %d for the hour of that sample; %s", c.kind, c.name, c.limit, raiseLimit)
 		}
 		if isSampled {
 			unseen = append(unseen, sample)
@@ -107,11 +107,11 @@ func (t *trial) admitOld(s *knownSeries, name labels.Labels, newest int64) *brea
 }
 
 // commitBacklog counts nothing more once the node's backlogs have their share of memory, since no cut frees them.
-func (t *trial) commitBacklog() {
+func (t *transaction) commitBacklog() {
 	if !t.rules.resources.hasRoomForBacklog() {
 		return
 	}
 	for sample := range maps.Keys(t.backlog.sampled) {
-		t.judge.backlog.add(sample)
+		t.appender.backlog.add(sample)
 	}
 }

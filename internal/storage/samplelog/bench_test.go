@@ -88,7 +88,7 @@ func fill(b *testing.B, also func([]series.Series)) *filled {
 	for from := f.end - *benchMinutes*minute; from < f.end; from += minute {
 		began := time.Now()
 		require.NoError(b, f.RollUp(b.Context()))
-		require.NoError(b, f.tidy(b.Context()))
+		require.NoError(b, f.mergeDueSegments(b.Context()))
 		f.rolling += time.Since(began)
 		forEachHost(*benchHosts, func(host int) {
 			for _, scrape := range scrapes(host, from) {
@@ -137,7 +137,7 @@ func BenchmarkPeriod(b *testing.B) {
 		next := openOn(b, f.folder)
 		b.ReportMetric(time.Since(began).Seconds(), "start-s")
 
-		// A source's first write after a start builds its judge. This one is refused, and so adds no sample.
+		// A source's first write after a start builds its appender. This one is refused, and so adds no sample.
 		began = time.Now()
 		forEachHost(*benchHosts, func(host int) {
 			must(next.Append(b.Context(), Write{Series: []series.Series{floats(`up{host="`+fleet.HostName(host)+`"}`, 1, 0)}}))

@@ -71,7 +71,7 @@ func (l *Log) merge(ctx context.Context, inputs []blocks.Meta) error {
 	defer l.resources.merges.Leave()
 	store, done := l.newBlockStore()
 	defer done()
-	building, _, end := l.upkeep(ctx)
+	building, _, end := l.maintenanceContext(ctx)
 	merged, err := store.Merge(building, inputs)
 	end()
 	if err != nil {

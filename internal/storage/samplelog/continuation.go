@@ -165,10 +165,10 @@ func (r *runReader) readSamples(into []series.Sample, previous float64) {
 var errBadContinuation = fmt.Errorf("%w: a continuation is %w", ErrInvalid, errMalformed)
 
 // decideContinued judges the series of a continuation, or fails with errStale.
-func (t *trial) decideContinued(c *Continuation) error {
-	j := t.judge
-	applied := t.view.source.part(j.period)
-	if c.Edition != j.edition || applied == nil {
+func (t *transaction) decideContinued(c *Continuation) error {
+	a := t.appender
+	applied := t.view.source.part(a.period)
+	if c.Edition != a.edition || applied == nil {
 		return errStale
 	}
 	t.continued = slices.Grow(t.continued, int(c.Samples))[:c.Samples]
@@ -181,8 +181,8 @@ func (t *trial) decideContinued(c *Continuation) error {
 		if r.Bad || r.ref < 0 || r.ref >= int64(applied.dictionary.len()) || len(r.times) > len(room) {
 			return errBadContinuation
 		}
-		at := j.byRef[r.ref]
-		known := &j.series[at]
+		at := a.byRef[r.ref]
+		known := &a.series[at]
 		if known.isBeat {
 			return errBadContinuation
 		}

@@ -62,14 +62,14 @@ func (l *Log) cutPeriod(ctx context.Context, period uint32) error {
 		return err
 	}
 	l.resources.refused.Store(false)
-	l.tidyJudges()
+	l.evictAppenders()
 	l.change(func(s *state) { l.placement.forgetRemoved(s) })
 	return nil
 }
 
 // writeBlocks writes one block at a time, since each needs a copy of its series' labels in memory.
 func (l *Log) writeBlocks(ctx context.Context, store blocks.Store, period uint32) (all []blocks.Meta, _ error) {
-	ctx, _, end := l.upkeep(ctx)
+	ctx, _, end := l.maintenanceContext(ctx)
 	defer end()
 	s := l.current()
 	starts, width := windowsOf(s, period)

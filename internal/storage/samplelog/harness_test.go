@@ -104,7 +104,7 @@ func (w *world) must(steps ...func(context.Context) error) {
 // inEveryForm calls check with the samples in records, in a roll-up and in blocks, each before and after a restart.
 func (w *world) inEveryForm(check func()) {
 	w.t.Helper()
-	for _, step := range []func(*Log, context.Context) error{(*Log).tidy, (*Log).RollUp, (*Log).Cut} {
+	for _, step := range []func(*Log, context.Context) error{(*Log).mergeDueSegments, (*Log).RollUp, (*Log).Cut} {
 		require.NoError(w.t, step(w.Log, w.ctx))
 		check()
 		w.restart()

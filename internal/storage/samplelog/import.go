@@ -242,13 +242,13 @@ func (l *Log) adopt(ctx context.Context, b *importBatch) error {
 	if err != nil {
 		return err
 	}
-	var judges []*judge
+	var appenders []*appender
 	unlock := func() {
-		for _, j := range judges {
-			l.unlockJudge(j)
+		for _, a := range appenders {
+			l.unlockAppender(a)
 		}
 	}
-	pending, err := l.queueAdoption(ctx, b, &judges)
+	pending, err := l.queueAdoption(ctx, b, &appenders)
 	if err != nil {
 		unlock()
 		l.change(func(s *state) { s.Staged = without(s.Staged, b.blocks) })
@@ -269,15 +269,15 @@ func (l *Log) adopt(ctx context.Context, b *importBatch) error {
 	return err
 }
 
-// queueAdoption adds the judges that it locks to a list, for the caller to unlock.
-func (l *Log) queueAdoption(ctx context.Context, b *importBatch, judges *[]*judge) (*objectlog.Pending, error) {
+// queueAdoption adds the appenders that it locks to a list, for the caller to unlock.
+func (l *Log) queueAdoption(ctx context.Context, b *importBatch, appenders *[]*appender) (*objectlog.Pending, error) {
 	r := b.record()
 	for i := range r.updates {
-		j, _, err := l.lockJudge(ctx, r.updates[i].source, yieldNothing)
+		a, _, err := l.lockAppender(ctx, r.updates[i].source, yieldNothing)
 		if err != nil {
 			return nil, err
 		}
-		*judges = append(*judges, j)
+		*appenders = append(*appenders, a)
 	}
 	err := l.drain(ctx)
 	if err != nil {
@@ -290,11 +290,11 @@ func (l *Log) queueAdoption(ctx context.Context, b *importBatch, judges *[]*judg
 			return nil, errOvertaken
 		}
 	}
-	for i, j := range *judges {
+	for i, a := range *appenders {
 		// Each source counts as a writer, or one shard would get a whole fleet.
-		r.updates[i].home = l.homeOf(j, header.Writer{ID: importer.ID + "/" + string(j.name)})
-		j.built = false
-		j.watch = nil
+		r.updates[i].home = l.homeOf(a, header.Writer{ID: importer.ID + "/" + string(a.name)})
+		a.built = false
+		a.watch = nil
 	}
 	return l.enqueue(r, anyPeriod)
 }

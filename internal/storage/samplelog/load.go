@@ -53,7 +53,7 @@ func (m *machine) Apply(r objectlog.Record) (err error) {
 			l.queuedBytes -= decoded.bytes()
 		}
 		for i := range decoded.updates {
-			l.noteUntidy(s.sources.get(decoded.updates[i].source))
+			l.noteIfNeedsMerge(s.sources.get(decoded.updates[i].source))
 		}
 	})
 	if err != nil || r.Local != nil || r.Gap != nil {
@@ -67,7 +67,7 @@ func (l *Log) checkReplayFits() error {
 	if !l.resources.isFilling() {
 		return nil
 	}
-	return errors.Join(l.tidy(context.Background()), l.resources.admitLoading())
+	return errors.Join(l.mergeDueSegments(context.Background()), l.resources.admitLoading())
 }
 
 // Load runs before anything else can reach the Log.
@@ -91,7 +91,7 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 		src.noteBlocks(s.Cut)
 		src.thin(s.applied.Time, loader.resources)
 		s.put(src)
-		m.log.noteUntidy(src)
+		m.log.noteIfNeedsMerge(src)
 	}
 	m.log.change(func(live *state) { *live = *s })
 	m.log.saved = saved{through: c.Through, rollUps: c.RollUps, metadataChanges: s.families.changes}
@@ -136,7 +136,7 @@ type rowLoader struct {
 	state       *state
 	resources   *Resources
 	reported    usage
-	untidy      []plan.Source
+	needsMerge  []plan.Source
 }
 
 func (l *rowLoader) load(r row) error {
@@ -172,13 +172,13 @@ func (l *rowLoader) load(r row) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.put(src)
-	if src.isUntidy() {
-		l.untidy = append(l.untidy, src.name)
+	if src.needsMerge() {
+		l.needsMerge = append(l.needsMerge, src.name)
 	}
 	// Unless memory is filling, merging is left until the log serves.
-	for len(l.untidy) > 0 && l.resources.isFilling() {
-		merged := l.state.sources.get(l.untidy[0]).copy()
-		l.untidy = l.untidy[1:]
+	for len(l.needsMerge) > 0 && l.resources.isFilling() {
+		merged := l.state.sources.get(l.needsMerge[0]).copy()
+		l.needsMerge = l.needsMerge[1:]
 		for i := range merged.parts {
 			err := merged.parts[i].mergeAllDue()
 			if err != nil {
@@ -258,7 +258,7 @@ func (r rollUp) read(ctx context.Context, data bucket.Bucket, name string) ([]by
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			failure = err
 		}
-		if body, ok := unseal(key, object); ok {
+		if body, ok := verifyChecksum(key, object); ok {
 			return body, nil
 		}
 	}

@@ -12,7 +12,7 @@
 // These invariants hold:
 //
 //  1. No series has two samples at one time, in the tail, the blocks and the queued records together. A source's
-//     judge is held from comparing a write with those until its record is queued. Beats, which are all alike, may repeat.
+//     appender is locked from comparing a write with those until its record is queued. Beats, which are all alike, may repeat.
 //  2. Reads show exactly the records that have been applied, and so only durable ones, each whole.
 //  3. Every sample that a read can show lies within a header of its source.
 //  4. A reply rests on nothing that is not durable, since it waits for a record that was queued after the judging.
@@ -75,7 +75,7 @@ type Log struct {
 	number, logs int
 	sourceLabels plan.SourceLabels
 	objects      *objectlog.Log
-	tally        *tally
+	active       *activeCounts
 	offenders    offenders
 	surveys      cardinality.History
 	// id tells this Log's entries in a shared cache from others'.
@@ -104,11 +104,11 @@ type Log struct {
 	queued *objectlog.Pending
 	// queuedBytes is about what the records that are not applied yet will add to memory.
 	queuedBytes int64
-	judges      map[plan.Source]*judge
+	appenders   map[plan.Source]*appender
 	placement   *placement
 	rooms       map[int]header.Room
-	// untidy has the sources with segments to merge.
-	untidy map[plan.Source]bool
+	// needsMerge has the sources with segments to merge.
+	needsMerge map[plan.Source]bool
 	// unsavedBytes is the size of the records since the last roll-up. rollUps counts those since the last cut.
 	unsavedBytes int64
 	rollUps      int
@@ -127,7 +127,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l := &Log{
 		config:       config,
 		resources:    config.Resources,
-		tally:        newTally(config.Resources),
+		active:       newActiveCounts(config.Resources),
 		number:       claim.Log,
 		logs:         settings.Logs,
 		sourceLabels: settings.SourceLabels,
@@ -136,11 +136,11 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 		merging:      await.NewGate(1),
 		saving:       await.NewGate(1),
 		state:        &state{archive: archive{Forgotten: math.MinInt64}},
-		judges:       map[plan.Source]*judge{},
-		untidy:       map[plan.Source]bool{},
+		appenders:    map[plan.Source]*appender{},
+		needsMerge:   map[plan.Source]bool{},
 	}
 	l.config.Logger = config.Logger.With("log", claim.Log)
-	l.resources.addLog(l.tally)
+	l.resources.addLog(l.active)
 
 	m := &machine{log: l}
 	objects, err := store.Take(ctx, claim, m, config.Options)
@@ -175,7 +175,7 @@ func (l *Log) begin(s *state) {
 	l.rooms = map[int]header.Room{}
 	l.period = s.Cut + 1
 	for _, src := range s.sources.all() {
-		l.noteUntidy(src)
+		l.noteIfNeedsMerge(src)
 		for i := range src.parts {
 			l.period = max(l.period, src.parts[i].period)
 		}
@@ -200,13 +200,13 @@ func (l *Log) release() {
 		return
 	}
 	l.closed = true
-	l.resources.removeLog(l.tally)
-	l.tally.close()
+	l.resources.removeLog(l.active)
+	l.active.close()
 	l.report()
-	for _, j := range l.judges {
-		l.resources.update(&j.reported, usage{})
+	for _, a := range l.appenders {
+		l.resources.update(&a.reported, usage{})
 	}
-	clear(l.judges)
+	clear(l.appenders)
 }
 
 // change runs edit on the state.
@@ -282,9 +282,9 @@ func (l *Log) Stats() Stats {
 	stats.RollUps = l.rollUps
 	stats.MemoryBytes = l.reported.all
 	var active int64
-	for _, j := range l.judges {
-		stats.MemoryBytes += j.reported.all
-		active += j.reported.series
+	for _, a := range l.appenders {
+		stats.MemoryBytes += a.reported.all
+		active += a.reported.series
 	}
 	// A source has no judge until it writes to this owner.
 	stats.NeededBytes = max(stats.MemoryBytes, bytesPerSeries*max(active, int64(stats.Series))) / newSeriesPercent * 100

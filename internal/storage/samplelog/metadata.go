@@ -64,8 +64,8 @@ func (f *families) add(d description, now int64) {
 	f.changes++
 }
 
-// news returns copies of the descriptions in a write that are worth a record.
-func (f *families) news(all []description, now int64, maxBytes int) (news []description) {
+// unrecorded returns copies of the descriptions in a write that are worth a record.
+func (f *families) unrecorded(all []description, now int64, maxBytes int) (news []description) {
 	room := maxBytes - f.bytes
 	seen := map[description]bool{}
 	for _, d := range all {

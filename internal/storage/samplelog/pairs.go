@@ -25,29 +25,29 @@ func revisedBy(spans pane.Spans, keepsPast bool) pane.Spans {
 	return pane.Set(touched...)
 }
 
-// keepsPast reports whether a trial's samples of replicas surely change nothing that reads show before the oldest sample
-// that it keeps. The judge then takes the write for stored, so the caller must drop its watch unless it queues the record.
-func (l *Log) keepsPast(ctx context.Context, w *Write, t *trial) bool {
-	j := t.judge
-	if j.watch == nil {
-		j.watch = new(replica.Watch)
+// keepsPast reports whether a transaction's samples of replicas surely change nothing that reads show before the oldest sample
+// that it keeps. The appender then takes the write for stored, so the caller must drop its watch unless it queues the record.
+func (l *Log) keepsPast(ctx context.Context, w *Write, t *transaction) bool {
+	a := t.appender
+	if a.watch == nil {
+		a.watch = new(replica.Watch)
 	}
 	resume := func() {}
 	defer func() { resume() }()
 	// Only an election needs this, and a steady leader needs one every few minutes.
 	stored := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
 		resume = w.Yield()
-		if j.lastSeq > l.current().applied.Seq {
+		if a.lastSeq > l.current().applied.Seq {
 			err := l.drain(ctx)
 			if err != nil {
 				return nil, err
 			}
 		}
-		return l.snapshot().Only(j.name).Querier(from, to)
+		return l.snapshot().Only(a.name).Querier(from, to)
 	})
-	revises, err := j.watch.Revises(ctx, stored, t.withBeats, series.Hull(t.withBeats))
+	revises, err := a.watch.Revises(ctx, stored, t.withBeats, series.Hull(t.withBeats))
 	if err != nil {
-		j.watch = nil
+		a.watch = nil
 	}
 	return err == nil && !revises
 }

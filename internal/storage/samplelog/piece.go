@@ -87,12 +87,12 @@ func decodePiece(data []byte, use func(row) error) error {
 	return nil
 }
 
-// seal appends a checksum. That covers the key too, so that one object cannot pass for another.
-func seal(key string, body []byte) []byte {
+// appendChecksum appends a checksum. That covers the key too, so that one object cannot pass for another.
+func appendChecksum(key string, body []byte) []byte {
 	return binary.LittleEndian.AppendUint32(body, checksum(key, body))
 }
 
-func unseal(key string, object []byte) (body []byte, ok bool) {
+func verifyChecksum(key string, object []byte) (body []byte, ok bool) {
 	if len(object) < 4 {
 		return nil, false
 	}

@@ -37,17 +37,17 @@ func (l *Log) SeriesLimits() cardinality.Limits {
 
 // Teams counts the active series of this log by team. It leaves out the smallest of very many.
 func (l *Log) Teams() map[string]int64 {
-	l.tally.mu.Lock()
-	counts := l.tally.teams.byName()
-	l.tally.mu.Unlock()
+	l.active.mu.Lock()
+	counts := l.active.teams.byName()
+	l.active.mu.Unlock()
 	return cardinality.Largest(counts)
 }
 
 // SetTeamsElsewhere tells the log the sum of all other logs' Teams. It keeps the map.
 func (l *Log) SetTeamsElsewhere(series map[string]int64) {
-	l.tally.mu.Lock()
-	defer l.tally.mu.Unlock()
-	l.tally.elsewhere = series
+	l.active.mu.Lock()
+	defer l.active.mu.Unlock()
+	l.active.elsewhere = series
 }
 
 // A metric may have metricShare times the series that its node still has room for, and a source sourceShare times.
@@ -55,38 +55,38 @@ func (l *Log) SetTeamsElsewhere(series map[string]int64) {
 // Neither is held to that while it has under 1/smallShare of the node. journal/no-team-hurts-another.md has the reasons.
 const metricShare, sourceShare, smallShare = 4, 8, 16
 
-// growth is the series that a trial makes active.
+// growth is the series that a transaction makes active.
 type growth struct {
 	series, weight int64
 	metrics        map[pane.Metric]*metricGrowth
-	// teams has the series of each in the whole store, with those of the trial.
+	// teams has the series of each in the whole store, with those of the transaction.
 	teams map[string]int64
 }
 
-// metricGrowth includes the series that were active before the trial.
+// metricGrowth includes the series that were active before the transaction.
 type metricGrowth struct{ seriesOfSource, weightOnNode int64 }
 
-func (t *trial) growthOf(metric pane.Metric) *metricGrowth {
+func (t *transaction) growthOf(metric pane.Metric) *metricGrowth {
 	if t.growth.metrics == nil {
 		t.growth.metrics = map[pane.Metric]*metricGrowth{}
 		t.growth.teams = map[string]int64{}
 	}
 	g := t.growth.metrics[metric]
 	if g == nil {
-		g = &metricGrowth{seriesOfSource: int64(t.judge.perMetric[metric]), weightOnNode: t.rules.resources.weightOf(metric)}
+		g = &metricGrowth{seriesOfSource: int64(t.appender.perMetric[metric]), weightOnNode: t.rules.resources.weightOf(metric)}
 		t.growth.metrics[metric] = g
 	}
 	return g
 }
 
-// breach is a limit that a series would pass.
-type breach struct {
+// limitViolation is a limit that a series would pass.
+type limitViolation struct {
 	kind        cardinality.Kind
 	name, cause string
 }
 
-func breachOf(kind cardinality.Kind, name, format string, args ...any) *breach {
-	return &breach{kind, name, fmt.Sprintf(format, args...)}
+func newViolation(kind cardinality.Kind, name, format string, args ...any) *limitViolation {
+	return &limitViolation{kind, name, fmt.Sprintf(format, args...)}
 }
 
 const (
@@ -95,14 +95,14 @@ const (
 )
 
 // admitActive counts a series that is to become active, unless that passes a limit.
-func (t *trial) admitActive(s *knownSeries, name labels.Labels) *breach {
+func (t *transaction) admitActive(s *knownSeries, name labels.Labels) *limitViolation {
 	ofMetric := t.growthOf(s.metric)
 	team := name.Get(t.limits.TeamLabel)
 	_, counted := t.growth.teams[team]
 	if !counted {
-		t.growth.teams[team] = t.judge.tally.seriesInStore(team)
+		t.growth.teams[team] = t.appender.active.seriesInStore(team)
 	}
-	passed := t.firstBreach(s, name.Get(model.MetricNameLabel), team, ofMetric)
+	passed := t.firstViolation(s, name.Get(model.MetricNameLabel), team, ofMetric)
 	if passed != nil && !t.isActiveWithoutReplica(s, name) {
 		t.atLimit = true
 		t.needActive()
@@ -116,8 +116,8 @@ func (t *trial) admitActive(s *knownSeries, name labels.Labels) *breach {
 	return nil
 }
 
-func (t *trial) firstBreach(s *knownSeries, metric, team string, ofMetric *metricGrowth) *breach {
-	j, source := t.judge, string(t.judge.name)
+func (t *transaction) firstViolation(s *knownSeries, metric, team string, ofMetric *metricGrowth) *limitViolation {
+	a, source := t.appender, string(t.appender.name)
 	most := t.rules.resources.MaxSeries()
 	// The writes that are being judged beside this one are not counted, so together they may pass a limit.
 	room := most - t.rules.resources.Series() - t.growth.weight - int64(s.weight)
@@ -127,35 +127,35 @@ func (t *trial) firstBreach(s *knownSeries, metric, team string, ofMetric *metri
 	isAlert := metric == "ALERTS" || metric == "ALERTS_FOR_STATE"
 	switch {
 	case !isAlert && hasQuota && t.growth.teams[team] >= quota:
-		return breachOf(cardinality.Team, team, "the team %.200q is at its quota of %d series; %s", team, quota, raiseLimit)
-	case !isAlert && int64(j.counted)+t.growth.series >= t.limits.SeriesPerSource:
-		return breachOf(cardinality.Source, source, "the source %.200q is at its series limit of %d; %s", source, t.limits.SeriesPerSource, raiseLimit)
+		return newViolation(cardinality.Team, team, "the team %.200q is at its quota of %d series; %s", team, quota, raiseLimit)
+	case !isAlert && int64(a.counted)+t.growth.series >= t.limits.SeriesPerSource:
+		return newViolation(cardinality.Source, source, "the source %.200q is at its series limit of %d; %s", source, t.limits.SeriesPerSource, raiseLimit)
 	case ofMetric.seriesOfSource >= t.limits.SeriesPerMetric:
-		return breachOf(cardinality.Metric, metric, "the metric %.200q of the source %.200q is at its series limit of %d; %s", metric, source, t.limits.SeriesPerMetric, raiseLimit)
+		return newViolation(cardinality.Metric, metric, "the metric %.200q of the source %.200q is at its series limit of %d; %s", metric, source, t.limits.SeriesPerMetric, raiseLimit)
 	case room < 0:
-		return breachOf(cardinality.Node, "", "the raw node is at its series limit of %d; %s", most, raiseMemory)
+		return newViolation(cardinality.Node, "", "the raw node is at its series limit of %d; %s", most, raiseMemory)
 	case crowdsOut(ofMetric.weightOnNode, metricShare):
-		return breachOf(cardinality.Metric, metric, "the raw node is at its series limit for the metric %.200q, and keeps the rest for others; %s", metric, raiseMemory)
-	case !isAlert && crowdsOut(j.activeWeight+t.growth.weight, sourceShare):
-		return breachOf(cardinality.Source, source, "the raw node is at its series limit for the source %.200q, and keeps the rest for others; %s", source, raiseMemory)
+		return newViolation(cardinality.Metric, metric, "the raw node is at its series limit for the metric %.200q, and keeps the rest for others; %s", metric, raiseMemory)
+	case !isAlert && crowdsOut(a.activeWeight+t.growth.weight, sourceShare):
+		return newViolation(cardinality.Source, source, "the raw node is at its series limit for the source %.200q, and keeps the rest for others; %s", source, raiseMemory)
 	}
 	return nil
 }
 
 // isActiveWithoutReplica reports whether a replica's series is active as earlier releases and other stores kept it.
-func (t *trial) isActiveWithoutReplica(s *knownSeries, name labels.Labels) bool {
+func (t *transaction) isActiveWithoutReplica(s *knownSeries, name labels.Labels) bool {
 	if !s.isCopy {
 		return false
 	}
-	at, found := t.judge.find(t.keys.of(labels.NewBuilder(name).Del(replica.Label).Labels()))
-	return found && t.judge.series[at].active
+	at, found := t.appender.find(t.keys.of(labels.NewBuilder(name).Del(replica.Label).Labels()))
+	return found && t.appender.series[at].active
 }
 
-// needActive asks for the series that blocks show to be active, unless the judge knows them all.
+// needActive asks for the series that blocks show to be active, unless the appender knows them all.
 // After a takeover, those that only blocks have look new.
-func (t *trial) needActive() {
-	if !t.judge.knowsActive && t.rules.isRecent(t.view.source.latestInBlocks) {
-		t.evidence.wantsActive = true
+func (t *transaction) needActive() {
+	if !t.appender.knowsActive && t.rules.isRecent(t.view.source.latestInBlocks) {
+		t.existing.wantsActive = true
 	}
 }
 
@@ -165,7 +165,7 @@ const (
 	maxOffenders  = 16
 )
 
-func (t *trial) refuseForLimit(index int, name labels.Labels, samples []series.Sample, passed *breach) {
+func (t *transaction) refuseForLimit(index int, name labels.Labels, samples []series.Sample, passed *limitViolation) {
 	t.refuse(index, series.KindLimit, passed.cause, series.Times(samples)...)
 	offender := cardinality.Shorten(passed.name)
 	at := slices.IndexFunc(t.offenders, func(o cardinality.Offender) bool { return o.Kind == passed.kind && o.Name == offender })

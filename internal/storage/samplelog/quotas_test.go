@@ -192,12 +192,12 @@ func TestTheTallyEqualsARecount(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(70))*time.Minute + time.Millisecond)
 			}
 			var byMetric, byTeam int64
-			w.tally.mu.Lock()
-			for _, row := range w.tally.metrics {
+			w.active.mu.Lock()
+			for _, row := range w.active.metrics {
 				require.NotEmpty(w.t, row.name)
 				byMetric += int64(row.series)
 			}
-			w.tally.mu.Unlock()
+			w.active.mu.Unlock()
 			for _, count := range w.Teams() {
 				require.Positive(w.t, count)
 				byTeam += count

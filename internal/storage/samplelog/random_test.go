@@ -326,7 +326,7 @@ func TestRandomHistoriesEqualPrometheus(t *testing.T) {
 }
 
 // prometheusWith returns a TSDB with the samples that were kept. It gets them in the order of their arrival.
-// It cannot be the judge of conflicts, since of two late values it keeps either.
+// It cannot be the appender of conflicts, since of two late values it keeps either.
 func prometheusWith(t *testing.T, added []series.Series) *tsdb.DB {
 	db := openPrometheus(t)
 	for _, s := range added {

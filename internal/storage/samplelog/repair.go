@@ -57,7 +57,7 @@ func (l *Log) RepairBlock(ctx context.Context, id string) (lost int64, err error
 		times = pane.Set(pane.Span{From: damaged[0].MinTime, To: damaged[0].MaxTime})
 	}
 	// A kill may come before the headers that follow the change.
-	err = l.announce(ctx, times)
+	err = l.invalidatePanes(ctx, times)
 	if err != nil {
 		return 0, err
 	}
@@ -67,21 +67,21 @@ func (l *Log) RepairBlock(ctx context.Context, id string) (lost int64, err error
 		return 0, err
 	}
 	l.change(func(s *state) {
-		// Otherwise a judge could take a lost sample that is sent again for a repeat.
+		// Otherwise an appender could take a lost sample that is sent again for a repeat.
 		for _, src := range s.sources.all() {
 			src = src.copy()
 			src.noteBlocks(s.Cut)
 			s.put(src)
 		}
 	})
-	return lost, l.announce(ctx, times)
+	return lost, l.invalidatePanes(ctx, times)
 }
 
 // sourcesPerAnnouncement keeps a record of headers small.
 const sourcesPerAnnouncement = 64
 
-// announce appends a header for each source that has samples at some times, so that their panes are built again.
-func (l *Log) announce(ctx context.Context, times pane.Spans) error {
+// invalidatePanes appends a header for each source that has samples at some times, so that their panes are built again.
+func (l *Log) invalidatePanes(ctx context.Context, times pane.Spans) error {
 	var updates []update
 	for _, src := range l.current().sources.all() {
 		u := update{source: src.name, home: src.home}

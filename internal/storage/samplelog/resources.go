@@ -34,14 +34,14 @@ type Resources struct {
 	config ResourceConfig
 	// These are the sums of each usage.
 	used, tails, tables, backlogs, series atomic.Int64
-	// tallies has one for each open log. The slice is never changed in place, and mu guards its replacement.
-	mu      sync.Mutex
-	tallies []*tally
+	// active has the counts for each open log. The slice is never changed in place, and mu guards its replacement.
+	mu     sync.Mutex
+	active []*activeCounts
 	// refused says that a write has found no room since the last cut.
 	refused atomic.Bool
 	// A cut frees memory, so it never waits for a merge.
 	cuts, merges await.Gate
-	// windows has samples of blocks that judges have read.
+	// windows has samples of blocks that appenders have read.
 	windows *lru.Cache[windowKey, *window]
 	// maxWindowBytes is how much one read keeps for later writes. Past it, it keeps only what the present write needs.
 	maxWindowBytes int
@@ -100,22 +100,22 @@ func (r *Resources) Series() int64 { return r.series.Load() }
 // MaxSeries is the limit on Series.
 func (r *Resources) MaxSeries() int64 { return r.config.Bytes / bytesPerSeries }
 
-func (r *Resources) addLog(t *tally) {
+func (r *Resources) addLog(t *activeCounts) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tallies = append(slices.Clip(r.tallies), t)
+	r.active = append(slices.Clip(r.active), t)
 }
 
-func (r *Resources) removeLog(t *tally) {
+func (r *Resources) removeLog(t *activeCounts) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tallies = slices.DeleteFunc(slices.Clone(r.tallies), func(other *tally) bool { return other == t })
+	r.active = slices.DeleteFunc(slices.Clone(r.active), func(other *activeCounts) bool { return other == t })
 }
 
-func (r *Resources) logs() []*tally {
+func (r *Resources) logs() []*activeCounts {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.tallies
+	return r.active
 }
 
 // weightOf returns a metric's part of Series.
@@ -178,7 +178,7 @@ func (r *Resources) admit(recordBytes, percent int64) error {
 
 func (r *Resources) percent(percent int64) int64 { return r.config.Bytes / 100 * percent }
 
-// usage is the memory of one judge, or of one log's state.
+// usage is the memory of one appender, or of one log's state.
 type usage struct {
 	// all is its bytes. Of those, tail is what a cut frees, and table is what its sources count towards their limit.
 	all, tail, table int64

@@ -72,7 +72,7 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 			src := live.sources.get(one.before.name).copy()
 			one.applyTo(src)
 			live.put(src)
-			l.noteUntidy(src)
+			l.noteIfNeedsMerge(src)
 		}
 		live.adopted = live.adopted[len(s.adopted):]
 		l.unsavedBytes -= unsavedBytes
@@ -128,13 +128,13 @@ func (r rolledSource) applyTo(src *source) {
 
 // writeRollUp fills the folders of r, and completes its description.
 func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolledSource, err error) {
-	ctx, hold, end := l.upkeep(ctx)
+	ctx, hold, end := l.maintenanceContext(ctx)
 	defer end()
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(transfers)
 	defer func() { err = errors.Join(uploads.Wait(), err) }()
 	upload := func(name string, body []byte) {
-		object := seal(r.Folders[0]+name, body)
+		object := appendChecksum(r.Folders[0]+name, body)
 		for _, folder := range r.Folders {
 			uploads.Go(func() error { return bucket.PutBytes(ctx, l.objects.Data(), folder+name, object) })
 		}

@@ -32,19 +32,19 @@ func (l *Log) SetRoom(room header.Room) {
 const wholeNode = -1
 
 // lackOfRoom returns why a writer may not add a source, or nil.
-func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) *breach {
+func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) *limitViolation {
 	minShards := l.minShards(writer.Region)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.mayFill(writer, wholeNode, l.resources.tablesFilled()) {
-		return breachOf(cardinality.Writer, writer.ID, "the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", name)
+		return newViolation(cardinality.Writer, writer.ID, "the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", name)
 	}
 	shard := l.placement.choose(writer, minShards).shard
 	room, limited := l.rooms[shard]
 	if !limited || l.mayFill(writer, shard, float64(l.placement.bytes[shard]+header.SourceBytes(name))/float64(room.Bytes)) {
 		return nil
 	}
-	return breachOf(cardinality.Writer, writer.ID,
+	return newViolation(cardinality.Writer, writer.ID,
 		"the source %.200q is new, and the sources of shard %d have their share of the memory ceiling of %.200s; send fewer, or raise its --max-memory",
 		name, shard, room.Aggregator)
 }

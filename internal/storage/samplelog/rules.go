@@ -18,7 +18,7 @@ type rules struct {
 	sourceLabels plan.SourceLabels
 	mending      bool
 	// lackOfRoom returns why the writer may not add a source, or nil.
-	lackOfRoom func(plan.Source) *breach
+	lackOfRoom func(plan.Source) *limitViolation
 	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
 	// clockLead is how far the owner's is ahead of that.
 	now, clockLead int64
@@ -30,7 +30,7 @@ func (l *Log) rulesFor(w Write) *rules {
 	limits := &l.config.Limits
 	now := time.Now()
 	r := &rules{Limits: limits, resources: l.resources, sourceLabels: l.sourceLabels, mending: w.Mending, now: now.UnixMilli(), byOwner: limits.around(now), byWriter: pane.Span{To: -1}}
-	r.lackOfRoom = func(name plan.Source) *breach { return l.lackOfRoom(w.Writer, name) }
+	r.lackOfRoom = func(name plan.Source) *limitViolation { return l.lackOfRoom(w.Writer, name) }
 	if !w.Clock.IsZero() {
 		r.byWriter = limits.around(w.Clock)
 		r.clockLead = min(max(now.Sub(w.Clock), 0), limits.Past).Milliseconds()
@@ -45,7 +45,7 @@ func (l *Log) rulesFor(w Write) *rules {
 // isRecent reports whether a sample at a time makes its series active.
 func (r *rules) isRecent(t int64) bool { return t >= r.now-activeFor.Milliseconds() }
 
-func (t *trial) refuseForAge(index int, at int64) error {
+func (t *transaction) refuseForAge(index int, at int64) error {
 	r := t.rules
 	switch {
 	case !storableTimes.Has(at):
@@ -65,14 +65,14 @@ func (t *trial) refuseForAge(index int, at int64) error {
 }
 
 // admit counts a series towards the limits, given its newest sample, unless it would pass one.
-func (t *trial) admit(s *knownSeries, name labels.Labels, newest int64, isNew bool) *breach {
-	j, r := t.judge, t.rules
+func (t *transaction) admit(s *knownSeries, name labels.Labels, newest int64, isNew bool) *limitViolation {
+	a, r := t.appender, t.rules
 	if r.mending || s.isBeat {
 		return nil
 	}
-	if j.home == nil && !t.askedForRoom {
+	if a.home == nil && !t.askedForRoom {
 		t.askedForRoom = true
-		t.lackOfRoom = r.lackOfRoom(j.name)
+		t.lackOfRoom = r.lackOfRoom(a.name)
 	}
 	switch {
 	case t.lackOfRoom != nil:
@@ -85,12 +85,12 @@ func (t *trial) admit(s *knownSeries, name labels.Labels, newest int64, isNew bo
 	return nil
 }
 
-// fillPercent returns how much of the node's memory may be taken once the trial's record is added.
-func (t *trial) fillPercent() int64 {
+// fillPercent returns how much of the node's memory may be taken once the transaction's record is added.
+func (t *transaction) fillPercent() int64 {
 	switch {
 	case 2*t.old > len(t.kept) && !t.rules.mending && t.rules.resources.isFilling():
 		return historyPercent
-	case len(t.judge.series) > len(t.knownBefore):
+	case len(t.appender.series) > len(t.knownBefore):
 		return newSeriesPercent
 	}
 	return 100

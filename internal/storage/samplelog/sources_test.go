@@ -99,8 +99,8 @@ func TestWritersOfOneSourceShareARound(t *testing.T) {
 			}
 		}
 		require.Len(w.t, previous, len(replies))
-		w.must(w.tidy)
-		require.Less(w.t, len(w.look().source(plan.Unlabelled).parts[0].segments), tidySegments)
+		w.must(w.mergeDueSegments)
+		require.Less(w.t, len(w.look().source(plan.Unlabelled).parts[0].segments), maxUnmergedSegments)
 		w.inEveryForm(func() { w.requireStored(want...) })
 	})
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Cardinality reports where the log's series are, with enough for the first few of each list. It reads no series: it adds up
-// the counts that the judges and the dictionaries keep.
+// the counts that the appenders and the dictionaries keep.
 func (l *Log) Cardinality(ctx context.Context, limit int) (cardinality.Report, error) {
 	s, err := l.survey(ctx)
 	if err != nil {
@@ -28,7 +28,7 @@ func (l *Log) Cardinality(ctx context.Context, limit int) (cardinality.Report, e
 // surveyLoop first waits for the log's writers to find its new owner.
 func (l *Log) surveyLoop(ctx context.Context) {
 	for pause := time.Minute; await.Sleep(ctx, pause); pause = cardinality.RememberEvery {
-		surveying, _, end := l.upkeep(ctx)
+		surveying, _, end := l.maintenanceContext(ctx)
 		s, err := l.survey(surveying)
 		if err == nil {
 			l.surveys.Remember(s)
@@ -42,18 +42,18 @@ const surveyRowBytes = 96
 
 func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
 	state := l.current()
-	l.tally.mu.Lock()
-	rows := len(l.tally.metrics) + len(l.tally.teams) + state.sources.count
-	l.tally.mu.Unlock()
+	l.active.mu.Lock()
+	rows := len(l.active.metrics) + len(l.active.teams) + state.sources.count
+	l.active.mu.Unlock()
 	err := memory.HoldOf(ctx).Add(min(cardinality.SurveyBytes, 2*state.tailBytes) + surveyRowBytes*int64(rows))
 	if err != nil {
 		return nil, err
 	}
 
 	s := &cardinality.Survey{At: time.Now().UnixMilli(), Sources: l.activeBySource()}
-	l.tally.mu.Lock()
-	s.Metrics, s.Teams = l.tally.metrics.byName(), l.tally.teams.byName()
-	l.tally.mu.Unlock()
+	l.active.mu.Lock()
+	s.Metrics, s.Teams = l.active.metrics.byName(), l.active.teams.byName()
+	l.active.mu.Unlock()
 	var chains []chain
 	for _, src := range state.sources.all() {
 		d := src.fullestDictionary()
@@ -75,10 +75,10 @@ func isHidden(l labels.Label) bool {
 func (l *Log) activeBySource() map[string]int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	counts := make(map[string]int64, len(l.judges))
-	for name, j := range l.judges {
-		if j.reported.active > 0 {
-			counts[string(name)] = j.reported.active
+	counts := make(map[string]int64, len(l.appenders))
+	for name, a := range l.appenders {
+		if a.reported.active > 0 {
+			counts[string(name)] = a.reported.active
 		}
 	}
 	return counts

@@ -49,7 +49,7 @@ var shorterTimers = map[string][][2]string{
 // plantedBugs show that the tests of faults can fail.
 var plantedBugs = map[string]map[string][][2]string{
 	"fence": {"storage/objectlog/fence.go": {{"err := l.passFence(&last)", "_, err := last, error(nil)"}}},
-	"judge": {"storage/samplelog/trial.go": {{"at > t.view.source.latestInBlocks", "true"}}},
+	"judge": {"storage/samplelog/transaction.go": {{"at > t.view.source.latestInBlocks", "true"}}},
 }
 
 // build returns the binary, and skips the test unless this suite is asked for.

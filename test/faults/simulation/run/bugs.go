@@ -101,7 +101,7 @@ var rareBugs = []bug{
 		"internal/role/aggregator/archiving.go", "s.archive.advanceCursor(sh, reply.Cursor, reply.Changed,", "s.archive.advanceCursor(sh, reply.Cursor, nil,",
 	}}},
 	{"TestALateHostCostsOnlyItsOwnShard/after_a_restart", []edit{{
-		"internal/role/aggregator/archiving.go", "s.archive.advanceCursor(sh, s.roster.cut, changed,", "s.archive.advanceCursor(sh, s.roster.cut, nil,",
+		"internal/role/aggregator/archiving.go", "s.archive.advanceCursor(sh, s.table.cursor, changed,", "s.archive.advanceCursor(sh, s.table.cursor, nil,",
 	}}},
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/new_writer", queryAtOldCut},
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/dormant_writer", queryAtOldCut},

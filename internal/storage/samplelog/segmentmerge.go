@@ -7,23 +7,23 @@ import (
 )
 
 const (
-	// tidySegments is how many unsaved segments a part may have before some are merged.
-	tidySegments = 32
+	// maxUnmergedSegments is how many unsaved segments a part may have before some are merged.
+	maxUnmergedSegments = 32
 	// packSegments is how many saved segments are merged into one, unless they have over maxPackBytes.
 	packSegments = 6
 	maxPackBytes = 64 << 20
 )
 
-// tidy merges segments in memory. Each segment costs a series some bytes, and its reads a search.
-func (l *Log) tidy(ctx context.Context) error {
+// mergeDueSegments merges segments in memory. Each segment costs a series some bytes, and its reads a search.
+func (l *Log) mergeDueSegments(ctx context.Context) error {
 	err := l.saving.Enter(ctx)
 	if err != nil {
 		return err
 	}
 	defer l.saving.Leave()
 	l.mu.Lock()
-	untidy := l.untidy
-	l.untidy = map[plan.Source]bool{}
+	untidy := l.needsMerge
+	l.needsMerge = map[plan.Source]bool{}
 	l.mu.Unlock()
 	for name := range untidy {
 		for merged := true; merged && ctx.Err() == nil; {
@@ -72,10 +72,10 @@ func (p *part) mergeAllDue() error {
 	return nil
 }
 
-func (s *source) isUntidy() bool {
+func (s *source) needsMerge() bool {
 	for i := range s.parts {
 		p := &s.parts[i]
-		if len(p.unsaved()) >= tidySegments || p.savedSegments-p.packed >= packSegments {
+		if len(p.unsaved()) >= maxUnmergedSegments || p.savedSegments-p.packed >= packSegments {
 			return true
 		}
 	}
@@ -91,10 +91,10 @@ func (p *part) dueMerge() (from, to int) {
 		for to = from; to < from+packSegments && bytes < maxPackBytes; to++ {
 			bytes += p.segments[to].bytes()
 		}
-	case len(p.unsaved()) >= tidySegments:
+	case len(p.unsaved()) >= maxUnmergedSegments:
 		// These reach back to one that is far larger than all after it, so a sample is merged a logarithmic number of times.
 		from, to = len(p.segments), len(p.segments)
-		for from > p.savedSegments && (from-p.savedSegments > tidySegments/2 || p.segments[from-1].bytes() <= 2*bytes) {
+		for from > p.savedSegments && (from-p.savedSegments > maxUnmergedSegments/2 || p.segments[from-1].bytes() <= 2*bytes) {
 			from--
 			bytes += p.segments[from].bytes()
 		}
@@ -102,9 +102,9 @@ func (p *part) dueMerge() (from, to int) {
 	return from, to
 }
 
-// noteUntidy must be called with l.mu held.
-func (l *Log) noteUntidy(src *source) {
-	if src.isUntidy() {
-		l.untidy[src.name] = true
+// noteIfNeedsMerge must be called with l.mu held.
+func (l *Log) noteIfNeedsMerge(src *source) {
+	if src.needsMerge() {
+		l.needsMerge[src.name] = true
 	}
 }

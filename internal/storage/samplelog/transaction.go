@@ -14,30 +14,30 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
-// trial is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
+// transaction is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
 // that evidence lacks, it notes that there and goes on, and its verdict is void.
 //
-// It changes the judge only by adding series, which judge.truncate undoes, until commit.
-type trial struct {
-	judge    *judge
+// It changes the appender only by adding series, which appender.rollBack undoes, until commit.
+type transaction struct {
+	appender *appender
 	view     view
 	rules    *rules
-	evidence *evidence
-	// knownBefore is the judge's series at the start, and bytesBefore its size.
+	existing *existingSamples
+	// knownBefore is the appender's series at the start, and bytesBefore its size.
 	knownBefore []knownSeries
 	bytesBefore int64
 	limits      cardinality.Limits
-	// growth and backlog are what the trial adds to the counts of active series and of old ones.
+	// growth and backlog are what the transaction adds to the counts of active series and of old ones.
 	growth  growth
 	backlog backlog
 	// lackOfRoom is why the source cannot be added, once askedForRoom.
-	lackOfRoom   *breach
+	lackOfRoom   *limitViolation
 	askedForRoom bool
 	offenders    []cardinality.Offender
 
 	kept     []keptSeries
 	refusals []series.Refusal
-	// slots says for each of the judge's series where kept has it, if that entry names it in turn. So it is never cleared.
+	// slots says for each of the appender's series where kept has it, if that entry names it in turn. So it is never cleared.
 	slots []uint32
 	// order has the reference of each of kept, above its place there. Those sort faster than kept itself.
 	order []uint64
@@ -61,7 +61,7 @@ type trial struct {
 
 // keptSeries is the new samples of one series, rising.
 type keptSeries struct {
-	// at is its place in judge.series.
+	// at is its place in appender.series.
 	at  uint32
 	ref seriesRef
 	// index is its place in the write, or negative if that does not spell it out.
@@ -72,29 +72,29 @@ type keptSeries struct {
 	owned bool
 }
 
-var trials = sync.Pool{New: func() any { return &trial{} }}
+var transactions = sync.Pool{New: func() any { return &transaction{} }}
 
-func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
-	t := trials.Get().(*trial)
-	t.judge, t.view, t.rules, t.evidence = j, v, r, e
+func newTransaction(a *appender, v view, r *rules, e *existingSamples) *transaction {
+	t := transactions.Get().(*transaction)
+	t.appender, t.view, t.rules, t.existing = a, v, r, e
 	t.limits = v.Limits.WithDefaults()
-	t.knownBefore = j.series
-	t.bytesBefore = j.usage().all
+	t.knownBefore = a.series
+	t.bytesBefore = a.usage().all
 	return t
 }
 
-func (t *trial) recycle() {
+func (t *transaction) recycle() {
 	clear(t.kept)
 	clear(t.continued)
-	*t = trial{kept: t.kept[:0], continued: t.continued[:0], slots: t.slots, order: t.order[:0], keys: t.keys}
-	trials.Put(t)
+	*t = transaction{kept: t.kept[:0], continued: t.continued[:0], slots: t.slots, order: t.order[:0], keys: t.keys}
+	transactions.Put(t)
 }
 
 // addedBeat stands for the index of a series that the owner added.
 const addedBeat = -1
 
 // decide judges one source's part of a write, and adds beats for what it keeps.
-func (t *trial) decide(all []series.Series, g *group) error {
+func (t *transaction) decide(all []series.Series, g *group) error {
 	if g.continuation != nil {
 		err := t.decideContinued(g.continuation)
 		if err != nil {
@@ -111,7 +111,7 @@ func (t *trial) decide(all []series.Series, g *group) error {
 }
 
 // addBeats comes after all refusals, so that a replica never leads at a time for which it has no samples.
-func (t *trial) addBeats() error {
+func (t *transaction) addBeats() error {
 	if !t.hasCopy {
 		return nil
 	}
@@ -130,16 +130,16 @@ func (t *trial) addBeats() error {
 	return nil
 }
 
-func (t *trial) decideSeries(index int, s *series.Series) error {
-	j := t.judge
+func (t *transaction) decideSeries(index int, s *series.Series) error {
+	a := t.appender
 	key := t.keys.of(s.Labels)
 	at, found := t.next, true
-	if int(at) >= len(j.series) || j.series[at].key != key {
-		at, found = j.find(key)
+	if int(at) >= len(a.series) || a.series[at].key != key {
+		at, found = a.find(key)
 	}
 	var known *knownSeries
 	if found {
-		known = &j.series[at]
+		known = &a.series[at]
 		t.next = at + 1
 	} else {
 		err := checkSeries(s.Labels, t.rules.sourceLabels)
@@ -147,7 +147,7 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 			t.refuse(index, series.KindInvalid, err.Error(), series.Times(s.Samples)...)
 			return nil
 		}
-		known = new(newKnownSeries(key, s.Labels, j.othersLatest))
+		known = new(newKnownSeries(key, s.Labels, a.othersLatest))
 	}
 	if known.isBeat && index != addedBeat {
 		// An agent that mends may send back the beats that it fetched.
@@ -163,12 +163,12 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 	return t.decideSamples(index, at, known, s.Labels, s.Samples)
 }
 
-// notAdded stands for the place of a series that the judge lacks.
+// notAdded stands for the place of a series that the appender lacks.
 const notAdded = math.MaxUint32
 
 // decideSamples needs the series' name only if it is inactive, is a replica's, or has a sample that is not after its latest.
-func (t *trial) decideSamples(index int, at uint32, known *knownSeries, name labels.Labels, samples []series.Sample) error {
-	j, found := t.judge, at != notAdded
+func (t *transaction) decideSamples(index int, at uint32, known *knownSeries, name labels.Labels, samples []series.Sample) error {
+	a, found := t.appender, at != notAdded
 	held := t.keptOf(at)
 	earlier := held != nil
 	var before []series.Sample
@@ -177,7 +177,7 @@ func (t *trial) decideSamples(index int, at uint32, known *knownSeries, name lab
 	}
 	if earlier || !t.plainlyNew(samples, known.latest) {
 		var err error
-		samples, err = t.sift(index, &series.Series{Labels: name, Samples: samples}, known, before)
+		samples, err = t.newSamples(index, &series.Series{Labels: name, Samples: samples}, known, before)
 		if err != nil || len(samples) == 0 {
 			return err
 		}
@@ -199,11 +199,11 @@ func (t *trial) decideSamples(index int, at uint32, known *knownSeries, name lab
 		t.old++
 	}
 	if !found {
-		at = j.add(*known)
+		at = a.add(*known)
 	}
 	t.hasCopy = t.hasCopy || known.isCopy
-	if len(t.slots) < len(j.series) {
-		t.slots = append(t.slots, make([]uint32, len(j.series)-len(t.slots))...)
+	if len(t.slots) < len(a.series) {
+		t.slots = append(t.slots, make([]uint32, len(a.series)-len(t.slots))...)
 	}
 	t.slots[at] = uint32(len(t.kept))
 	t.kept = append(t.kept, keptSeries{at: at, index: int32(index), labels: name, samples: samples})
@@ -211,7 +211,7 @@ func (t *trial) decideSamples(index int, at uint32, known *knownSeries, name lab
 }
 
 // plainlyNew reports whether samples are floats that rise from after latest, within the times that are accepted.
-func (t *trial) plainlyNew(samples []series.Sample, latest int64) bool {
+func (t *transaction) plainlyNew(samples []series.Sample, latest int64) bool {
 	if samples[0].T < max(t.rules.byOwner.From, t.view.Forgotten) {
 		return false
 	}
@@ -224,17 +224,17 @@ func (t *trial) plainlyNew(samples []series.Sample, latest int64) bool {
 	return latest <= t.rules.byOwner.To
 }
 
-// sift returns the samples of s that are new, given those that the write had of that series before.
+// newSamples returns the samples of s that are new, given those that the write had of that series before.
 //
 // Invariant 1 of docs/design.md: the first value stays. A repeat is left out, and another value is refused.
-func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []series.Sample) ([]series.Sample, error) {
+func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries, before []series.Sample) ([]series.Sample, error) {
 	samples := slices.Clone(s.Samples)
 	slices.SortStableFunc(samples, byTime)
 	doubtful := pane.Span{From: samples[0].T, To: min(samples[len(samples)-1].T, known.latest)}
 	t.cells = t.cells[:0]
 	if !doubtful.Empty() {
 		var err error
-		t.cells, err = t.judge.tailCells(t.cells, t.view, known, doubtful)
+		t.cells, err = t.appender.tailCells(t.cells, t.view, known, doubtful)
 		if err != nil {
 			return nil, err
 		}
@@ -273,8 +273,8 @@ func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []s
 	return kept, nil
 }
 
-// keptOf returns nil unless the trial has kept samples of a series.
-func (t *trial) keptOf(at uint32) *keptSeries {
+// keptOf returns nil unless the transaction has kept samples of a series.
+func (t *transaction) keptOf(at uint32) *keptSeries {
 	if int64(at) >= int64(len(t.slots)) || int(t.slots[at]) >= len(t.kept) || t.kept[t.slots[at]].at != at {
 		return nil
 	}
@@ -297,7 +297,7 @@ func (k *keptSeries) join(more []series.Sample) {
 func byTime(a, b series.Sample) int { return cmp.Compare(a.T, b.T) }
 
 // storedAt returns the sample that a series already has at a time: in this write, in t.cells, or in a block.
-func (t *trial) storedAt(at int64, name labels.Labels, known *knownSeries, inWrite ...[]series.Sample) (series.Sample, bool, error) {
+func (t *transaction) storedAt(at int64, name labels.Labels, known *knownSeries, inWrite ...[]series.Sample) (series.Sample, bool, error) {
 	for _, samples := range inWrite {
 		if i, found := series.Find(samples, at); found {
 			return samples[i], true, nil
@@ -314,10 +314,10 @@ func (t *trial) storedAt(at int64, name labels.Labels, known *knownSeries, inWri
 	if at > t.view.source.latestInBlocks || known.isBeat {
 		return series.Sample{}, false, nil
 	}
-	return t.evidence.sampleAt(t.view, known, name, at)
+	return t.existing.sampleAt(t.view, known, name, at)
 }
 
-func (t *trial) refuse(index int, kind series.RefusalKind, cause string, times ...int64) {
+func (t *transaction) refuse(index int, kind series.RefusalKind, cause string, times ...int64) {
 	if index == addedBeat {
 		return
 	}
@@ -331,10 +331,10 @@ func (t *trial) refuse(index int, kind series.RefusalKind, cause string, times .
 	t.refusals = append(t.refusals, series.Refusal{Series: index, Times: slices.Clone(times), Cause: cause, Kind: kind})
 }
 
-// update returns what the trial has kept, as the update of a record.
-func (t *trial) update(keepsPast bool) update {
-	j := t.judge
-	u := update{source: j.name, keepsPast: keepsPast}
+// update returns what the transaction has kept, as the update of a record.
+func (t *transaction) update(keepsPast bool) update {
+	a := t.appender
+	u := update{source: a.name, keepsPast: keepsPast}
 	if len(t.kept) == 0 {
 		return u
 	}
@@ -343,14 +343,14 @@ func (t *trial) update(keepsPast bool) update {
 	for i := range t.kept {
 		k := &t.kept[i]
 		var known bool
-		k.ref, known = j.refIn(j.period, &j.series[k.at])
+		k.ref, known = a.refIn(a.period, &a.series[k.at])
 		if !known {
-			k.ref = seriesRef(j.defined + defined.count)
+			k.ref = seriesRef(a.defined + defined.count)
 			defined.add(k.labels)
 		}
 		t.order = append(t.order, uint64(k.ref)<<32|uint64(i))
 		times = appendTimes(times, k.samples)
-		if !j.series[k.at].isBeat {
+		if !a.series[k.at].isBeat {
 			t.added += len(k.samples)
 		}
 	}
@@ -366,11 +366,11 @@ func (t *trial) update(keepsPast bool) update {
 		}
 		builder.add(k.ref, t.cells)
 	}
-	u.addition = addition{period: j.period, known: j.defined, defined: defined.definitions, segment: builder.finish()}
+	u.addition = addition{period: a.period, known: a.defined, defined: defined.definitions, segment: builder.finish()}
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
-	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return j.series[inOrder(index).at].traits() })
+	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return a.series[inOrder(index).at].traits() })
 	return u
 }
 
@@ -386,29 +386,29 @@ func appendTimes(times []int64, samples []series.Sample) []int64 {
 	return times
 }
 
-// commit tells the judge that the update is queued as a record.
-func (t *trial) commit(u *update, seq uint64) {
-	j := t.judge
-	j.lastSeq = seq
+// commit tells the appender that the update is queued as a record.
+func (t *transaction) commit(u *update, seq uint64) {
+	a := t.appender
+	a.lastSeq = seq
 	if len(t.kept) == 0 {
 		return
 	}
 	for i := range t.kept {
 		k := &t.kept[i]
-		s := &j.series[k.at]
+		s := &a.series[k.at]
 		last := k.samples[len(k.samples)-1]
 		if last.T >= s.latest {
 			s.latest, s.base = last.T, baseOf(last)
 		}
 		s.place = k.ref + 1
-		if int(k.ref) == len(j.byRef) {
-			j.byRef = append(j.byRef, k.at)
+		if int(k.ref) == len(a.byRef) {
+			a.byRef = append(a.byRef, k.at)
 		}
 		if !s.active && t.rules.isRecent(last.T) {
-			j.activate(k.at, k.labels)
+			a.activate(k.at, k.labels)
 		}
 	}
 	t.commitBacklog()
-	j.defined += u.addition.defined.count
-	j.queued = append(j.queued, queuedSegment{seq: seq, period: j.period, segment: u.addition.segment})
+	a.defined += u.addition.defined.count
+	a.queued = append(a.queued, queuedSegment{seq: seq, period: a.period, segment: u.addition.segment})
 }

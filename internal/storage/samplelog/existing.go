@@ -22,9 +22,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 )
 
-// evidence is what one write has read from blocks about one source, and what its last trial wanted besides.
+// existingSamples is what one write has read from blocks about one source, and what its last transaction wanted besides.
 // It is gathered while no lock is held.
-type evidence struct {
+type existingSamples struct {
 	// blockChanges is that of the source when it was read. Evidence from before a later change is void.
 	blockChanges int
 	windows      map[metricWindow]*window
@@ -34,7 +34,7 @@ type evidence struct {
 
 	wanted      map[metricWindow]map[seriesKey]bool
 	wantsActive bool
-	// wantedTimes covers every time that any trial has wanted, unless it is nil.
+	// wantedTimes covers every time that any transaction has wanted, unless it is nil.
 	wantedTimes *pane.Span
 	// swept says that the write has met a limit, and had the inactive series dropped.
 	swept bool
@@ -75,20 +75,20 @@ type window struct {
 	bytes int
 }
 
-// begin prepares for a trial.
-func (e *evidence) begin(v view) {
+// begin prepares for a transaction.
+func (e *existingSamples) begin(v view) {
 	if e.blockChanges != v.source.blockChanges {
 		e.share.Release()
-		*e = evidence{blockChanges: v.source.blockChanges, share: e.share}
+		*e = existingSamples{blockChanges: v.source.blockChanges, share: e.share}
 	}
 	e.wanted = nil
 	e.wantsActive = false
 }
 
-func (e *evidence) suffices() bool { return len(e.wanted) == 0 && !e.wantsActive }
+func (e *existingSamples) suffices() bool { return len(e.wanted) == 0 && !e.wantsActive }
 
 // sampleAt returns the sample that blocks have of a series at a time. If that takes a read, it notes so and finds none.
-func (e *evidence) sampleAt(v view, s *knownSeries, name labels.Labels, at int64) (series.Sample, bool, error) {
+func (e *existingSamples) sampleAt(v view, s *knownSeries, name labels.Labels, at int64) (series.Sample, bool, error) {
 	if !e.mayBeInBlocks(v, s.metric).Has(at) {
 		return series.Sample{}, false, nil
 	}
@@ -117,7 +117,7 @@ func (e *evidence) sampleAt(v view, s *knownSeries, name labels.Labels, at int64
 	return e.decoded[i], true, nil
 }
 
-func (e *evidence) want(where metricWindow, key seriesKey, at int64) {
+func (e *existingSamples) want(where metricWindow, key seriesKey, at int64) {
 	if e.wantedTimes == nil {
 		e.wantedTimes = &pane.Span{From: at, To: at}
 	}
@@ -139,7 +139,7 @@ func (e *evidence) want(where metricWindow, key seriesKey, at int64) {
 }
 
 // mayBeInBlocks returns the times at which both a header and a block may have a metric of the source.
-func (e *evidence) mayBeInBlocks(v view, metric pane.Metric) pane.Spans {
+func (e *existingSamples) mayBeInBlocks(v view, metric pane.Metric) pane.Spans {
 	spans, found := e.spans[metric]
 	if found {
 		return spans
@@ -164,8 +164,8 @@ func (e *evidence) mayBeInBlocks(v view, metric pane.Metric) pane.Spans {
 	return spans
 }
 
-// gather gets what the last trial wanted, from the cache or from blocks.
-func (l *Log) gather(ctx context.Context, v view, e *evidence, now int64) error {
+// readExisting gets what the last transaction wanted, from the cache or from blocks.
+func (l *Log) readExisting(ctx context.Context, v view, e *existingSamples, now int64) error {
 	if e.windows == nil {
 		e.windows = map[metricWindow]*window{}
 	}
@@ -199,7 +199,7 @@ func (l *Log) gather(ctx context.Context, v view, e *evidence, now int64) error 
 }
 
 // readWindows reads some metrics of a source in one window.
-func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64, metrics []string) error {
+func (l *Log) readWindows(ctx context.Context, v view, e *existingSamples, start int64, metrics []string) error {
 	l.blockReads.Add(1)
 	for _, metric := range metrics {
 		e.windows[metricWindow{metric, start}] = &window{series: map[seriesKey][]chunks.Meta{}}
@@ -220,7 +220,7 @@ func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64,
 }
 
 // fillWindows keeps the series of a set. Once they have used up the room, it keeps only the chunks that are wanted.
-func (e *evidence) fillWindows(set storage.ChunkSeriesSet, start int64, room *int) error {
+func (e *existingSamples) fillWindows(set storage.ChunkSeriesSet, start int64, room *int) error {
 	var keys keyer
 	for set.Next() {
 		where := metricWindow{set.At().Labels().Get(model.MetricNameLabel), start}
@@ -267,7 +267,7 @@ func copyChunks(it chunks.Iterator, span pane.Span, share *memory.Share) (copied
 }
 
 // readActive lists the series of a source that blocks have a recent sample of. No limit may refuse those.
-func (l *Log) readActive(ctx context.Context, v view, e *evidence, now int64) error {
+func (l *Log) readActive(ctx context.Context, v view, e *existingSamples, now int64) error {
 	l.blockReads.Add(1)
 	hints := &storage.SelectHints{Start: now - activeFor.Milliseconds(), End: math.MaxInt64, Func: "series"}
 	querier := l.blockStore().Querier(v.Blocks, hints.Start, hints.End)
@@ -285,19 +285,19 @@ func (l *Log) readActive(ctx context.Context, v view, e *evidence, now int64) er
 	return set.Err()
 }
 
-// teach gives a judge the active series, if they have been read.
-func (e *evidence) teach(j *judge, v view) {
-	if !e.hasActive || j.knowsActive {
+// addActiveTo gives an appender the active series, if they have been read.
+func (e *existingSamples) addActiveTo(a *appender, v view) {
+	if !e.hasActive || a.knowsActive {
 		return
 	}
 	var keys keyer
 	for _, name := range e.active {
 		key := keys.of(name)
-		at, found := j.find(key)
+		at, found := a.find(key)
 		if !found {
-			at = j.add(newKnownSeries(key, name, v.source.latestInBlocks))
+			at = a.add(newKnownSeries(key, name, v.source.latestInBlocks))
 		}
-		j.activate(at, name)
+		a.activate(at, name)
 	}
-	j.knowsActive = true
+	a.knowsActive = true
 }

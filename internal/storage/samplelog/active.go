@@ -24,8 +24,8 @@ func teamOf(name string) teamID {
 	return cmp.Or(teamID(xxhash.Sum64String(name)), 1)
 }
 
-// tally sums the active series of a log's judges, by metric and by team. A source counts from its first write to this owner.
-type tally struct {
+// activeCounts sums the active series of a log's appenders, by metric and by team. A source counts from its first write to this owner.
+type activeCounts struct {
 	resources *Resources
 
 	mu      sync.Mutex
@@ -38,28 +38,28 @@ type tally struct {
 }
 
 // rows has those with any series.
-type rows[K comparable] map[K]tallyRow
+type rows[K comparable] map[K]activeRow
 
-type tallyRow struct {
+type activeRow struct {
 	name           string
 	series, weight int32
 }
 
-// tallyRowBytes is about what a row takes beside its name.
-const tallyRowBytes = 48
+// activeRowBytes is about what a row takes beside its name.
+const activeRowBytes = 48
 
 // add returns by how many bytes the rows have grown. The change needs a name only if it adds series.
-func (r rows[K]) add(key K, change tallyRow) (bytes int64) {
+func (r rows[K]) add(key K, change activeRow) (bytes int64) {
 	row, found := r[key]
 	if !found {
 		row.name = strings.Clone(change.name)
-		bytes = int64(tallyRowBytes + len(row.name))
+		bytes = int64(activeRowBytes + len(row.name))
 	}
 	row.series += change.series
 	row.weight += change.weight
 	if row.series == 0 {
 		delete(r, key)
-		return bytes - int64(tallyRowBytes+len(row.name))
+		return bytes - int64(activeRowBytes+len(row.name))
 	}
 	r[key] = row
 	return bytes
@@ -73,19 +73,19 @@ func (r rows[K]) byName() map[string]int64 {
 	return counts
 }
 
-// tallyChange is some series of one metric and team that have all become active, or all inactive.
-type tallyChange struct {
+// activeChange is some series of one metric and team that have all become active, or all inactive.
+type activeChange struct {
 	metric               pane.Metric
 	team                 teamID
 	metricName, teamName string
 	series, weight       int32
 }
 
-func newTally(resources *Resources) *tally {
-	return &tally{resources: resources, metrics: rows[pane.Metric]{}, teams: rows[teamID]{}}
+func newActiveCounts(resources *Resources) *activeCounts {
+	return &activeCounts{resources: resources, metrics: rows[pane.Metric]{}, teams: rows[teamID]{}}
 }
 
-func (t *tally) apply(changes []tallyChange) {
+func (t *activeCounts) apply(changes []activeChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.closed {
@@ -93,89 +93,89 @@ func (t *tally) apply(changes []tallyChange) {
 	}
 	now := t.reported
 	for _, c := range changes {
-		now.all += t.metrics.add(c.metric, tallyRow{c.metricName, c.series, c.weight})
+		now.all += t.metrics.add(c.metric, activeRow{c.metricName, c.series, c.weight})
 		if c.team != noTeam {
-			now.all += t.teams.add(c.team, tallyRow{c.teamName, c.series, c.weight})
+			now.all += t.teams.add(c.team, activeRow{c.teamName, c.series, c.weight})
 		}
 	}
 	t.resources.update(&t.reported, now)
 }
 
-func (t *tally) close() {
+func (t *activeCounts) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
 	t.resources.update(&t.reported, usage{})
 }
 
-func (t *tally) weightOf(metric pane.Metric) int64 {
+func (t *activeCounts) weightOf(metric pane.Metric) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return int64(t.metrics[metric].weight)
 }
 
 // seriesInStore counts those of a team in all logs.
-func (t *tally) seriesInStore(team string) int64 {
+func (t *activeCounts) seriesInStore(team string) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return int64(t.teams[teamOf(team)].series) + t.elsewhere[team]
 }
 
 // activate has a series count towards the limits, unless it does already.
-func (j *judge) activate(at uint32, name labels.Labels) {
-	s := &j.series[at]
+func (a *appender) activate(at uint32, name labels.Labels) {
+	s := &a.series[at]
 	if s.active {
 		return
 	}
-	team := name.Get(j.teamLabel)
+	team := name.Get(a.teamLabel)
 	s.active = true
 	s.team = teamOf(team)
-	j.count(s, 1)
-	j.noteChange(s, tallyChange{metricName: name.Get(model.MetricNameLabel), teamName: team, series: 1})
+	a.count(s, 1)
+	a.noteChange(s, activeChange{metricName: name.Get(model.MetricNameLabel), teamName: team, series: 1})
 }
 
-func (j *judge) deactivate(s *knownSeries) {
+func (a *appender) deactivate(s *knownSeries) {
 	if !s.active {
 		return
 	}
-	j.count(s, -1)
+	a.count(s, -1)
 	s.active = false
-	j.noteChange(s, tallyChange{series: -1})
+	a.noteChange(s, activeChange{series: -1})
 }
 
-func (j *judge) deactivateAll() {
-	for i := range j.series {
-		j.deactivate(&j.series[i])
+func (a *appender) deactivateAll() {
+	for i := range a.series {
+		a.deactivate(&a.series[i])
 	}
-	j.flushChanges()
+	a.flushChanges()
 }
 
-// maxChangesHeld is how many a judge gathers before it takes the tally's lock.
+// maxChangesHeld is how many an appender gathers before it takes the lock of activeCounts.
 const maxChangesHeld = 256
 
-func (j *judge) noteChange(s *knownSeries, c tallyChange) {
+func (a *appender) noteChange(s *knownSeries, c activeChange) {
 	if s.isBeat {
 		return
 	}
 	c.metric, c.team, c.weight = s.metric, s.team, c.series*int32(s.weight)
-	if len(j.changes) > 0 {
-		last := &j.changes[len(j.changes)-1]
+	if len(a.changes) > 0 {
+		last := &a.changes[len(a.changes)-1]
 		if last.metric == c.metric && last.team == c.team && last.series*c.series > 0 {
 			last.series += c.series
 			last.weight += c.weight
 			return
 		}
 	}
-	if len(j.changes) == maxChangesHeld {
-		j.tally.apply(j.changes)
-		j.changes = j.changes[:0]
+	if len(a.changes) == maxChangesHeld {
+		a.active.apply(a.changes)
+		a.changes = a.changes[:0]
 	}
-	j.changes = append(j.changes, c)
+	a.changes = append(a.changes, c)
 }
 
-func (j *judge) flushChanges() {
-	if len(j.changes) > 0 {
-		j.tally.apply(j.changes)
-		j.changes = nil
+func (a *appender) flushChanges() {
+	if len(a.changes) > 0 {
+		a.active.apply(a.changes)
+		a.changes = nil
 	}
 }

@@ -27,11 +27,11 @@ func (k *keyer) of(series labels.Labels) seriesKey {
 	return seriesKey{maphash.Bytes(keySeeds[0], k.buffer), maphash.Bytes(keySeeds[1], k.buffer)}
 }
 
-// judge is what the owner needs to decide on the writes of one source. It is ahead of the state by the records that
+// appender is what the owner needs to decide on the writes of one source. It is ahead of the state by the records that
 // are queued. Without any of those it is only a cache, which is built when it is first needed.
-type judge struct {
-	name  plan.Source
-	tally *tally
+type appender struct {
+	name   plan.Source
+	active *activeCounts
 	// users counts those who hold the gate or wait for it, and reported is what Resources was told. Log.mu guards both.
 	users    int
 	reported usage
@@ -54,9 +54,9 @@ type judge struct {
 	perMetric map[pane.Metric]int
 	// activeWeight is what they count towards the node's limit.
 	activeWeight int64
-	// teamLabel is the one by which they were given their teams, and changes is what the tally has not heard of them.
+	// teamLabel is the one by which they were given their teams, and changes is what activeCounts has not heard of them.
 	teamLabel string
-	changes   []tallyChange
+	changes   []activeChange
 	backlog   backlog
 	// knowsActive is set once series has all those that blocks show to be active.
 	knowsActive bool
@@ -87,7 +87,7 @@ type knownSeries struct {
 	latest int64
 	// base is baseOf its sample at latest, or NaN if that is not known.
 	base float64
-	// place is its reference in the judge's period plus one, or 0.
+	// place is its reference in the appender's period plus one, or 0.
 	place  uint32
 	metric pane.Metric
 	// team is set while it is active.
@@ -112,15 +112,15 @@ func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries
 func (s *knownSeries) traits() traits { return traits{s.metric, s.isCopy, s.isBeat} }
 
 // refIn returns the reference that a series has in a period.
-func (j *judge) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
+func (a *appender) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
 	place := uint32(0)
-	switch j.period {
+	switch a.period {
 	case period:
 		place = s.place
 	case period + 1:
-		at, found := j.find(s.key)
-		if found && int(at) < len(j.olderPlaces) {
-			place = j.olderPlaces[at]
+		at, found := a.find(s.key)
+		if found && int(at) < len(a.olderPlaces) {
+			place = a.olderPlaces[at]
 		}
 	}
 	return place - 1, place != 0
@@ -133,170 +133,170 @@ type queuedSegment struct {
 	segment *segment
 }
 
-// hasOldTeams reports whether the team label has changed. The judge must then be built again, once its records are applied.
-func (j *judge) hasOldTeams(v view) bool {
-	return j.built && j.teamLabel != v.Limits.WithDefaults().TeamLabel
+// hasOldTeams reports whether the team label has changed. The appender must then be built again, once its records are applied.
+func (a *appender) hasOldTeams(v view) bool {
+	return a.built && a.teamLabel != v.Limits.WithDefaults().TeamLabel
 }
 
-// catchUp brings the judge up to a view.
-func (j *judge) catchUp(v view, r *rules) {
-	j.clockLead = r.clockLead
-	j.dropApplied(v)
-	if !j.built || j.hasOldTeams(v) {
-		j.build(v, r.now)
+// catchUp brings the appender up to a view.
+func (a *appender) catchUp(v view, r *rules) {
+	a.clockLead = r.clockLead
+	a.dropApplied(v)
+	if !a.built || a.hasOldTeams(v) {
+		a.build(v, r.now)
 	}
-	j.advance(v.period)
-	if j.sweptCut != v.Cut {
-		j.sweep(v, r.now)
+	a.advance(v.period)
+	if a.sweptCut != v.Cut {
+		a.sweep(v, r.now)
 	}
 }
 
-func (j *judge) dropApplied(v view) {
-	j.queued = slices.DeleteFunc(j.queued, func(q queuedSegment) bool { return q.seq <= v.applied })
+func (a *appender) dropApplied(v view) {
+	a.queued = slices.DeleteFunc(a.queued, func(q queuedSegment) bool { return q.seq <= v.applied })
 }
 
 // advance moves on to a period, if that is a new one.
-func (j *judge) advance(period uint32) {
-	if period == j.period {
+func (a *appender) advance(period uint32) {
+	if period == a.period {
 		return
 	}
-	j.olderPlaces = make([]uint32, len(j.series))
-	for i := range j.series {
-		if period == j.period+1 {
-			j.olderPlaces[i] = j.series[i].place
+	a.olderPlaces = make([]uint32, len(a.series))
+	for i := range a.series {
+		if period == a.period+1 {
+			a.olderPlaces[i] = a.series[i].place
 		}
-		j.series[i].place = 0
+		a.series[i].place = 0
 	}
-	j.period = period
-	j.defined = 0
-	j.byRef = nil
-	j.edition = rand.Uint64()
+	a.period = period
+	a.defined = 0
+	a.byRef = nil
+	a.edition = rand.Uint64()
 }
 
 // build learns the series of the tail. It decodes no samples: each series takes the latest time of its source.
-func (j *judge) build(v view, now int64) {
-	j.deactivateAll()
-	j.reset()
-	j.built = true
-	j.teamLabel = v.Limits.WithDefaults().TeamLabel
+func (a *appender) build(v view, now int64) {
+	a.deactivateAll()
+	a.reset()
+	a.built = true
+	a.teamLabel = v.Limits.WithDefaults().TeamLabel
 	// Whatever becomes active from now on passes through this judge.
-	j.knowsActive = v.source.latestInBlocks < now-activeFor.Milliseconds()
-	j.othersLatest = v.source.latestInBlocks
-	j.sweptCut = v.Cut
-	j.period = 0
+	a.knowsActive = v.source.latestInBlocks < now-activeFor.Milliseconds()
+	a.othersLatest = v.source.latestInBlocks
+	a.sweptCut = v.Cut
+	a.period = 0
 	latest := v.source.latestTime(math.MaxUint32)
 	recent := newSearch(nil, pane.Span{From: now - activeFor.Milliseconds(), To: allTime.To})
 	var keys keyer
 	var builder labels.ScratchBuilder
 	for i := range v.source.parts {
 		p := &v.source.parts[i]
-		j.advance(p.period)
-		j.defined = p.dictionary.len()
+		a.advance(p.period)
+		a.defined = p.dictionary.len()
 		hasRecent := recent.enter(p)
-		for ref := range seriesRef(j.defined) {
+		for ref := range seriesRef(a.defined) {
 			name := p.dictionary.labels(ref, &builder)
 			key := keys.of(name)
-			at, found := j.find(key)
+			at, found := a.find(key)
 			if !found {
-				at = j.add(newKnownSeries(key, name, latest))
+				at = a.add(newKnownSeries(key, name, latest))
 			}
-			j.series[at].place = ref + 1
-			j.byRef = append(j.byRef, at)
+			a.series[at].place = ref + 1
+			a.byRef = append(a.byRef, at)
 			if hasRecent && recent.hasSample(ref) {
-				j.activate(at, name)
+				a.activate(at, name)
 			}
 		}
 	}
 }
 
-func (j *judge) reset() {
-	j.series = nil
-	j.byKey = hashIndex{}
-	j.counted = 0
-	j.activeWeight = 0
-	j.perMetric = map[pane.Metric]int{}
+func (a *appender) reset() {
+	a.series = nil
+	a.byKey = hashIndex{}
+	a.counted = 0
+	a.activeWeight = 0
+	a.perMetric = map[pane.Metric]int{}
 }
 
-func (j *judge) find(key seriesKey) (uint32, bool) {
-	return j.byKey.find(key[0], func(at uint32) bool { return j.series[at].key == key })
+func (a *appender) find(key seriesKey) (uint32, bool) {
+	return a.byKey.find(key[0], func(at uint32) bool { return a.series[at].key == key })
 }
 
-func (j *judge) add(s knownSeries) uint32 {
-	at := uint32(len(j.series))
-	j.series = append(j.series, s)
-	j.byKey.push(func(at uint32) uint64 { return j.series[at].key[0] })
-	j.count(&s, 1)
+func (a *appender) add(s knownSeries) uint32 {
+	at := uint32(len(a.series))
+	a.series = append(a.series, s)
+	a.byKey.push(func(at uint32) uint64 { return a.series[at].key[0] })
+	a.count(&s, 1)
 	return at
 }
 
-func (j *judge) count(s *knownSeries, sign int) {
+func (a *appender) count(s *knownSeries, sign int) {
 	if s.isBeat || !s.active {
 		return
 	}
-	j.activeWeight += int64(sign) * int64(s.weight)
-	j.counted += sign
-	j.perMetric[s.metric] += sign
-	if j.perMetric[s.metric] == 0 {
-		delete(j.perMetric, s.metric)
+	a.activeWeight += int64(sign) * int64(s.weight)
+	a.counted += sign
+	a.perMetric[s.metric] += sign
+	if a.perMetric[s.metric] == 0 {
+		delete(a.perMetric, s.metric)
 	}
 }
 
-// truncate undoes the calls of add since the series were those before. It gives back any larger array that they took.
-func (j *judge) truncate(before []knownSeries) {
-	for _, s := range slices.Backward(j.series[len(before):]) {
-		j.byKey.pop(s.key[0])
-		j.count(&s, -1)
+// rollBack undoes the calls of add since the series were those before. It gives back any larger array that they took.
+func (a *appender) rollBack(before []knownSeries) {
+	for _, s := range slices.Backward(a.series[len(before):]) {
+		a.byKey.pop(s.key[0])
+		a.count(&s, -1)
 	}
-	j.series = before
+	a.series = before
 }
 
 // sweep finds the series that are no longer active, and drops those of them that are not in the tail.
-func (j *judge) sweep(v view, now int64) {
-	if distance(now, j.backlog.usedAt) > activeFor.Milliseconds() {
-		j.backlog = backlog{}
+func (a *appender) sweep(v view, now int64) {
+	if distance(now, a.backlog.usedAt) > activeFor.Milliseconds() {
+		a.backlog = backlog{}
 	}
-	j.sweptAt = now
-	j.sweptCut = v.Cut
-	for at := range j.series {
-		if j.series[at].latest < now-activeFor.Milliseconds() {
-			j.deactivate(&j.series[at])
+	a.sweptAt = now
+	a.sweptCut = v.Cut
+	for at := range a.series {
+		if a.series[at].latest < now-activeFor.Milliseconds() {
+			a.deactivate(&a.series[at])
 		}
 	}
-	if j.period > v.Cut+1 {
+	if a.period > v.Cut+1 {
 		return // olderPlaces is still needed, and goes by where the series are.
 	}
-	j.olderPlaces = nil
-	needless := func(s knownSeries) bool { return !s.active && (s.place == 0 || j.period <= v.Cut) }
-	if !slices.ContainsFunc(j.series, needless) {
+	a.olderPlaces = nil
+	needless := func(s knownSeries) bool { return !s.active && (s.place == 0 || a.period <= v.Cut) }
+	if !slices.ContainsFunc(a.series, needless) {
 		return
 	}
-	for _, s := range j.series {
+	for _, s := range a.series {
 		if needless(s) {
-			j.othersLatest = max(j.othersLatest, s.latest)
+			a.othersLatest = max(a.othersLatest, s.latest)
 		}
 	}
-	kept := slices.DeleteFunc(j.series, needless)
-	j.reset()
-	j.series = make([]knownSeries, 0, len(kept))
+	kept := slices.DeleteFunc(a.series, needless)
+	a.reset()
+	a.series = make([]knownSeries, 0, len(kept))
 	for _, s := range kept {
-		at := j.add(s)
+		at := a.add(s)
 		if s.place != 0 {
-			j.byRef[s.place-1] = at
+			a.byRef[s.place-1] = at
 		}
 	}
 }
 
 // tailCells returns what the tail and the queued records have of a series within a span, in order.
-func (j *judge) tailCells(out []cell, v view, s *knownSeries, span pane.Span) ([]cell, error) {
+func (a *appender) tailCells(out []cell, v view, s *knownSeries, span pane.Span) ([]cell, error) {
 	var err error
 	for i := range v.source.parts {
 		p := &v.source.parts[i]
-		if ref, ok := j.refIn(p.period, s); ok && err == nil {
+		if ref, ok := a.refIn(p.period, s); ok && err == nil {
 			out, err = appendCells(out, p.segments, ref, span)
 		}
 	}
-	for _, q := range j.queued {
-		if ref, ok := j.refIn(q.period, s); ok && err == nil {
+	for _, q := range a.queued {
+		if ref, ok := a.refIn(q.period, s); ok && err == nil {
 			out, err = appendCells(out, []*segment{q.segment}, ref, span)
 		}
 	}

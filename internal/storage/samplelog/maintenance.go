@@ -34,7 +34,7 @@ func (l *Log) repeat(ctx context.Context, pause time.Duration, step func() error
 func (l *Log) rollUpLoop(ctx context.Context) {
 	last := time.Now()
 	l.repeat(ctx, min(time.Second, l.config.RollUpEvery), func() error {
-		err := l.tidy(ctx)
+		err := l.mergeDueSegments(ctx)
 		if err != nil {
 			return err
 		}
@@ -83,13 +83,13 @@ func (l *Log) cutLoop(ctx context.Context) {
 
 func (l *Log) compactLoop(ctx context.Context) {
 	l.repeat(ctx, min(time.Minute, l.config.CutEvery), func() error {
-		l.tidyJudges()
+		l.evictAppenders()
 		return l.Compact(ctx)
 	})
 }
 
-// upkeep returns a context whose work is charged to the process's account, until end is called.
-func (l *Log) upkeep(ctx context.Context) (_ context.Context, _ *memory.Hold, end func()) {
+// maintenanceContext returns a context whose work is charged to the process's account, until end is called.
+func (l *Log) maintenanceContext(ctx context.Context) (_ context.Context, _ *memory.Hold, end func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	hold := l.resources.config.Account.Open(memory.Upkeep, cancel)
 	return memory.With(ctx, hold), hold, func() {
