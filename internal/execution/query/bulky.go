@@ -21,7 +21,7 @@ type Sized interface {
 	Cells(read plan.Read, span pane.Span, steps int) int64
 }
 
-// cellsOf goes by the plan for a view that cannot tell.
+// cellsOf is Sized.Cells. For any other view, it estimates from the plan.
 func cellsOf(view View, read plan.Read, span pane.Span, steps int) int64 {
 	if sized, ok := view.(Sized); ok {
 		return sized.Cells(read, span, steps)

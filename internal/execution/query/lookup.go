@@ -21,10 +21,10 @@ type Lookup struct {
 	Start, End int64
 	// Limit lets the store stop after that many results. It may return more. Zero is no limit.
 	Limit int
-	// MaxLag and Origin are those of Request. Only LabelValues can use summaries.
+	// MaxLag and Origin mean the same as in Request. Only LabelValues can use summaries.
 	MaxLag time.Duration
 	Origin Origin
-	// Draw is that of Request.
+	// Draw means the same as Request.Draw.
 	Draw bool
 }
 

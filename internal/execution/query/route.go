@@ -22,7 +22,7 @@ import (
 
 // Pushdown is Summaries whose raw nodes can evaluate queries.
 type Pushdown interface {
-	// RawNodes returns those that can have series of some selectors, for one request.
+	// RawNodes returns the raw nodes that can have series of some selectors, for one request.
 	RawNodes(ctx context.Context, selectors [][]*labels.Matcher) (Fleet, error)
 }
 

@@ -39,7 +39,7 @@ func (ts *tables) operand(was parser.Expr, t *table.Table, rows []int32) parser.
 	return selector
 }
 
-// seriesOf returns those of an expression that operand has made, or nil for any other. ts may be nil.
+// seriesOf returns the series of an expression that operand has made, or nil for any other. ts may be nil.
 func (ts *tables) seriesOf(expr parser.Expr) []storage.Series {
 	if selector, ok := expr.(*parser.VectorSelector); ok && ts != nil && len(selector.LabelMatchers) == 1 {
 		return ts.byMatcher[selector.LabelMatchers[0]]

@@ -1,7 +1,10 @@
 // Package summary holds the contents of panes: one file a kind, with its state, merge, size and bound.
 //
-// A Builder turns one contributor's series into a Block, a Merger adds blocks up, and ReadPane and
-// ReadWindows turn stored panes into the columns of a table. All three fold through the same accumulators.
+// A Builder turns one contributor's series into a Block, a Merger adds blocks up, and Read
+// turns stored panes into the columns of a table. All three fold through the same accumulators.
+//
+// Start with accumulator.go, and with extreme.go as the smallest kind. A pane is "undecided" if the summary cannot give
+// the right value for it, so that its time must be answered from raw samples.
 package summary
 
 import (

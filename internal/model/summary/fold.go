@@ -43,7 +43,7 @@ type fold struct {
 	// sheds counts the times that keys were numbered anew, and moved has the new place of each Ref from before.
 	sheds int
 	moved []int32
-	// totals is what those of a Sum or a Count share.
+	// totals is the state that the accumulators of a Sum or a Count share.
 	totals *sums
 
 	// For TopK and BottomK, groupOf numbers the group of each key.

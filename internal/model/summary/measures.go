@@ -20,7 +20,7 @@ import (
 // measurer offers each group of a pane with its value. It reports false if only raw can rank or count them.
 type measurer func(p Pane, offer func(leader)) bool
 
-// measurerOf returns that of the panes of b.
+// measurerOf returns the measurer for the panes of b.
 func measurerOf(s *plan.Summary, b *Block) measurer {
 	var measure measurer
 	switch s.Leaders.By {

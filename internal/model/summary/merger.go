@@ -16,7 +16,7 @@ type Merger struct {
 	// memo has the mappings of key lists seen before. Hosts that run the same services send the same list.
 	memo     map[keyList][]int32
 	memoSize int
-	// memoFor is the count of sheds for which they hold.
+	// memoFor is the value of fold.sheds for which memo is valid.
 	memoFor int
 	// at and columns are scratch: the floats of a block of sums, which are added together.
 	at      []int

@@ -21,7 +21,7 @@ type Pane struct {
 	// cells hold all that is sparse or of varying size, as on the wire: index, length, payload.
 	// They are checked on arrival, so readers trust them.
 	cells []byte
-	// terms are those of a Sum's floats.
+	// terms says what kinds of terms went into a Sum's floats.
 	terms table.Terms
 	// holes are the groups that are left out.
 	holes Holes

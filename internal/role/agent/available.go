@@ -24,7 +24,7 @@ const (
 	inlineFetchReads   = 4
 )
 
-// need is the samples that one answer depends on. No metrics stand for all.
+// need is the samples that one answer depends on. An empty list of metrics means all metrics.
 type need struct {
 	span    pane.Span
 	metrics []string
@@ -51,7 +51,7 @@ type availability struct {
 type shortfall struct {
 	// behind are the sources that lack records up to the cut.
 	behind map[int][]plan.Source
-	// lacking are those that lack a few times, which times covers.
+	// lacking are the sources that lack the samples of a short span. times covers all those spans.
 	lacking map[int][]plan.Source
 	times   pane.Spans
 }
@@ -180,7 +180,7 @@ func (a *Agent) checkAvailable(q requirement) (availability, shortfall, error) {
 	return g, short, nil
 }
 
-// requestBackfill has some times of a holding backfilled. The caller holds mu.
+// requestBackfill queues times of a holding for runBackfills. The caller holds mu.
 func (a *Agent) requestBackfill(held *holding, times pane.Spans) {
 	if held != nil {
 		held.wanted = held.wanted.Union(times).Subtract(held.Have)

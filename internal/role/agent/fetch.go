@@ -111,7 +111,7 @@ func (a *Agent) handleReadError(log int, sources []plan.Source, err error) error
 	return err
 }
 
-// fetch is one read of the raw store into the copy. It runs beside writes: both add only what the log has.
+// fetch is one read of the raw store into the copy. It may run concurrently with writes, because both add only what the log has.
 type fetch struct {
 	*Agent
 	log     int

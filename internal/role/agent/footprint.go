@@ -25,7 +25,7 @@ const (
 	garbageHeadroom = 44 << 20
 )
 
-// TuneRuntime makes the process a modest guest on its host, until ctx ends. The Go runtime's own variables override it.
+// TuneRuntime adjusts the garbage collector and GOMAXPROCS to keep the process small, until ctx ends. The Go runtime's own variables override it.
 func TuneRuntime(ctx context.Context, budget, ceiling int64) {
 	setProcessors(1)
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") { // the heap profile's tables only grow

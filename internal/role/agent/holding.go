@@ -158,7 +158,7 @@ func (h *holding) applyVerdicts(contained map[objectlog.Position]bool) (lost boo
 	return lost
 }
 
-// trim forgets the times before one.
+// trim drops the times before a cutoff from the journal, Owed, Surplus and wanted.
 func (h *holding) trim(before int64) {
 	kept := pane.Spans{{From: before, To: endOfTime}}
 	h.Owed = h.Owed.Intersect(kept)

@@ -25,9 +25,9 @@ type holdings struct {
 	NextWAL uint64
 
 	layout storeapi.Layout
-	// newest has the position of each log that stands for all confirmed entries.
+	// newest has a position for each log. If the log contains that, it contains every confirmed entry.
 	newest storeapi.Cut
-	// era counts the events after which an evaluation or a fetch that was under way cannot be trusted.
+	// era rises with each event that invalidates the evaluations and fetches under way.
 	era uint64
 	// bytes is about what Sources takes. No source is added past room, unless that is 0.
 	bytes, room int64
@@ -98,8 +98,8 @@ func (h *holdings) sourcesInLog(log int, test func(*holding) bool) (sources []pl
 	return sources
 }
 
-// advance takes in a position that a log gave in answer to a call which showed it another that it contains.
-// It reports whether the log's newest position now stands for the new one too.
+// advance updates a log's newest position after a call that showed it one, which it contains, and got another back.
+// It reports whether got is known to be at or before the newest position, in the same history.
 //
 // Calls overlap, so the newest may have moved since it was shown. Numbers order the records of one epoch, which one
 // owner wrote. Across epochs only the owner can tell.
@@ -177,7 +177,7 @@ func (h *holdings) count(test func(*holding) bool) (n int64) {
 	return n
 }
 
-// wholeOf is zero for a source that has no holding.
+// wholeOf returns a source's Whole, or the zero position if it has no holding.
 func (h *holdings) wholeOf(source plan.Source) objectlog.Position {
 	held := h.Sources[source]
 	if held == nil {

@@ -24,7 +24,7 @@ type guardedSamples struct {
 	store Samples
 	// damaged is set from the first sign of damage until the store has been replaced.
 	damaged atomic.Bool
-	// found is sent when damage is.
+	// found is signalled when damage is found.
 	found await.Signal
 }
 

@@ -36,16 +36,16 @@ type retention struct {
 	// Pins has, for each hour, the span from the oldest sample of that hour's records to the time of the last of them.
 	// A journal cannot tell that, since it merges a late sample's entry with later ones.
 	Pins map[int64]pane.Span
-	// Witnessed is a time that has come, since the raw store took a sample of it.
+	// Witnessed is a time that is known to have passed, because the raw store accepted a sample with it.
 	Witnessed int64
 
-	// witnessedAt is a moment of the monotonic clock by which it had.
+	// witnessedAt is a reading of the monotonic clock by which Witnessed had passed.
 	witnessedAt time.Time
 	// diskBudgetFrom is the oldest time that the disk budget has room for, or 0. It is found anew after a restart or for another plan.
 	diskBudgetFrom int64
 }
 
-// covers reports whether the holdings count for some metrics from a time on. No metrics stand for all.
+// covers reports whether the holdings count for some metrics from a time on. An empty list means all metrics.
 func (r *retention) covers(metrics []string, from int64) bool {
 	return (r.From == 0 || from >= r.From) && (r.Thinned == 0 || from >= r.Thinned || hasAll(r.Metrics, metrics))
 }

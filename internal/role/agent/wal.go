@@ -56,7 +56,7 @@ type walFile struct {
 	synced  int64
 }
 
-// newWAL takes a ceiling of 0 for none.
+// newWAL takes the process's memory ceiling, which is 0 if it has none.
 func newWAL(disk Disk, ceiling int64) *wal {
 	return &wal{disk: disk, seriesRoom: min(cmp.Or(ceiling/walSeriesShare, walSeriesBytes), walSeriesBytes)}
 }
@@ -120,7 +120,7 @@ func (w *wal) cut() uint64 {
 	return w.next
 }
 
-// numbers returns those of the files, rising.
+// numbers returns the numbers of the log's files, in ascending order.
 func (w *wal) numbers() (numbers []uint64, _ error) {
 	names, err := w.disk.List()
 	for _, name := range names {

@@ -131,7 +131,7 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	return total.Reply(), err
 }
 
-// profile returns a share's, or none if the index names none of its metrics. A share with no agent counts as one, since it may get one.
+// profile returns the share's plan.Profile, or none if the index names none of its metrics. A share with no agent counts as one, since it may get one.
 func (sh share) profile(index *plan.Index) []plan.Profile {
 	named := slices.DeleteFunc(slices.Clone(sh.metrics), func(metric pane.Metric) bool { return !index.Names(metric) })
 	if len(named) == 0 && len(sh.metrics) > 0 {

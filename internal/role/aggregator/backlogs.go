@@ -124,7 +124,8 @@ type backlogCandidate struct {
 	witnessed bool
 }
 
-// takeBacklogCandidates returns those among some sources, the longest unsearched first. Agents gave the progress of those in vouched.
+// takeBacklogCandidates returns the sources of fresh that may have further backlogs, the longest unsearched first.
+// fromAgent marks the sources whose progress came from an agent.
 func (s *shard) takeBacklogCandidates(fresh map[*source]*pane.Progress, fromAgent map[*source]bool, now int64) (candidates []backlogCandidate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

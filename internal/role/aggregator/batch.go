@@ -12,7 +12,7 @@ const (
 	batchNameBytes = 2 << 20
 )
 
-// batchSize is that of the sources of one call.
+// batchSize counts the sources of one call, and the bytes of their names.
 type batchSize struct{ sources, bytes int }
 
 func (b batchSize) full() bool { return b.sources >= batchSources || b.bytes >= batchNameBytes }

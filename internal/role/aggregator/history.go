@@ -35,9 +35,9 @@ type history struct {
 	mu          sync.Mutex
 	head        confirmedHead
 	unconfirmed []objectlog.Position
-	// lost is set once the log has disowned one of those. The shard is then of no more use.
+	// lost is set once the log has said that it lacks one of those positions. The shard is then of no more use.
 	lost error
-	// waiting are the questions for the next call, and calling is set while a goroutine makes calls.
+	// waiting are the confirmations for the next call, and calling is set while a goroutine makes calls.
 	waiting []*pendingConfirm
 	calling bool
 }
@@ -81,7 +81,7 @@ func (h *history) addUnconfirmed(position objectlog.Position) {
 	}
 }
 
-// positions returns some that stand for all that has been reflected so far.
+// positions returns the head and the unconfirmed positions. A log that contains them has every record that the shard reflects.
 func (h *history) positions() []objectlog.Position {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -147,7 +147,7 @@ func (h *history) ask(ctx context.Context, request storeapi.ConfirmRequest) ([]b
 	}
 }
 
-// call answers questions until none is left. Those that come during one call share the next.
+// call serves the waiting confirmations until none is left. Those that come during one call share the next.
 func (h *history) call() {
 	for {
 		request, own, questions := h.nextCall()
@@ -168,7 +168,7 @@ func (h *history) call() {
 	}
 }
 
-// nextCall takes the waiting questions that fit in one request. Its first positions are the history's own.
+// nextCall takes the waiting confirmations that fit in one request. Its first positions are the history's own.
 func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, questions []*pendingConfirm) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -90,7 +90,7 @@ func (s *shard) takeCensus(ctx context.Context) error {
 	return nil
 }
 
-// progressCalls returns those for the sources that have moved, or that another agent might now answer for.
+// progressCalls returns the calls for the sources that have new records, or that another agent might now answer for.
 func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -125,7 +125,7 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.P
 	return calls, s.table.cursor
 }
 
-// postpone leaves errands to the next census.
+// postpone leaves calls to the next census.
 func (s *shard) postpone(calls []*progressCall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -152,7 +152,7 @@ func (s *shard) probe(ctx context.Context, agents *hedgeGroup) {
 	}
 }
 
-// runProgressCall asks an errand's agent, and the store for what the agent does not give.
+// runProgressCall asks the call's agent, and the store for what the agent does not give.
 func (s *shard) runProgressCall(ctx context.Context, agents *hedgeGroup, e *progressCall) (err error) {
 	sources := pull.SourcesOf(e.request.Sources)
 	if e.agent == nil {
@@ -276,7 +276,7 @@ func (s *shard) census(through int64) census.Report {
 	return s.silences.report(overdue)
 }
 
-// activeAgents returns those that are asked for a source with samples in the last day. The caller holds the lock.
+// activeAgents returns the agents that are asked for a source with samples in the last day. The caller holds the lock.
 func (s *shard) activeAgents() []*agent {
 	since := s.now().UnixMilli() - census.SilentFor
 	var agents []*agent
@@ -289,7 +289,7 @@ func (s *shard) activeAgents() []*agent {
 	return agents
 }
 
-// watchedAgents returns those whose silence matters: the active ones, and those that were and have written in the last day.
+// watchedAgents returns the agents whose silence matters: the active ones, and those that were and have written in the last day.
 // One that stops while it is idle is left alone until it writes. The caller holds the lock.
 func (s *shard) watchedAgents() (agents []*agent) {
 	since := s.now().UnixMilli() - census.SilentFor

@@ -25,7 +25,7 @@ func (name planName) isAmong(plans map[uint64]*plan.Plan) bool {
 	return plans[name.generation] != nil && plans[name.generation].ID == name.id
 }
 
-// indexes has those of the installed plans. It is safe for concurrent use.
+// indexes caches the plan.Index of each installed plan. It is safe for concurrent use.
 type indexes struct {
 	mu     sync.Mutex
 	byPlan map[planName]*plan.Index
@@ -46,11 +46,11 @@ type selections struct {
 	// each is in the order of the source table's contributors, and all is their union.
 	each []plan.Selection
 	all  plan.Selection
-	// archived are those that most contributors have, since evaluating them again costs most.
+	// archived are the summaries that most contributors have, since evaluating them again costs most.
 	archived plan.Selection
 }
 
-// selectionsOf returns those of an installed plan, at the source table's cursor. The caller holds the lock.
+// selectionsOf returns the selections of an installed plan, at the source table's cursor. The caller holds the lock.
 func (s *shard) selectionsOf(p *plan.Plan) *selections {
 	known := s.table.selections[nameOf(p)]
 	if known != nil {
@@ -78,7 +78,7 @@ func (s *shard) selected(p *plan.Plan) plan.Selection {
 	return s.selectionsOf(p).all
 }
 
-// keepSelections forgets those of all other plans.
+// keepSelections drops the selections of every plan but the given ones.
 func (a *Aggregator) keepSelections(plans map[uint64]*plan.Plan) {
 	a.indexes.mu.Lock()
 	maps.DeleteFunc(a.indexes.byPlan, func(name planName, _ *plan.Index) bool { return !name.isAmong(plans) })

@@ -79,7 +79,7 @@ type observation struct {
 	removed bool
 }
 
-// note takes in a round. Its sightings have all the shard's sources that may be live or silent.
+// note takes in a round. Its observations have all the shard's sources that may be live or silent.
 func (s *silences) note(observations []observation, now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

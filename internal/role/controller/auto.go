@@ -58,7 +58,7 @@ func (all queryUsages) note(reports rules.Reports) {
 	}
 }
 
-// inUse returns those of the planned queries that are still drawn, and forgets the others that are not.
+// inUse returns the planned queries that are still drawn, and drops the usage of queries that no longer are.
 func (all queryUsages) inUse(planned []plan.Query) (used []plan.Query) {
 	isPlanned := map[string]bool{}
 	for _, q := range planned {

@@ -41,7 +41,7 @@ type catalogCopy struct {
 	changed chan struct{}
 }
 
-// unreadableError is a record that this release cannot apply. No call mends that.
+// unreadableError is a record that this release cannot apply. Retrying does not help.
 type unreadableError struct{ error }
 
 func newCatalogCopy(store *storeapi.Client) *catalogCopy {

@@ -182,7 +182,7 @@ func (c *controller) fold(ctx context.Context, state *rules.State, reason string
 	return c.stage(ctx, g, &d, rules.Cause{Reason: reason})
 }
 
-// newestFirst suspects every query of an intent, and blames those that an earlier generation lacks. That may be nil.
+// newestFirst lets any query of an intent go to raw, beginning with those that earlier lacks. earlier may be nil.
 func newestFirst(intent rules.Intent, earlier *rules.Installed) demotion {
 	d, had := demotion{blamed: map[int]int{}, reason: "it no longer fits: "}, map[planner.Need]bool{}
 	if earlier != nil {

@@ -15,7 +15,7 @@ const (
 	heartbeatEvery = 2 * time.Second
 	// takeoverAfter is how long a controller must see the log without a record of its leader, by its own clock.
 	takeoverAfter = 10 * time.Second
-	// A controller that has not looked for longer than longestStall may have been paused, and has witnessed nothing.
+	// A controller that has not looked for longer than longestStall may have been paused, so its wait starts again.
 	longestStall = 3 * time.Second
 )
 
@@ -113,7 +113,7 @@ func (c *controller) takeOver(ctx context.Context, silent *rules.State) error {
 	return err
 }
 
-// resign spares the other controllers their wait, if the store answers at once.
+// resign gives up the lead, so that another controller need not wait for takeoverAfter. It does so only if the store answers at once.
 func (c *controller) resign(ctx context.Context) {
 	c.stopping.Store(true)
 	_, leads := c.leading()

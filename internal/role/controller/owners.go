@@ -14,7 +14,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
-// export goes by the copy as it is while the store is down. It has the owner auto only if that is named.
+// export returns installed queries, from the last known catalog if the store is down.
+// It has the owner auto only if that is named.
 func (c *controller) export(ctx context.Context, name string) (admin.Exported, error) {
 	err := c.catalogCopy.fetch(ctx, 0, storeViewTimeout)
 	state := c.catalogCopy.current()
@@ -72,7 +73,7 @@ func (a *attempt) changes(outcome admin.Planned, state *rules.State) *admin.Chan
 	return changes
 }
 
-// queriesOf counts those of a generation, which may have only its installs.
+// queriesOf counts the queries of a generation, whose record may name only its installs.
 func queriesOf(state *rules.State, g *rules.Installed) (count int) {
 	if len(g.Queries) > 0 {
 		return len(g.Queries)

@@ -73,7 +73,7 @@ func (c *controller) relayReport(toLeader handler[controlapi.NodeReport, control
 	}
 }
 
-// report commits nothing, so it works while the store is down. The duty that watches nodes acts on it.
+// report takes a node's report. It commits nothing, so it works while the store is down. The duty that watches nodes acts on it.
 func (c *controller) report(_ context.Context, r controlapi.NodeReport) (controlapi.ReportReply, error) {
 	state := c.catalogCopy.current()
 	err := state.CheckNode(r.Node)

@@ -121,7 +121,7 @@ func (c *controller) refreshStoreView(ctx context.Context, timeout time.Duration
 	return cmp.Or(failures...)
 }
 
-// shards returns those that the heads list, sorted by id. A log that has never answered keeps those that are placed.
+// shards returns the shards that the heads list, sorted by id. A log that has never answered keeps those that are placed.
 func (f storeFacts) shards(placed []plan.Shard) (shards []plan.Shard) {
 	for _, head := range f.heads {
 		if head == nil {

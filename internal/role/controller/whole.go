@@ -40,7 +40,8 @@ func (c *controller) installWhole(ctx context.Context, a *attempt) (admin.Planne
 	return d.Planned, err
 }
 
-// intent returns that of a large plan with the install. An owner who is alone starts afresh, which is how to try a query again that went to raw.
+// intent returns what a large plan with the install is made from.
+// An owner who is alone starts afresh, which is how to try a query again that went to raw.
 func (a *attempt) intent() rules.Intent {
 	intent := a.after.Intent()
 	if !a.after.IsAlone(a.Owner) {

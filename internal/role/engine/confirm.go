@@ -17,12 +17,12 @@ const (
 	confirmAfter = 50 * time.Millisecond
 	// gatherWholeFor is added to that for each ledger of a rollout, so that one round confirms many.
 	gatherWholeFor = 250 * time.Microsecond
-	// keepReplaced is how old a pane may be whose forerunner is kept until the next round. A repair of
+	// keepReplaced is how old a pane may be whose previous version is kept until the next round. A repair of
 	// history would otherwise hold a second copy of the day.
 	keepReplaced = 15 * time.Minute
 )
 
-// confirmation is a ledger's part in that.
+// confirmation holds a ledger's panes as the last round found them, for the queries that need confirmed panes.
 type confirmation struct {
 	// asked is when a query last wanted confirmed panes.
 	asked atomic.Pointer[time.Time]

@@ -32,7 +32,7 @@ type generation struct {
 	bundles map[pull.Together]*bundle
 	// classes has the bundles that each set of lanes pulls.
 	classes map[pull.Class][]*bundle
-	// unfinished has those of classes that may lack history. It is nil once a round has changed that, until a lane asks.
+	// unfinished caches the bundles of each class that may lack history. A round sets it to nil, and unfinishedOf fills it.
 	unfinished map[pull.Class][]*bundle
 	// pulling ends when the generation is retired.
 	pulling context.Context

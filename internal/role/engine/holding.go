@@ -64,7 +64,7 @@ type holding struct {
 	Ready bool
 	// Starting means that the holder is not ready itself.
 	Starting bool `cbor:",omitempty"`
-	// Clock is the holder's, by which the coverage is stated.
+	// Clock is the holder's time. The coverage is stated by that clock.
 	Clock int64
 	// Revisions are those of the panes that the coverage describes.
 	Revisions revisions
@@ -72,7 +72,7 @@ type holding struct {
 	Gaps []query.Gap `cbor:",omitempty"`
 	// panes are those that the coverage describes. They stay on the holder.
 	panes columns.Panes
-	// confirmation is the ledger's, and confirmed what it held.
+	// confirmation points to the ledger's. confirmed is what the ledger held when the last round ended, or nil.
 	confirmation *confirmation
 	confirmed    *holding
 	// whole and coarse say which steps of the history can be served.

@@ -26,7 +26,7 @@ func (c *collector) trackPositions(positions ...objectlog.Position) {
 	}
 }
 
-// positions returns those that are kept now.
+// positions returns the positions that the next round must confirm.
 func (c *collector) positions() []objectlog.Position {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

@@ -43,7 +43,7 @@ func (c *collector) countAgents() (agents int) {
 // It is under half of what an agent allows by default. The rest is for the requests that the plan gives it.
 const agentsShare = 0.02
 
-// takeAgentTime implements query.Fleet's. An engine may use a minute of its share at once.
+// takeAgentTime implements query.Fleet.TakeAgentTime. An engine may use a minute of its share at once.
 func (c *collector) takeAgentTime(each time.Duration) bool {
 	engines := 0
 	for _, n := range c.follower.Catalog().Nodes {

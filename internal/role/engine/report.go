@@ -66,7 +66,7 @@ func (c *collector) reportLife(g *generation, summaries int) time.Duration {
 	return life
 }
 
-// reportSummary needs the lock.
+// reportSummary returns the state of one summary, for the controller. The caller holds the lock.
 func (c *collector) reportSummary(l *ledger) controlapi.SummaryReport {
 	held, progress := c.holdingOf(l)
 	key := l.summary.Key

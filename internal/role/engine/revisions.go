@@ -12,7 +12,7 @@ const revisionWidth = 3_600_000
 
 // revisions tell another engine, which caches what it has rendered, whether some panes have been replaced. They are immutable.
 type revisions struct {
-	// Base differs between ledgers, and between the lives of an engine.
+	// Base differs between ledgers, and between the runs of an engine.
 	Base uint64
 	// Latest has the last pull that landed in each hour, by the hour's end.
 	Latest map[int64]uint64

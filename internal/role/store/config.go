@@ -69,7 +69,7 @@ func DefaultLogs(folder bool) int {
 	return defaultBucketLogs
 }
 
-// newSettings returns those of a store that this node makes.
+// newSettings returns the settings with which this node would create a store.
 func (c Config) newSettings(folder bool) objectlog.Settings {
 	settings := objectlog.Settings{Logs: cmp.Or(c.Logs, DefaultLogs(folder)), SourceLabels: c.SourceLabels}
 	if len(settings.SourceLabels) == 0 {

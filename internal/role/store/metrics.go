@@ -28,7 +28,7 @@ func perLog(name, help string, more ...string) *prometheus.Desc {
 	return prometheus.NewDesc(name, help, append([]string{"log"}, more...), nil)
 }
 
-// Only a log's owner exports these.
+// Only a log's owner exports these metrics.
 var (
 	epochDesc      = perLog("terrace_store_log_epoch", "The epoch in which this node owns the log.")
 	gapsDesc       = perLog("terrace_store_gaps", "Gaps that no admin has cleared.")

@@ -1,5 +1,8 @@
 // Package store is a node of the raw store. It owns some of the logs in a folder or a bucket, answers the calls of
 // package storeapi for them, and serves users the Prometheus APIs over all logs. docs/concepts/store.md is its manual.
+//
+// Start with node.go. serve.go routes each call to its log, append.go takes a write, and read.go serves a read.
+// manager.go decides which logs the node owns. The logs themselves are in packages samplelog and objectlog.
 package store
 
 import (
@@ -150,7 +153,7 @@ func (n *Node) run() {
 	}
 }
 
-// fatal is a failure that only other settings can mend.
+// fatal is a failure that only a change of settings can fix.
 type fatal struct{ error }
 
 func (f fatal) Unwrap() error { return f.error }

@@ -50,7 +50,7 @@ func (l *ownedLog) stats() samplelog.Stats {
 	return l.samples.Stats()
 }
 
-// ownership is one attempt to take a log, and the ownership that follows.
+// ownership is one attempt to take a log, and the time for which the node then owns it.
 type ownership struct {
 	// taken is closed once log or err is set.
 	taken chan struct{}

@@ -108,7 +108,7 @@ func (n *Node) noteReplacement(ctx context.Context, store objectlog.StoreID, log
 	return owned.objects.NoteReplacement(ctx)
 }
 
-// beat has a log that this node serves show that it is alive, and that its callers hear it.
+// beat has a log that this node serves write a heartbeat, which shows that the node is alive and that callers reach it.
 func (n *Node) beat(ctx context.Context, store objectlog.StoreID, log int) {
 	owned, err := n.anyLog(ctx, store, log)
 	if err == nil {

@@ -14,6 +14,7 @@
 //  5. A loss is never silent. A log ends before its first missing or damaged segment, with a gap, and so it lacks every
 //     later position. A restore, and a position that the log turns out to lack, make gaps too.
 //
+// Start with log.go. append.go and fence.go acknowledge a record, and claim.go and replay.go take a log over.
 // docs/formats/object-log.md has the layout, and journal/object-log.md the alternatives.
 package objectlog
 

@@ -55,7 +55,7 @@ func (g Gap) Times() string {
 // storedGap is a gap as records and manifests hold it.
 type storedGap struct {
 	Gap
-	// Nonce is that of the lost epoch if the cause is LostEpoch, and that of the first one after it for a restore.
+	// Nonce identifies an epoch: the lost one if the cause is LostEpoch, and the first after it for a restore.
 	Nonce uint64 `cbor:",omitempty"`
 	// Stranded is the segments that followed a damaged one. They are kept until the gap is cleared.
 	Stranded []segmentRange `cbor:",omitempty"`

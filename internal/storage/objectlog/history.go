@@ -34,7 +34,7 @@ func searchSpans(spans []span, seq uint64) int {
 	return index
 }
 
-// digest is that of the records up to Last that follow the entry before.
+// digest is the RecordID.Digest of the records after the previous entry's Last, up to this one's.
 type digest struct {
 	_     struct{} `cbor:",toarray"`
 	Last  uint64

@@ -45,7 +45,8 @@ func parseClaimKey(key string) (epoch uint64, ok bool) {
 	return ^inverse, err == nil && key == claimKey(^inverse)
 }
 
-// name begins the key of all else that an owner writes. The number of a segment is its first record's Seq. Other
+// name is the start of the key of each object that an owner writes, but for claims and beats.
+// The number of a segment is its first record's Seq. Other
 // objects are numbered by one counter of their epoch.
 type name struct {
 	Epoch  uint64 `cbor:"1,keyasint"`

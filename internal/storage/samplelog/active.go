@@ -37,7 +37,7 @@ type activeCounts struct {
 	closed    bool
 }
 
-// rows has those with any series.
+// rows has a row for each metric or team that has active series.
 type rows[K comparable] map[K]activeRow
 
 type activeRow struct {
@@ -114,7 +114,7 @@ func (t *activeCounts) weightOf(metric pane.Metric) int64 {
 	return int64(t.metrics[metric].weight)
 }
 
-// seriesInStore counts those of a team in all logs.
+// seriesInStore counts a team's active series in all logs.
 func (t *activeCounts) seriesInStore(team string) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()

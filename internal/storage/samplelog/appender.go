@@ -32,7 +32,7 @@ func (k *keyer) of(series labels.Labels) seriesKey {
 type appender struct {
 	name   plan.Source
 	active *activeCounts
-	// users counts those who hold the gate or wait for it, and reported is what Resources was told. Log.mu guards both.
+	// users counts the goroutines that hold the gate or wait for it, and reported is what Resources was told. Log.mu guards both.
 	users    int
 	reported usage
 
@@ -41,7 +41,7 @@ type appender struct {
 	built bool
 	// home is nil until a record of the source has been queued.
 	home *home
-	// lastSeq is that of the last record that it has queued.
+	// lastSeq is the Seq of the last record that it has queued.
 	lastSeq uint64
 
 	// series has every series of the tail and of the queued records, and others that are active.

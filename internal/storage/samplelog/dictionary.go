@@ -51,7 +51,7 @@ type dictionaryIndex struct {
 	values  strings.Builder
 	nameIDs map[string]int
 	byPair  hashIndex
-	// pairsOf has those of each name, rising.
+	// pairsOf has the pairs of each name, in ascending order.
 	pairsOf [][]pairID
 	// chains has one for each pair.
 	chains []chain

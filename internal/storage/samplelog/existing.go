@@ -25,7 +25,7 @@ import (
 // existingSamples is what one write has read from blocks about one source, and what its last transaction wanted besides.
 // It is gathered while no lock is held.
 type existingSamples struct {
-	// blockChanges is that of the source when it was read. Evidence from before a later change is void.
+	// blockChanges is that of the source when it was read. What was read before a later change is invalid.
 	blockChanges int
 	windows      map[metricWindow]*window
 	// active has the series that blocks show to be active, once hasActive.
@@ -244,7 +244,7 @@ func (e *existingSamples) fillWindows(set storage.ChunkSeriesSet, start int64, r
 	return set.Err()
 }
 
-// copyChunks returns those that overlap a span, and their size. They outlive their querier.
+// copyChunks returns copies of the chunks that overlap a span, and their size. They outlive their querier.
 func copyChunks(it chunks.Iterator, span pane.Span, share *memory.Share) (copied []chunks.Meta, size int, err error) {
 	for it.Next() {
 		meta := it.At()

@@ -9,6 +9,9 @@
 //
 // The first two are the tail, and are also in memory. The time between two cuts is a period.
 //
+// Start with append.go. A write locks its source's appender (appender.go), and a transaction (transaction.go) judges each
+// sample as new, repeated or refused. state.go applies the durable records, and snapshot.go reads them.
+//
 // These invariants hold:
 //
 //  1. No series has two samples at one time, in the tail, the blocks and the queued records together. A source's
@@ -99,7 +102,7 @@ type Log struct {
 	state *state
 	// frozen is a clone of state, or nil if that has changed since.
 	frozen *state
-	// period is that of new records, and queued is the newest record.
+	// period is the one that new records belong to, and queued is the newest record.
 	period uint32
 	queued *objectlog.Pending
 	// queuedBytes is about what the records that are not applied yet will add to memory.
@@ -246,7 +249,7 @@ func (l *Log) blockStore() blocks.Store {
 // Stats describes a log. The counts of samples and reads are since it was opened.
 type Stats struct {
 	Sources int
-	// Series counts those with a sample in the tail.
+	// Series counts the series with a sample in the tail.
 	Series                int
 	TailBytes, BlockBytes int64
 	Blocks, RollUps       int

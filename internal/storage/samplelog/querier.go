@@ -124,7 +124,7 @@ func (f *finalSet[S]) Next() bool {
 
 func (f *finalSet[S]) Warnings() annotations.Annotations { return f.selection.warnings }
 
-// warnings returns one for each gap that a span reaches.
+// warnings returns a warning for each gap that a span reaches.
 func (q *querier) warnings(span pane.Span) annotations.Annotations {
 	return header.GapWarnings(q.snapshot.head.Gaps, span.From, span.To)
 }

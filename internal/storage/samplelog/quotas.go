@@ -28,7 +28,7 @@ func (l *Log) SetSeriesLimits(ctx context.Context, limits cardinality.Limits) er
 	return l.changeArchive(ctx, func(a *archive) { a.Limits = limits })
 }
 
-// SeriesLimits returns those in force.
+// SeriesLimits returns the limits that are in force.
 func (l *Log) SeriesLimits() cardinality.Limits {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -180,7 +180,7 @@ func (t *transaction) refuseForLimit(index int, name labels.Labels, samples []se
 	}
 }
 
-// offenders is those that a log's limits have lately refused. Its zero value is empty.
+// offenders lists whose series a log's limits have lately refused. Its zero value is empty.
 type offenders struct {
 	mu  sync.Mutex
 	all cardinality.Offenders

@@ -24,7 +24,7 @@ type Sender struct {
 	sweptAt time.Time
 }
 
-// NewSender returns one that remembers no more series once it takes about so many bytes.
+// NewSender returns a Sender that remembers no more series once it takes about so many bytes.
 func NewSender(maxBytes int64) *Sender {
 	return &Sender{maxBytes: maxBytes, sources: map[plan.Source]*sentSource{}}
 }
@@ -83,7 +83,7 @@ type Sending struct {
 	sender *Sender
 	all    []series.Series
 	source *sentSource
-	// places has that of each continued series in source.
+	// places has the index of each continued series in source.series.
 	places []uint32
 }
 

@@ -19,7 +19,7 @@ const (
 type placement struct {
 	logs  int
 	homes map[founder]int
-	// writers counts those of each shard, by region and then by shard.
+	// writers counts each shard's writers, by region and then by shard.
 	writers map[string]map[int]int
 	// bytes has the sum of header.SourceBytes for each shard.
 	bytes map[int]int64
@@ -29,7 +29,7 @@ type placement struct {
 	crowdedSince map[int]int64
 	// next is the id of the next new shard.
 	next int
-	// removals is that of the state that it was derived from.
+	// removals is state.removals as of when the placement was derived.
 	removals int
 }
 

@@ -31,7 +31,7 @@ type Snapshot struct {
 	showsEmpty bool
 }
 
-// Snapshot returns one that reflects every write that any owner acknowledged before the call.
+// Snapshot returns a snapshot that reflects every write that any owner acknowledged before the call.
 func (l *Log) Snapshot(ctx context.Context) (*Snapshot, error) {
 	_, err := l.objects.Head(ctx)
 	if err != nil {
@@ -40,7 +40,7 @@ func (l *Log) Snapshot(ctx context.Context) (*Snapshot, error) {
 	return l.snapshot(), nil
 }
 
-// SnapshotAt returns one that reflects at least the records up to a position. It fails unless the log contains that.
+// SnapshotAt returns a snapshot that reflects at least the records up to a position. It fails unless the log contains that.
 func (l *Log) SnapshotAt(ctx context.Context, position objectlog.Position) (*Snapshot, error) {
 	err := l.objects.Contains(ctx, position)
 	if err != nil {
@@ -53,7 +53,7 @@ func (l *Log) SnapshotAt(ctx context.Context, position objectlog.Position) (*Sna
 	return s, nil
 }
 
-// Head is that of a new Snapshot.
+// Head returns the head of a new Snapshot.
 func (l *Log) Head(ctx context.Context) (header.Head, error) {
 	s, err := l.Snapshot(ctx)
 	if err != nil {
@@ -190,7 +190,7 @@ var ErrAhead = errors.New("the position is later than the snapshot")
 // headerBytes is about what a header.Header takes.
 const headerBytes = 320
 
-// Headers returns those of some shards, or of all if none is given, for the records after one position and up to another.
+// Headers returns the headers of some shards, or of all if none is given, for the records after one position and up to another.
 // A zero after is the log's start, and a zero upTo the snapshot's position. They come by source, oldest first.
 // A merged header may also cover records outside those bounds, so its position may be later than upTo.
 func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo objectlog.Position) ([]header.Header, error) {

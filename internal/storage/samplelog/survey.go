@@ -94,7 +94,7 @@ func (s *source) fullestDictionary() (fullest dictionary) {
 	return fullest
 }
 
-// appendChains appends that of each pair.
+// appendChains appends the chain of each pair.
 func (d *dictionary) appendChains(out []chain) []chain {
 	if d.index == nil {
 		return out

@@ -15,7 +15,7 @@ import (
 )
 
 // transaction is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
-// that evidence lacks, it notes that there and goes on, and its verdict is void.
+// that existing lacks, it notes that there and goes on, and is then rolled back.
 //
 // It changes the appender only by adding series, which appender.rollBack undoes, until commit.
 type transaction struct {
