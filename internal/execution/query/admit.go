@@ -89,14 +89,17 @@ func (r *request) probe(ctx context.Context, q *fleetQuery) (c cost, err error) 
 		small := *s
 		small.Leaders = (plan.Leaders{})
 		if sendsEach(s) {
-			small.Kind, small.Exact, small.Grouping = plan.Count, false, plan.Grouping{}
+			small.Kind = plan.Count
+			small.Exact = false
+			small.Grouping = plan.Grouping{}
 		}
 		if s.Kind.AcrossTime() {
 			small.Reach = dialect.Lookback.Milliseconds() + s.Shift
 		}
 		// A graph may end in the future, where there is nothing to count.
 		t := max(min(q.needs[i].To, s.Grid.Floor(r.arrival)), s.Grid.Next(q.needs[i].From-1))
-		p.Summaries, wants = append(p.Summaries, &small), append(wants, pull.Want{Key: s.Key, Span: s.Grid.Snap(pane.Span{From: t, To: t})})
+		p.Summaries = append(p.Summaries, &small)
+		wants = append(wants, pull.Want{Key: s.Key, Span: s.Grid.Snap(pane.Span{From: t, To: t})})
 		window := float64(max(small.Reach-s.Shift, 1))
 		if own := 1 + float64(max(min(q.needs[i].To, r.arrival)-q.needs[i].From, 0))/window; i == 0 || own < scale {
 			scale = own

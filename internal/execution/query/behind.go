@@ -44,5 +44,7 @@ func (r *request) countSourcesBehindInStore(ctx context.Context, expr parser.Exp
 }
 
 func (a *Answer) setAbsentSources(count census.Count) {
-	a.SourcesBehind, a.SourcesSilent, a.Outages = count.Behind, count.Silent, count.Outages
+	a.SourcesBehind = count.Behind
+	a.SourcesSilent = count.Silent
+	a.Outages = count.Outages
 }

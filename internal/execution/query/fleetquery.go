@@ -136,7 +136,8 @@ func (q *fleetQuery) cut(times pane.Span, most int64) (calls []pane.Span) {
 				call.From = max(call.From, q.timesOf(i, panes).To-most*s.Grid[0]+1)
 			}
 		}
-		calls, times.To = append(calls, call), call.From-1
+		calls = append(calls, call)
+		times.To = call.From - 1
 	}
 	return calls
 }
@@ -190,7 +191,8 @@ func (r *request) call(ctx context.Context, q *fleetQuery, times pane.Span, shar
 	var most int64
 	for i, s := range q.plan.Summaries {
 		if span := q.within(i, times); !span.Empty() {
-			wants, most = append(wants, pull.Want{Key: s.Key, Span: span}), max(most, q.count(i, span))
+			wants = append(wants, pull.Want{Key: s.Key, Span: span})
+			most = max(most, q.count(i, span))
 		}
 	}
 	if len(wants) == 0 || ctx.Err() != nil {

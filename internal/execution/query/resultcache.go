@@ -176,7 +176,9 @@ func (r *request) splitIntoParts(s steps) (keys []partKey, parts []part) {
 			revisions = append(revisions, l.view.(Revised).Revision(l.Summary.Key, needed))
 		}
 		p.revisions = revisions[len(revisions)-len(r.leaves):]
-		keys, parts, from = append(keys, key), append(parts, p), to
+		keys = append(keys, key)
+		parts = append(parts, p)
+		from = to
 	}
 	return keys, parts
 }

@@ -44,7 +44,9 @@ func (r *request) inSlices(ctx context.Context, fromRaw []bool, reason string, w
 			if err := kept.Grow(answerPointBytes * int64(part.TotalSamples())); err != nil {
 				return noRoom(err)
 			}
-			parts, reason, from = append(parts, part), cmp.Or(reason, why), to
+			parts = append(parts, part)
+			reason = cmp.Or(reason, why)
+			from = to
 		}
 	}
 	if reason == "" {

@@ -57,7 +57,9 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 		return err
 	}
 
-	r.answer.Origin, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
+	r.answer.Origin = FromSummary
+	r.answer.Generation = active.Generation
+	r.answer.AsOf = math.MaxInt64
 	if r.Step == 0 {
 		err = r.answerInstant(ctx)
 	} else {
@@ -77,7 +79,9 @@ func (r *request) alwaysRaw() bool {
 // markMixed notes that some steps of an answer from summaries come from raw.
 func (r *request) markMixed(reason string) {
 	a := r.answer
-	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.asOf), cmp.Or(a.Reason, reason)
+	a.Origin = FromBoth
+	a.AsOf = min(a.AsOf, r.asOf)
+	a.Reason = cmp.Or(a.Reason, reason)
 }
 
 func (r *request) answerInstant(ctx context.Context) error {

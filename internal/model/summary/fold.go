@@ -66,8 +66,12 @@ func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
 
 // reset gives the fold new accumulators, and no keys.
 func (f *fold) reset() {
-	s, tier, times := f.summary, f.tier, f.times
-	f.keys, f.index, f.inherited = nil, map[GroupKey]int32{}, nil
+	s := f.summary
+	tier := f.tier
+	times := f.times
+	f.keys = nil
+	f.index = map[GroupKey]int32{}
+	f.inherited = nil
 	if ranked(s.Kind) {
 		f.groups, f.sums = map[GroupKey]int32{}, sumsOf(s)
 	}
@@ -92,7 +96,12 @@ func (f *fold) reset() {
 
 func (f *fold) fail(err error) {
 	f.err = err
-	f.keys, f.index, f.groups, f.groupOf, f.totals, f.bytes = nil, nil, nil, nil, nil, 0
+	f.keys = nil
+	f.index = nil
+	f.groups = nil
+	f.groupOf = nil
+	f.totals = nil
+	f.bytes = 0
 	clear(f.panes)
 }
 

@@ -80,7 +80,10 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 	}
 	switch {
 	case !t.begun:
-		t.begun, t.hint, t.schema, t.zeroThreshold = true, h.CounterResetHint, h.Schema, h.ZeroThreshold
+		t.begun = true
+		t.hint = h.CounterResetHint
+		t.schema = h.Schema
+		t.zeroThreshold = h.ZeroThreshold
 		t.bounds = extend(a.meter, t.bounds, len(h.CustomValues), 0)
 		copy(t.bounds, h.CustomValues)
 	case h.CounterResetHint == histogram.GaugeType:
@@ -151,7 +154,10 @@ func (a *histogramAdder) insertFresh(t *histogramTotal) {
 // resultOf returns a total without its empty buckets. The next call overwrites it.
 func (a *histogramAdder) resultOf(t *histogramTotal) *histogram.FloatHistogram {
 	h := &a.result
-	h.CounterResetHint, h.Schema, h.ZeroThreshold, h.CustomValues = t.hint, t.schema, t.zeroThreshold, t.bounds
+	h.CounterResetHint = t.hint
+	h.Schema = t.schema
+	h.ZeroThreshold = t.zeroThreshold
+	h.CustomValues = t.bounds
 	h.ZeroCount, h.Count, h.Sum = t.zero.value(), t.count.value(), t.sum.value()
 	positives := len(t.buckets)
 	for positives > 0 && t.buckets[positives-1].place > negativePlaces/2 {
@@ -173,7 +179,8 @@ func appendSide(spans []histogram.Span, counts []float64, next int64, buckets []
 			spans = append(spans, histogram.Span{Offset: int32(b.place - next)})
 		}
 		spans[len(spans)-1].Length++
-		counts, next = append(counts, count), b.place+1
+		counts = append(counts, count)
+		next = b.place + 1
 	}
 	return spans, counts
 }

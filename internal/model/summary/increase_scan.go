@@ -40,7 +40,10 @@ func newRiseScanner(grid pane.Grid, reach int64) (*riseScanner, bool) {
 }
 
 func (s *riseScanner) start(ts []int64, vs []float64) {
-	s.ts, s.vs, s.next, s.peaks = ts, vs, 0, s.peaks[:0]
+	s.ts = ts
+	s.vs = vs
+	s.next = 0
+	s.peaks = s.peaks[:0]
 }
 
 func countable(v float64) bool { return v >= 0 && v < huge }

@@ -17,7 +17,9 @@ func Stored(s *plan.Summary) *plan.Summary {
 	}
 	stored := *s
 	stored.Input = string(s.Kind) + "(" + s.Input + ")" // A file's header must tell a sum from a count.
-	stored.Kind, stored.K, stored.Partitions = plan.TopK, max(1, s.Leaders.Top+s.Leaders.Bottom), 1
+	stored.Kind = plan.TopK
+	stored.K = max(1, s.Leaders.Top+s.Leaders.Bottom)
+	stored.Partitions = 1
 	return &stored
 }
 
@@ -71,7 +73,9 @@ func selectLeaders(s *plan.Summary, times []int64, offering func(i int, offer fu
 		keys    []GroupKey
 		payload []byte
 	)
-	index, out, sums := map[GroupKey]int{}, make([]Pane, len(times)), sumsOf(s)
+	index := map[GroupKey]int{}
+	out := make([]Pane, len(times))
+	sums := sumsOf(s)
 	for i := range times {
 		contests, count := selectorsOf(s.Leaders, sums), 0.0
 		terms, decided := offering(i, func(l leader) {

@@ -53,7 +53,9 @@ func (m *Merger) Add(b *Block) error {
 			m.addHoles(i, p.holes)
 		}
 		if m.totals != nil && len(p.values) > 0 {
-			m.at, m.columns, p.values = append(m.at, i), append(m.columns, p.values), nil
+			m.at = append(m.at, i)
+			m.columns = append(m.columns, p.values)
+			p.values = nil
 			if len(p.cells) == 0 {
 				m.totals.terms[i] = m.totals.terms[i].Join(p.terms)
 				continue

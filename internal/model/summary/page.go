@@ -133,7 +133,8 @@ func NewCutter(p Pane, rows, keys []int32) *Cutter {
 	c := &Cutter{pane: p, keys: keys}
 	for rest := p.cells; len(rest) > 0; {
 		key, _, next := nextCell(rest)
-		c.cells, rest = append(c.cells, placedCell{rows[key], uint32(len(p.cells) - len(rest))}), next
+		c.cells = append(c.cells, placedCell{rows[key], uint32(len(p.cells) - len(rest))})
+		rest = next
 	}
 	slices.SortFunc(c.cells, func(a, b placedCell) int { return cmp.Compare(a.row, b.row) })
 	return c

@@ -161,7 +161,9 @@ func inOrder(s *plan.Summary, blocks []*Block) (sorted []*Block, _ error) {
 // joinParts returns the block that has all of panes[i] at times[i].
 func joinParts(s *plan.Summary, times []int64, panes [][]part) *Block {
 	var keys []GroupKey
-	index, places, joined := map[GroupKey]int32{}, map[keyList][]int32{}, make([]Pane, len(times))
+	index := map[GroupKey]int32{}
+	places := map[keyList][]int32{}
+	joined := make([]Pane, len(times))
 	for at, parts := range panes {
 		pieces, to := make([]Pane, len(parts)), make([][]int32, len(parts))
 		for n, part := range parts {

@@ -141,7 +141,9 @@ func (p *patcher) appendKeys(out []byte, keys keyList) []byte {
 	out = binary.AppendUvarint(out, uint64(keys.n+1))
 	places := p.placesOf(p.baseKeys())
 	for done := 0; done < keys.n; {
-		skipped, copied, upTo := 0, 0, keys.n
+		skipped := 0
+		copied := 0
+		upTo := keys.n
 		for skipped < len(places) && places[skipped] < 0 {
 			skipped++
 		}

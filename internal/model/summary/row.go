@@ -56,7 +56,9 @@ func (b *Builder) Inherit(k *Keys) {
 	if k == nil || b.err != nil {
 		return
 	}
-	b.inherited, b.keys, b.index = k, k.keys, k.index
+	b.inherited = k
+	b.keys = k.keys
+	b.index = k.index
 	b.bytes += k.bytes
 	if b.totals != nil {
 		b.totals.resize(len(b.keys))

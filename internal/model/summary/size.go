@@ -83,7 +83,8 @@ func (b *Block) sizeCells(size *Size) {
 		if b.kind.AcrossTime() {
 			time = b.Times[i]
 		}
-		size.Times, bytes = append(size.Times, time), bytes+int64(len(p.cells))
+		size.Times = append(size.Times, time)
+		bytes = bytes + int64(len(p.cells))
 		for rest := p.cells; len(rest) > 0; n++ {
 			group, payload, next := nextCell(rest)
 			key := xxhash.Sum64String(string(b.GroupKey(group)))

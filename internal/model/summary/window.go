@@ -29,7 +29,9 @@ const suffixBytes = 4 << 20
 // whose windows overlap, and sums outwards from the first step's time: backwards to each window's start,
 // then forwards to each window's end. Each pane is added about three times, however long the window.
 func (rd *reading) increases(from, to int) {
-	n, grid, times := len(rd.out.Series), rd.Summary.Grid, rd.out.Times
+	n := len(rd.out.Series)
+	grid := rd.Summary.Grid
+	times := rd.out.Times
 	longestRun := min(to-from, max(1, suffixBytes/(int(unsafe.Sizeof(rises{}))*max(n, 1))))
 	// head is the first pane that lies wholly in the window of step i.
 	head := func(i int) int64 { return grid.Next(grid.Next(times[i] - rd.Window - 1)) }

@@ -65,7 +65,9 @@ func (k *agentDiskUse) update(c *candidate) {
 	}
 	wasMost := kept.rate == metric.most.rate
 	k.count(kept, -1)
-	kept.age, kept.rate, kept.profiles = age, rate, c.load.profiles
+	kept.age = age
+	kept.rate = rate
+	kept.profiles = c.load.profiles
 	_, has := slices.BinarySearch(k.running.Metrics, metric.name)
 	kept.more = kept.age > k.running.All && (kept.age > k.running.Longest || !has)
 	k.count(kept, 1)

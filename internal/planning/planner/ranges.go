@@ -111,7 +111,9 @@ func (p *problem) demandRange(like request, forms []plan.Form, twins []fragment.
 			return false
 		}
 		r := like
-		r.grid, r.history, r.spare = gridOf(form), form.History, true
+		r.grid = gridOf(form)
+		r.history = form.History
+		r.spare = true
 		r.native = strings.Contains(form.Expr, "histogram_")
 		sites := p.cut(&r, expr)
 		if r.history > p.retained(&r, expr) {

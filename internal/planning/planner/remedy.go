@@ -74,7 +74,9 @@ func editsByKind() [][]edit {
 	}
 	filters := edit{"drop the filters of %s", func(q *plan.Query) bool {
 		had := len(q.Filters) > 0
-		q.Filters, q.Pinned, q.Filtered = nil, nil, ""
+		q.Filters = nil
+		q.Pinned = nil
+		q.Filtered = ""
 		return had
 	}}
 	return [][]edit{errors, steps, histories, {filters}}
@@ -107,7 +109,8 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 				}
 			}
 			if changed {
-				rungs, plans = append(rungs, e.text), append(plans, edited)
+				rungs = append(rungs, e.text)
+				plans = append(plans, edited)
 			}
 		}
 		// Most ladders do not help at all, which the last rung shows in one try.

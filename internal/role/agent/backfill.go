@@ -68,7 +68,9 @@ func (h *holdings) nextBackfill(now int64) (log int, sources []plan.Source, slic
 		wanted := coarsen(held.wanted, maxHaveSpans) // Each record may have left a hole of its own.
 		newest := wanted[len(wanted)-1]
 		if first == "" || newest.To > slice.To {
-			first, log, slice = source, held.log, newest
+			first = source
+			log = held.log
+			slice = newest
 		}
 	}
 	if first == "" {

@@ -64,7 +64,8 @@ func readFrames[T any](file []byte) ([]T, error) {
 		if err != nil {
 			return values, errDamaged
 		}
-		values, rest = append(values, value), rest[size:]
+		values = append(values, value)
+		rest = rest[size:]
 	}
 	return values, nil
 }

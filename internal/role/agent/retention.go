@@ -119,7 +119,9 @@ func (h *holdings) expire(wall int64) expiry {
 	} else if r.Thinned != 0 && whole < r.Thinned {
 		h.markIncomplete(pane.Span{From: whole, To: r.Thinned - 1})
 	}
-	r.From, r.Thinned, r.Metrics = from, thinned, r.Keep.Metrics
+	r.From = from
+	r.Thinned = thinned
+	r.Metrics = r.Keep.Metrics
 
 	maps.DeleteFunc(r.Pins, func(_ int64, pin pane.Span) bool { return pin.To < now-resendWindow })
 	pinned := h.oldestResendable(now)

@@ -61,7 +61,8 @@ func (p *seriesBatcher) add(from storage.Series, spans pane.Spans) error {
 			continue
 		}
 		if !begun {
-			p.pending, begun = append(p.pending, series.Series{Labels: from.Labels().Copy()}), true
+			p.pending = append(p.pending, series.Series{Labels: from.Labels().Copy()})
+			begun = true
 			p.size += p.pending[len(p.pending)-1].Overhead()
 		}
 		sample := series.At(p.it, kind)

@@ -108,7 +108,9 @@ func (a *Agent) newestScraped(ctx context.Context, scraped []series.Series) ([]i
 // withOwnSource names the source of scraped series. Every host may have a target called localhost:9100,
 // so only the first source label names another source here. A series without it is the agent's own.
 func (a *Agent) withOwnSource(scraped []series.Series) []series.Series {
-	own, builder, owned := a.scrapedSource(), labels.NewBuilder(labels.EmptyLabels()), false
+	own := a.scrapedSource()
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	owned := false
 	for i, s := range scraped {
 		if !isEmpty(s) && s.Labels.Get(own.Name) == "" {
 			if !owned {

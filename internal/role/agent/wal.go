@@ -116,7 +116,9 @@ func (w *wal) isLarge() bool { return w.bytes >= walBytes || w.receipts >= walRe
 
 // cut ends the open file, and returns the number of the next.
 func (w *wal) cut() uint64 {
-	w.open, w.bytes, w.receipts = nil, 0, 0
+	w.open = nil
+	w.bytes = 0
+	w.receipts = 0
 	return w.next
 }
 

@@ -31,7 +31,9 @@ func (a *Aggregator) mayTake(id int) error {
 	}
 	// place is 0 for a shard whose first choice this is, and -1 for a guest.
 	place := func(s plan.Shard) int { return slices.Index(s.Aggregators, a.self.ID) }
-	own, guests, alike := place(catalog.Shards[i]) == 0, 0, 0
+	own := place(catalog.Shards[i]) == 0
+	guests := 0
+	alike := 0
 	for _, s := range catalog.Shards {
 		if a.shards[s.ID] == nil {
 			continue

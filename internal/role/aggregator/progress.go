@@ -99,7 +99,8 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.P
 		e := open[a]
 		if e == nil || e.size.full() {
 			e = &progressCall{agent: a, request: pull.ProgressRequest{Cut: s.table.cursor}}
-			open[a], calls = e, append(calls, e)
+			open[a] = e
+			calls = append(calls, e)
 		}
 		return e
 	}
@@ -200,7 +201,9 @@ func (s *shard) askProgress(ctx context.Context, e *progressCall) (pull.Progress
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e.agent.idle = time.Since(e.agent.lastActive).Milliseconds() > progressLasts
-	e.agent.memory, e.agent.budget, e.agent.process = reply.Memory, reply.Budget, reply.Process
+	e.agent.memory = reply.Memory
+	e.agent.budget = reply.Budget
+	e.agent.process = reply.Process
 	return reply, nil
 }
 

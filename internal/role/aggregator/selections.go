@@ -56,7 +56,9 @@ func (s *shard) selectionsOf(p *plan.Plan) *selections {
 	if known != nil {
 		return known
 	}
-	found, index, counts := &selections{}, s.indexes.of(p), map[int]int{}
+	found := &selections{}
+	index := s.indexes.of(p)
+	counts := map[int]int{}
 	for _, c := range s.table.contributors {
 		selected := index.Select(c.metrics)
 		found.each = append(found.each, selected)

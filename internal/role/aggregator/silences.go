@@ -127,7 +127,9 @@ func (h *sourceActivity) note(seen observation, now int64) {
 	case !h.live:
 		h.noteWrites(seen.changed, now)
 	}
-	h.live, h.until, h.removed = until > now, until, seen.removed
+	h.live = until > now
+	h.until = until
+	h.removed = seen.removed
 	h.newest = max(h.newest, samples.Newest(seen.progress))
 }
 
@@ -276,7 +278,9 @@ func (s *silences) lookUpBatch(ctx context.Context, batch []plan.Source, unread 
 func (s *silences) endLookUp(unread map[plan.Source]int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.looking, s.lookedUp, s.failed = false, time.Now(), err != nil
+	s.looking = false
+	s.lookedUp = time.Now()
+	s.failed = err != nil
 	for source, from := range unread {
 		if h := s.sources[source]; h != nil {
 			h.reread(from, false)

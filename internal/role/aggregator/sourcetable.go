@@ -105,7 +105,9 @@ func newSourceTable(cut objectlog.Position, rows []header.Source, pool *pull.Poo
 			continue
 		}
 		src := r.add(row.Source, row.Spans.Hull(), row.Metrics)
-		src.newest, src.inherited, src.moved = row.Newest, true, true
+		src.newest = row.Newest
+		src.inherited = true
+		src.moved = true
 		for _, writer := range row.Hints[:min(len(row.Hints), maxWriters)] {
 			src.writers = append(src.writers, sourceWriter{agent: r.agentOf(writer)})
 		}
@@ -127,7 +129,8 @@ func (r *sourceTable) add(name plan.Source, span pane.Span, metrics pane.Metrics
 	}
 	src := &source{name: name, extent: extent{true, span, metrics}}
 	r.bytes += header.SourceBytes(name)
-	r.sources, r.byName[name] = append(r.sources, src), src
+	r.sources = append(r.sources, src)
+	r.byName[name] = src
 	return src
 }
 
@@ -184,7 +187,9 @@ func (r *sourceTable) applyHeader(h header.Header) *source {
 	var writer *agent
 	if h.Writer.Address != "" {
 		writer = r.agentOf(h.Writer)
-		writer.wrote, writer.lastActive, writer.idle = h.Position.Time, time.Now(), false
+		writer.wrote = h.Position.Time
+		writer.lastActive = time.Now()
+		writer.idle = false
 		src.noteWriter(writer, h.Written)
 	}
 	if isNew {

@@ -50,7 +50,9 @@ func (all queryUsages) note(reports rules.Reports) {
 				continue
 			}
 			h.draws, h.seen = h.draws+1, time.Now()
-			h.Time, h.Seconds, h.History = d.Time, h.Seconds+d.Seconds, max(h.History, d.History)
+			h.Time = d.Time
+			h.Seconds = h.Seconds + d.Seconds
+			h.History = max(h.History, d.History)
 			if len(d.Steps) > 0 {
 				h.Steps = d.Steps
 			}

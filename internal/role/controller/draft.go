@@ -124,7 +124,9 @@ func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, que
 		return nil, err
 	}
 	measured, notes := measure(ctx, c.node.Transport, g.catalog, g.candidates)
-	g.sizes, g.profiles, g.notes = measured.Sizes, measured.Profiles, notes
+	g.sizes = measured.Sizes
+	g.profiles = measured.Profiles
+	g.notes = notes
 
 	up := *g.catalog
 	up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && n.Down })

@@ -65,7 +65,9 @@ func (c *controller) afterEachChange(ctx context.Context, need string, step func
 		switch {
 		case err == nil:
 			c.planFailures.clear(need)
-			seen, at, gap = state.Published(), time.Now(), 0
+			seen = state.Published()
+			at = time.Now()
+			gap = 0
 		case !errors.Is(err, rules.ErrOvertaken):
 			c.warn(ctx, "Cannot plan, although "+need, err)
 			c.planFailures.note(need, need, err)

@@ -62,7 +62,9 @@ func (c *controller) runElection(ctx context.Context) {
 		}
 		if state.Beat() != beat {
 			c.appendFailure.Store(nil) // The log takes records.
-			beat, beatAt, silence = state.Beat(), time.Now(), uninterruptedTimer{}
+			beat = state.Beat()
+			beatAt = time.Now()
+			silence = uninterruptedTimer{}
 		}
 		leader, silent := state.Leader(), silence.elapsed()
 		if c.calls.Load() != calls || len(state.Catalog().Nodes) == 0 {

@@ -91,7 +91,8 @@ func describeOwners(status *admin.Status, state *rules.State) {
 	for _, o := range state.Catalog().Owners {
 		status.Owners = append(status.Owners, admin.Owner{Owner: o, Queries: len(state.Wanted(o.Install.ID).Queries)})
 		if o.Lost.ID != 0 {
-			losers, lost = append(losers, o.Name), lost+len(state.Wanted(o.Lost.ID).Queries)
+			losers = append(losers, o.Name)
+			lost = lost + len(state.Wanted(o.Lost.ID).Queries)
 		}
 	}
 	if auto := autoQueries(state); len(auto) > 0 {

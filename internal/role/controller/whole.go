@@ -90,7 +90,9 @@ func renamed(g *rules.Installed, intent rules.Intent) (*rules.Installed, error) 
 		return nil, err
 	}
 	outcome, err := admin.PlannedOf(report)
-	record.Queries, record.Grown, record.Readers = intent.Queries, map[int]rules.Growth{}, readers(report)
+	record.Queries = intent.Queries
+	record.Grown = map[int]rules.Growth{}
+	record.Readers = readers(report)
 	record.Report, record.Text = outcome.Report, outcome.Text
 	for i, was := range from {
 		if growth, grown := g.Grown[was]; grown {

@@ -60,7 +60,8 @@ func (c *collector) applyCatalog(ctx context.Context, state catalog.State) {
 		var gained []*ledger
 		for _, s := range c.missing(g, state.Catalog) {
 			l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, fresh: c.load(s), revisions: newRevisions()}
-			l.panes, gained = c.store.Pin(s.Key), append(gained, l)
+			l.panes = c.store.Pin(s.Key)
+			gained = append(gained, l)
 		}
 		c.update(func() {
 			c.generations[number] = g
@@ -154,7 +155,9 @@ func (c *collector) addLedger(g *generation, l *ledger) {
 	}
 	g.reported.Store(nil)
 	l.bundle, g.unfinished = g.bundles[together], nil
-	g.ledgers, l.bundle.ledgers, g.byKey[l.summary.Key] = append(g.ledgers, l), append(l.bundle.ledgers, l), l
+	g.ledgers = append(g.ledgers, l)
+	l.bundle.ledgers = append(l.bundle.ledgers, l)
+	g.byKey[l.summary.Key] = l
 }
 
 // release gives up the ledgers that the catalog has given to others for longer than linger. The caller holds the lock.

@@ -33,7 +33,9 @@ func (c *collector) round(ctx context.Context) error {
 	c.update(func() {
 		c.rounds++
 		c.roundBegan, c.demanded = began.UnixMilli(), false
-		number, sealEarly, knownGaps = c.rounds, c.sealEarly, c.gaps
+		number = c.rounds
+		sealEarly = c.sealEarly
+		knownGaps = c.gaps
 	})
 	through := max(began.Add(-sealDelay).UnixMilli(), sealEarly)
 	err := c.follower.Ready()
@@ -78,7 +80,10 @@ func (c *collector) round(ctx context.Context) error {
 
 	absent := census.New(reports...)
 	c.update(func() {
-		c.asOf, c.completed, c.through, c.cut = began.Add(shift).UnixMilli(), number, through, cut
+		c.asOf = began.Add(shift).UnixMilli()
+		c.completed = number
+		c.through = through
+		c.cut = cut
 		c.reopenBundles()
 		c.recordCensus(datedCensus{c.asOf, through, absent})
 		c.closeGaps(knownGaps, heads)

@@ -122,7 +122,9 @@ func (l *Log) verdictOf(ctx context.Context, p Position) (Verdict, error) {
 	}
 
 	l.mu.Lock()
-	m, tail, head := l.manifest, l.tail, l.head
+	m := l.manifest
+	tail := l.tail
+	head := l.head
 	l.mu.Unlock()
 	if p.Seq > head.Seq {
 		return Lacking, nil

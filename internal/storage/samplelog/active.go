@@ -157,7 +157,9 @@ func (a *appender) noteChange(s *knownSeries, c activeChange) {
 	if s.isBeat {
 		return
 	}
-	c.metric, c.team, c.weight = s.metric, s.team, c.series*int32(s.weight)
+	c.metric = s.metric
+	c.team = s.team
+	c.weight = c.series * int32(s.weight)
 	if len(a.changes) > 0 {
 		last := &a.changes[len(a.changes)-1]
 		if last.metric == c.metric && last.team == c.team && last.series*c.series > 0 {

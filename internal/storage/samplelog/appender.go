@@ -179,7 +179,7 @@ func (a *appender) build(v view, now int64) {
 	a.reset()
 	a.built = true
 	a.teamLabel = v.Limits.WithDefaults().TeamLabel
-	// Whatever becomes active from now on passes through this judge.
+	// Whatever becomes active from now on passes through this appender.
 	a.knowsActive = v.source.latestInBlocks < now-activeFor.Milliseconds()
 	a.othersLatest = v.source.latestInBlocks
 	a.sweptCut = v.Cut

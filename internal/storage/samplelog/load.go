@@ -160,7 +160,10 @@ func (l *rowLoader) load(r row) error {
 			// The source is new, or retention has removed an earlier one of that name.
 			src.history = nil
 		}
-		src.home, src.first, src.mended, src.writers = r.home, r.first, r.mended, r.writers
+		src.home = r.home
+		src.first = r.first
+		src.mended = r.mended
+		src.writers = r.writers
 		src.history = append(src.history, r.history...)
 	}
 	if len(src.history) > 4*exactHeaders {

@@ -289,7 +289,7 @@ func (l *Log) Stats() Stats {
 		stats.MemoryBytes += a.reported.all
 		active += a.reported.series
 	}
-	// A source has no judge until it writes to this owner.
+	// A source has no appender until it writes to this owner.
 	stats.NeededBytes = max(stats.MemoryBytes, bytesPerSeries*max(active, int64(stats.Series))) / newSeriesPercent * 100
 	return stats
 }

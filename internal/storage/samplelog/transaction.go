@@ -76,7 +76,10 @@ var transactions = sync.Pool{New: func() any { return &transaction{} }}
 
 func newTransaction(a *appender, v view, r *rules, e *existingSamples) *transaction {
 	t := transactions.Get().(*transaction)
-	t.appender, t.view, t.rules, t.existing = a, v, r, e
+	t.appender = a
+	t.view = v
+	t.rules = r
+	t.existing = e
 	t.limits = v.Limits.WithDefaults()
 	t.knownBefore = a.series
 	t.bytesBefore = a.usage().all

@@ -12,7 +12,9 @@ import (
 // time before the newest record.
 func (s *Snapshot) Writers(within time.Duration) map[int]header.ShardWriters {
 	since := s.Head().Position.Time - within.Milliseconds()
-	regions, sources, agents := map[int]string{}, map[int]int{}, map[int]map[string]header.Agent{}
+	regions := map[int]string{}
+	sources := map[int]int{}
+	agents := map[int]map[string]header.Agent{}
 	for _, src := range s.state.sources.all() {
 		if src.newest().Time < since {
 			continue

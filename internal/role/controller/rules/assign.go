@@ -31,7 +31,8 @@ func assign(shards []plan.Shard, nodes []plan.Node) {
 	local := map[string][]string{}
 	var all []string
 	for _, n := range usable {
-		local[n.Region], all = append(local[n.Region], n.ID), append(all, n.ID)
+		local[n.Region] = append(local[n.Region], n.ID)
+		all = append(all, n.ID)
 	}
 	if len(all) == 0 {
 		for i := range shards {
@@ -53,6 +54,12 @@ func assign(shards []plan.Shard, nodes []plan.Node) {
 	balance(shards, homed, func(region string) []string { return local[region] }, first, load)
 	balance(shards, strays, func(string) []string { return all }, first, load)
 
+	assignFallbacks(shards, first, usable, down)
+}
+
+// assignFallbacks sets each shard's list to its first choice, and then the aggregators to ask if that fails.
+// It spreads the shards of each aggregator evenly over the others.
+func assignFallbacks(shards []plan.Shard, first []string, usable, down []plan.Node) {
 	// inherits counts the shards that one aggregator would take from another that fails.
 	inherits := map[[2]string]int{}
 	for i := range shards {

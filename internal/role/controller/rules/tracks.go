@@ -120,7 +120,8 @@ func (s *State) intentOf(needs []planner.Need) Intent {
 				queries[i].Name = o.Name + ": " + queries[i].Name
 			}
 		}
-		lists, scope.Installs[o.Name] = append(lists, queries), o.Install.ID
+		lists = append(lists, queries)
+		scope.Installs[o.Name] = o.Install.ID
 	}
 	return Intent{Scope: scope, Queries: planner.Join(lists...)}
 }
@@ -242,7 +243,9 @@ func (s *State) SmallPlan() (p SmallPlan) {
 			p.LeftOut = append(p.LeftOut, a.owner)
 			continue
 		}
-		p.Needs, p.Joining, taken = append(p.Needs, a.needs...), append(p.Joining, a.owner), taken.Plus(a.use)
+		p.Needs = append(p.Needs, a.needs...)
+		p.Joining = append(p.Joining, a.owner)
+		taken = taken.Plus(a.use)
 	}
 	p.Needs = sortedSet(p.Needs)
 	return p
@@ -288,7 +291,9 @@ func (c *Change) MarkUnfit(owner plan.Owner) {
 
 // GenerationFor returns the newest generation that an owner's queries need, or 0 if some wait for one.
 func (s *State) GenerationFor(owner string) uint64 {
-	w, large, small := s.WantedBy(owner), s.rollout(plan.Large), s.Newest(plan.Small)
+	w := s.WantedBy(owner)
+	large := s.rollout(plan.Large)
+	small := s.Newest(plan.Small)
 	if w.Fold > large.newest.through() {
 		return 0
 	}

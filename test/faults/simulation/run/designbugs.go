@@ -75,11 +75,11 @@ var designBugs = []bug{
 		case false:
 `)},
 	// A source is held until its record is durable.
-	{"TestManyWritersOfOneSourceShareObjects", inSamples("append.go", "	j.catchUp(v, r)\n", `	defer func() {
+	{"TestManyWritersOfOneSourceShareObjects", inSamples("append.go", "	a.catchUp(v, r)\n", `	defer func() {
 		for _, queued := range p.records {
 			_, _ = queued.pending.Wait(ctx)
 		}
 	}()
-	j.catchUp(v, r)
+	a.catchUp(v, r)
 `)},
 }
