@@ -134,6 +134,7 @@ func (w *Watcher) note(began time.Time, silence error) error {
 		w.answered.Store(new(time.Now()))
 		w.failed.Store(nil)
 		w.sent.Store(nil)
+		w.probes.Forget("") // No later request must wait for a probe whose silence would count for nothing.
 		return nil
 	}
 	if answered := w.answered.Load(); answered != nil && answered.After(began) {

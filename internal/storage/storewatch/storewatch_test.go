@@ -46,3 +46,22 @@ func TestAProbeThatAnOutageLostRefusesNoLaterRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestOneAnswerInAnOutageCostsOneProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &cutStore{Querier: storage.NoopQuerier()}
+		w := &Watcher{Store: storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return store, nil })}
+		store.cut.Store(true)
+		w.Check(t.Context())
+		go w.Check(t.Context())
+		time.Sleep(probeAgain)
+		go w.Check(t.Context())
+		time.Sleep(time.Millisecond)
+		require.NoError(t, w.note(time.Now().Add(-probeAgain), nil), "the older of two probes is answered")
+
+		began := time.Now()
+		found := make(chan time.Duration, 1)
+		w.Watch(t.Context(), func() { found <- time.Since(began) })
+		require.Equal(t, ProbeEvery+ProbeTimeout, <-found)
+	})
+}
