@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -33,6 +34,9 @@ func (r *request) noteDrawn(took time.Duration) {
 	if !automatic && !unplanned && !tooOld {
 		return
 	}
+	if !automatic && r.awaitsStagedPlan() {
+		return
+	}
 	needs := NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start)
 	r.drawn.mu.Lock()
 	defer r.drawn.mu.Unlock()
@@ -47,6 +51,24 @@ func (r *request) noteDrawn(took time.Duration) {
 		r.drawn.byQuery = map[string]plan.Drawn{}
 	}
 	r.drawn.byQuery[r.Request.Query] = plan.Drawn{Expr: r.Request.Query, Time: r.arrival, Seconds: took.Seconds(), Steps: needs.Steps, History: needs.History}
+}
+
+// awaitsStagedPlan reports whether a plan that is being built has summaries for the whole request.
+// Planning it for auto too would build them twice.
+func (r *request) awaitsStagedPlan() bool {
+	tracked, ok := r.summaries.(Tracked)
+	if !ok {
+		return false
+	}
+	return slices.ContainsFunc(tracked.Staged(), func(p *plan.Plan) bool {
+		expr, err := parseFor(r.Request.Query, r.asked)
+		if err != nil {
+			return false
+		}
+		asked := fragment.Steps{Start: r.asked.start, End: r.asked.end, Step: r.asked.step, Now: max(r.arrival, r.asked.end), Written: expr}
+		bound := r.indexes.of(p).Bind(expr, asked)
+		return !bound.Raw && !bound.Short
+	})
 }
 
 // Drawn returns the queries of the last seconds that were for drawing, and that no installed plan has summaries for.

@@ -13,6 +13,8 @@ import (
 type Tracked interface {
 	// Rollout returns a track's active generation and its outgoing one. Either may be nil.
 	Rollout(plan.Track) [2]*plan.Plan
+	// Staged returns the installed generations that do not serve yet.
+	Staged() []*plan.Plan
 }
 
 // rollouts has the active and the outgoing generation of each track.

@@ -17,6 +17,29 @@ type threeTracks struct {
 
 func (w threeTracks) Rollout(track plan.Track) [2]*plan.Plan { return [2]*plan.Plan{w.others[track]} }
 
+func (threeTracks) Staged() []*plan.Plan { return nil }
+
+// staging has one plan, which is being built.
+type staging struct {
+	threeTracks
+	staged *plan.Plan
+}
+
+func (w staging) Staged() []*plan.Plan { return []*plan.Plan{w.staged} }
+
+func TestAutoIsNotToldOfWhatAStagedPlanWillServe(t *testing.T) {
+	staged := planner.Plan([]plan.Query{{Expr: "sum(a)"}}, planner.DefaultTopology(), planner.Measured{}, nil).Plan
+	answerer := New(staging{threeTracks{world: &world{t: t}}, staged}, nil, Limits{}, nil)
+	for _, query := range []string{"2 * sum(a)", "sum(b)"} {
+		r := answerer.newRequest(Request{Query: query, Start: 50 * minute, End: 60 * minute, Step: minute, Draw: true}, nil)
+		require.Error(t, r.tryTracks(t.Context()))
+		r.noteDrawn(0)
+	}
+	drawn := answerer.Drawn()
+	require.Len(t, drawn, 1)
+	require.Equal(t, "sum(b)", drawn[0].Expr)
+}
+
 func TestWhatOnePlanSaysOfAQueryHoldsInTheOthers(t *testing.T) {
 	const median, sum, day = "quantile(0.5, a)", "sum(a)", 24 * 60 * minute
 	other := plan.Query{Expr: "sum(other)"}

@@ -26,6 +26,18 @@ func (e *Engine) installed() (plans []*plan.Plan) {
 	return plans
 }
 
+// Staged implements query.Tracked.
+func (e *Engine) Staged() (plans []*plan.Plan) {
+	state := e.follower.State()
+	for _, track := range installedTracks {
+		staged := state.Plans[state.Catalog.Rollout(track).Staged]
+		if staged != nil {
+			plans = append(plans, staged)
+		}
+	}
+	return plans
+}
+
 // installedUnits yields what engines hold of those generations.
 func (e *Engine) installedUnits() iter.Seq[*plan.Summary] {
 	return func(yield func(*plan.Summary) bool) {
