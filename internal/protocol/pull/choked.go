@@ -16,7 +16,7 @@ const (
 	// echoBytes is more than a jumbo frame.
 	echoBytes = 16 << 10
 	// echoTimeout is what a dead aggregator costs.
-	echoTimeout = minPatience
+	echoTimeout = minHedgeDelay
 	// echoAfter is how long a call waits first.
 	echoAfter = time.Second
 	// echoEvery is the least time between two echoes of one aggregator.
@@ -55,7 +55,7 @@ func (r *Router) echo(ctx context.Context, peer wire.Peer) {
 	defer r.mu.Unlock()
 	was := r.links[peer.ID]
 	// When more seem choked, it is likely this node's own link that is full.
-	if was.choked == choked || choked && r.countChoked() >= maxDoubted {
+	if was.choked == choked || choked && r.countChoked() >= maxSuspected {
 		return
 	}
 	r.links[peer.ID] = linkState{echoed: was.echoed, choked: choked}

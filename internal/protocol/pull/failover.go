@@ -14,9 +14,9 @@ import (
 // for dead. An engine therefore judges aggregators by the rounds that they complete. journal/partial-cuts.md has the reasons.
 
 const (
-	// minPatience is how long a round waits for one aggregator before it asks the next as well.
+	// minHedgeDelay is how long a round waits for one aggregator before it asks the next as well.
 	// A wire.Watcher takes as long to give up a dead one.
-	minPatience = 3 * time.Second
+	minHedgeDelay = 3 * time.Second
 	// trialTimeout bounds a trial. One that is too slow to pass still warms its aggregator for the next.
 	trialTimeout = 30 * time.Second
 	// A shard has stalled once a call for its changes takes stalledAfter, and has recovered once one takes under promptWithin.
@@ -48,8 +48,8 @@ func (s *shardRoute) restartPulls() {
 	s.pulls, s.endPulls = context.WithCancel(context.Background())
 }
 
-// patience grows when rounds are slow, so that an overloaded fleet is not asked everything twice.
-func (s *shardRoute) patience() time.Duration { return max(minPatience, s.took+s.took/2) }
+// hedgeDelay grows when rounds are slow, so that an overloaded fleet is not asked everything twice.
+func (s *shardRoute) hedgeDelay() time.Duration { return max(minHedgeDelay, s.took+s.took/2) }
 
 // routeOf needs mu.
 func (r *Router) routeOf(shard int) *shardRoute {
@@ -79,7 +79,7 @@ func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (Shar
 		ids = slices.Concat([]string{route.serving}, listed)
 	}
 
-	got, err := try(ctx, r, ids, route.patience(), ShardChanges, request)
+	got, err := try(ctx, r, ids, route.hedgeDelay(), ShardChanges, request)
 	isRound := schedule.PriorityOf(ctx) != schedule.Query
 	if isRound {
 		r.noteStall(request.Shard, time.Since(began), err)
@@ -134,8 +134,8 @@ func (r *Router) serve(shard int, got answered[ShardChangesReply], listed []stri
 	return moved
 }
 
-// soundFirst returns ids with those last that have lost a shard to a substitute.
-func (r *Router) soundFirst(ids []string) []string {
+// healthyFirst returns ids with those last that have lost a shard to a substitute.
+func (r *Router) healthyFirst(ids []string) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	passedOver := map[string]bool{}
@@ -165,13 +165,13 @@ func (r *Router) beginTrial(ctx context.Context, request ShardChangesRequest, cu
 		return
 	}
 	route.onTrial = true
-	patience := route.patience()
+	hedgeDelay := route.hedgeDelay()
 	trial := ShardChangesRequest{Shard: request.Shard, Region: request.Region, AtLeast: request.AtLeast, Through: request.Through, ReportBytes: request.ReportBytes}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTimeout)
 		defer cancel()
-		got, err := try(ctx, r, candidates, patience, ShardChanges, trial)
-		if err == nil && got.took < patience {
+		got, err := try(ctx, r, candidates, hedgeDelay, ShardChanges, trial)
+		if err == nil && got.took < hedgeDelay {
 			// The substitute may finish the pulls that it has begun.
 			r.serve(request.Shard, got, listed)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // Of a large plan, each host has the metrics of only a few summaries. The source table knows every metric that a source has had
-// up to its cut, so all other panes are blank, and need no call, merge or cache. journal/summaries-follow-metrics.md has the figures.
+// up to its cursor, so all other panes are blank, and need no call, merge or cache. journal/summaries-follow-metrics.md has the figures.
 
 // maxArchived bounds the summaries of one plan that a shard archives. Each bundle takes a file for every window.
 const maxArchived = 1024
@@ -41,7 +41,7 @@ func (x *indexes) of(p *plan.Plan) *plan.Index {
 }
 
 // selections are the summaries of one plan that a shard's sources can add to. They are immutable.
-// The source table forgets them when a contributor is replaced or gains a metric, in the step that moves its cut.
+// The source table forgets them when a contributor is replaced or gains a metric, in the step that moves its cursor.
 type selections struct {
 	// each is in the order of the source table's contributors, and all is their union.
 	each []plan.Selection

@@ -13,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// share is what one call asks of a contributor, as the source table had it at one cut.
+// share is what one call asks of a contributor, as the source table had it at one cursor.
 type share struct {
 	// agent is nil if only a stand-in can answer.
 	agent   *agent

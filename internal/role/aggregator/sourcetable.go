@@ -279,7 +279,7 @@ func (r *sourceTable) covered() pane.Changes {
 	return pane.OfAll(fromWindowStart(pane.Span{From: r.cursor.Time, To: r.cursor.Time})).Merge(changes...)
 }
 
-// firstSample returns the time of the shard's oldest sample, or that of its cut if it has none before.
+// firstSample returns the time of the shard's oldest sample, or that of its cursor if it has none before.
 func (r *sourceTable) firstSample() int64 {
 	first := r.cursor.Time
 	for _, c := range r.contributors {

@@ -13,34 +13,36 @@ const (
 	sharedTimeout = 3 * time.Minute
 )
 
-// flight is one fetch of a cache.
-type flight struct {
-	// ctx is the fetch's, until it lands.
+// cacheFetch is one fetch of a cache.
+type cacheFetch struct {
+	// ctx is the fetch's, until it finishes.
 	ctx  context.Context
 	done chan struct{}
 	// shared is nil if the fetch ends with the caller that began it.
-	shared *interest
+	shared *waiters
 	// floors are those that a merger's fetch reflects.
 	floors []Floor
 }
 
-func newFlight(ctx context.Context) *flight { return &flight{ctx: ctx, done: make(chan struct{})} }
+func newCacheFetch(ctx context.Context) *cacheFetch {
+	return &cacheFetch{ctx: ctx, done: make(chan struct{})}
+}
 
-func newSharedFlight(ctx context.Context) (_ *flight, end func()) {
+func newSharedFetch(ctx context.Context) (_ *cacheFetch, end func()) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedTimeout)
-	f := newFlight(ctx)
-	f.shared = &interest{cancel: cancel}
+	f := newCacheFetch(ctx)
+	f.shared = &waiters{cancel: cancel}
 	return f, cancel
 }
 
-// land says that the results are set. Cached results outlive their request, and must not keep its context alive.
-func (f *flight) land() {
+// finish says that the results are set. Cached results outlive their request, and must not keep its context alive.
+func (f *cacheFetch) finish() {
 	f.ctx = nil
 	close(f.done)
 }
 
-// wait reports whether the flight lands before ctx ends.
-func (f *flight) wait(ctx context.Context) bool {
+// wait reports whether the fetch finishes before ctx ends.
+func (f *cacheFetch) wait(ctx context.Context) bool {
 	select {
 	case <-f.done: // Most have landed, and this takes no lock.
 		return true
@@ -54,8 +56,8 @@ func (f *flight) wait(ctx context.Context) bool {
 	}
 }
 
-// interest counts the callers that wait for a shared fetch, and cancels it when they have all left.
-type interest struct {
+// waiters counts the callers that wait for a shared fetch, and cancels it when they have all left.
+type waiters struct {
 	cancel func()
 
 	mu      sync.Mutex
@@ -63,8 +65,8 @@ type interest struct {
 	idle    *time.Timer
 }
 
-// await counts a caller until ctx ends. The caller calls release once the fetch has landed, or ctx has ended.
-func (i *interest) await(ctx context.Context) (release func()) {
+// await counts a caller until ctx ends. The caller calls release once the fetch has finished, or ctx has ended.
+func (i *waiters) await(ctx context.Context) (release func()) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.waiting++
