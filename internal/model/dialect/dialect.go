@@ -85,7 +85,7 @@ func NewPlainEngine(opts promql.EngineOpts) *promql.Engine {
 	return newEngine(opts, func(parser.Expr) {})
 }
 
-func newEngine(opts promql.EngineOpts, settle func(parser.Expr)) *promql.Engine {
+func newEngine(opts promql.EngineOpts, applyTieRule func(parser.Expr)) *promql.Engine {
 	opts.EnableAtModifier, opts.EnableNegativeOffset = true, true
 	if opts.LookbackDelta == 0 {
 		opts.LookbackDelta = Lookback
@@ -99,15 +99,15 @@ func newEngine(opts promql.EngineOpts, settle func(parser.Expr)) *promql.Engine 
 	if opts.Timeout == 0 {
 		opts.Timeout = defaultTimeout
 	}
-	opts.Parser = loweringParser{shared, opts.MaxSamples, settle}
+	opts.Parser = loweringParser{shared, opts.MaxSamples, applyTieRule}
 	return promql.NewEngine(opts)
 }
 
 // loweringParser hands the engine only trees that it can evaluate.
 type loweringParser struct {
 	parser.Parser
-	maxSamples int
-	settle     func(parser.Expr)
+	maxSamples   int
+	applyTieRule func(parser.Expr)
 }
 
 func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
@@ -115,7 +115,7 @@ func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.settle(expr)
+	p.applyTieRule(expr)
 	Lower(expr, p.maxSamples)
 	return expr, nil
 }

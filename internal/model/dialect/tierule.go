@@ -81,7 +81,7 @@ func (s *tieRewriter) rewriteAggregation(e *parser.AggregateExpr, sums Sums) {
 	switch k, constant := Constant(e.Param); {
 	case e.Op == parser.COUNT_VALUES && sums == OverSeries:
 		s.snapToZeroWithin(&e.Expr)
-		e.Expr = toSettled.around(e.Expr)
+		e.Expr = toRounded.around(e.Expr)
 	case (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) && constant && k >= 1:
 		e.Expr = shortlistFor(e, k, sums)
 	}
@@ -94,13 +94,13 @@ func (s *tieRewriter) rewriteCall(e *parser.Call) {
 		e.Args[0] = toWhole.around(e.Args[0])
 	case "round":
 		s.snapToZero(&e.Args[0])
-		e.Args[0] = toSettled.around(e.Args[0])
+		e.Args[0] = toRounded.around(e.Args[0])
 	case "sgn", "sqrt", "ln", "log2", "log10":
 		s.snapToZero(&e.Args[0])
 	case "changes", "resets":
 		if subquery, ok := Unparen(e.Args[0]).(*parser.SubqueryExpr); ok {
 			s.snapToZeroWithin(&subquery.Expr)
-			subquery.Expr = toSettled.around(subquery.Expr)
+			subquery.Expr = toRounded.around(subquery.Expr)
 		}
 	case "histogram_quantile":
 		e.Args[1] = edgesFor(e.Args[0], e.Args[1])
@@ -130,7 +130,7 @@ func (s *tieRewriter) rewriteBinary(e *parser.BinaryExpr) {
 	case e.Op == parser.LSS, e.Op == parser.GTE:
 		*bar = lower.around(*bar)
 	case e.Op == parser.EQLC, e.Op == parser.NEQ:
-		e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
+		e.LHS, e.RHS = toRounded.around(e.LHS), toRounded.around(e.RHS)
 	case e.Op == parser.MOD:
 		e.LHS = toWhole.around(e.LHS)
 	}
@@ -147,8 +147,8 @@ var (
 	toAbove     = adjustment{"tie:above", Above}
 	toBelow     = adjustment{"tie:below", Below}
 	toWhole     = adjustment{"tie:whole", whole}
-	toSettled   = adjustment{"tie:settled", roundForTies}
-	adjustments = []adjustment{toAbove, toBelow, toWhole, toSettled}
+	toRounded   = adjustment{"tie:settled", roundForTies}
+	adjustments = []adjustment{toAbove, toBelow, toWhole, toRounded}
 )
 
 func init() {
