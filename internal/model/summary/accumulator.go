@@ -25,7 +25,7 @@ type accumulator interface {
 	pane() Pane
 }
 
-// dense reports whether a kind keeps its floats in a column.
+// dense reports whether a kind keeps one float for each group, in Pane.values. Any other has only cells.
 func dense(kind plan.Kind) bool {
 	return kind == plan.Sum || kind == plan.Count || kind == plan.Min || kind == plan.Max || kind == plan.Series
 }

@@ -35,7 +35,7 @@ const (
 	allFlags = 2*holesFlag - 1
 )
 
-// kinds is indexed by a kind's number on the wire. Only append to it.
+// kinds is indexed by a kind's number on the wire. Only append to it. The tests of this package check each kind that it lists.
 var kinds = []plan.Kind{
 	plan.Sum, plan.Count, plan.Min, plan.Max, plan.TopK, plan.BottomK,
 	plan.Quantile, plan.Series, plan.Pooled, plan.Increase, plan.Stddev, plan.Stdvar,

@@ -113,34 +113,40 @@ func (p *partials) merge(s *plan.Summary, series int, plane func(*table.Table) [
 
 func (p *partials) Pane(t int64) (Pane, Mapping) { return p.panes[t], p.all }
 
-func (*partials) Merge(int64, int64, func(Pane, Mapping)) {}
+// Merge has one pane to give, since each partition has already merged any window.
+func (p *partials) Merge(_, through int64, f func(Pane, Mapping)) { f(p.Pane(through)) }
 
 func (p *partials) Undecided(span pane.Span) bool { return p.panes[span.To].undecided }
 
-// ValidSketches reports whether a column of Table.Sketches that came from outside is well formed.
-func ValidSketches(cells []byte, series int) bool {
-	r := decoder{block: &Block{kind: plan.Quantile, scale: MaxScale, keys: keyList{n: series}}}
+// ValidSketches reports whether a column of Table.Sketches that came from outside has well-formed cells of a kind.
+func ValidSketches(kind plan.Kind, cells []byte, series int) bool {
+	r := decoder{block: &Block{kind: kind, scale: MaxScale, keys: keyList{n: series}}}
 	valid, _ := r.checkCells(cells)
 	return valid
 }
 
-// sketches reads the merged sketch of each series at each time.
-func (rd *reading) sketches() {
+// partialCells reads the merged cell of each series at each time, for MergeTables to merge further and read out.
+func (rd *reading) partialCells() {
 	times := rd.out.Times
 	rd.out.Sketches = make([][]byte, len(times))
 	inBatches(len(times), len(times)*batchWork/16, func(from, to int) {
 		for i := from; i < to; i++ {
-			a, needs := rd.newSketches(len(rd.out.Series)), Needs(rd.Read, times[i])
+			needs := Needs(rd.Read, times[i])
 			rd.undecided[i] = rd.source.Undecided(needs) || !rd.Summary.Grid.Has(times[i]-rd.Window)
 			if rd.undecided[i] {
 				continue
 			}
-			if rd.Summary.Kind == plan.Pooled {
-				rd.source.Merge(times[i]-rd.Window, times[i], func(p Pane, m Mapping) { a.merge(p, m) })
+			a := newAccumulator(rd.Summary, plan.Engine, &meter{})
+			a.resize(len(rd.out.Series))
+			merge := func(p Pane, m Mapping) { rd.undecided[i] = rd.undecided[i] || !a.merge(p, m) }
+			if rd.Summary.Kind.AcrossTime() {
+				rd.source.Merge(times[i]-rd.Window, times[i], merge)
 			} else {
-				a.merge(rd.source.Pane(times[i]))
+				merge(rd.source.Pane(times[i]))
 			}
-			rd.out.Sketches[i] = a.pane().cells
+			if !rd.undecided[i] {
+				rd.out.Sketches[i] = a.pane().cells
+			}
 		}
 	})
 }

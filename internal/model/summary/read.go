@@ -78,27 +78,29 @@ func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*t
 	return rd.out, nil
 }
 
+// fill reads out the panes in the way of their kind.
 func (rd *reading) fill() error {
-	if rd.Summary.Exact {
-		return rd.fromCells()
-	}
-	if kind := rd.Summary.Kind; rd.Partial && (kind == plan.Quantile || kind == plan.Pooled) {
-		rd.sketches()
-		return nil
-	}
-	switch rd.Summary.Kind {
-	case plan.Stddev, plan.Stdvar:
-		return rd.fromCells()
-	case plan.TopK, plan.BottomK:
-		return rd.ranked()
-	case plan.Quantile:
-		return rd.bounded(rd.quantiles)
-	case plan.Pooled:
-		return rd.bounded(rd.pooled)
-	case plan.Increase:
-		return rd.bounded(rd.increases)
-	default:
+	kind := rd.Summary.Kind
+	switch {
+	case rd.Summary.Exact:
+		return rd.fromCells(rd.exactQuantile)
+	case dense(kind):
 		return rd.exact()
+	case ranked(kind):
+		return rd.ranked()
+	case kind == plan.Increase:
+		return rd.bounded(rd.increases)
+	case rd.Partial: // The values of the kinds above merge across partitions. Of any other, only the cells do.
+		rd.partialCells()
+		return nil
+	case kind == plan.Stddev, kind == plan.Stdvar:
+		return rd.fromCells(rd.deviation)
+	case kind == plan.Quantile:
+		return rd.bounded(rd.quantiles)
+	case kind == plan.Pooled:
+		return rd.bounded(rd.pooled)
+	default:
+		return invalid("this build cannot read a summary of kind %q", kind)
 	}
 }
 

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"maps"
-	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -93,8 +92,9 @@ func (s heldSource) Undecided(span pane.Span) (undecided bool) {
 	return undecided
 }
 
-// fromCells reads the kinds whose exact value is worked out from the cells of a group: deviations, and quantiles of plain values.
-func (rd *reading) fromCells() error {
+// fromCells reads the kinds whose exact value is worked out from cells. valueOf gets all the cells of one series:
+// one for each group that the read merges into it, and for each pane of a window.
+func (rd *reading) fromCells(valueOf func(cells [][]byte, scratch *[]float64) float64) error {
 	n, work := len(rd.out.Series), 0
 	if err := rd.checkBytes(8 * n * len(rd.out.Times)); err != nil {
 		return err
@@ -121,7 +121,7 @@ func (rd *reading) fromCells() error {
 			for series, cells := range payloads {
 				payloads[series] = cells[:0]
 				if len(cells) > 0 {
-					rd.out.Values[i][series] = rd.valueOf(cells, &scratch)
+					rd.out.Values[i][series] = valueOf(cells, &scratch)
 				}
 			}
 		}
@@ -129,24 +129,18 @@ func (rd *reading) fromCells() error {
 	return nil
 }
 
-func (rd *reading) valueOf(cells [][]byte, scratch *[]float64) float64 {
-	if rd.Summary.Exact {
-		values := (*scratch)[:0]
-		for _, payload := range cells {
-			r := varint.Reader{Rest: payload}
-			for range r.Count() {
-				values = append(values, readNumber(&r))
-			}
+// exactQuantile reads out the cells of a summary that keeps plain values.
+func (rd *reading) exactQuantile(cells [][]byte, scratch *[]float64) float64 {
+	values := (*scratch)[:0]
+	for _, payload := range cells {
+		r := varint.Reader{Rest: payload}
+		for range r.Count() {
+			values = append(values, readNumber(&r))
 		}
-		*scratch = values
-		if len(values) == 0 {
-			return table.Absent()
-		}
-		return dialect.Quantile(rd.Quantile, values)
 	}
-	s, _ := readMoments(cells[0])
-	if rd.Summary.Kind == plan.Stddev {
-		return math.Sqrt(s.squares / s.count)
+	*scratch = values
+	if len(values) == 0 {
+		return table.Absent()
 	}
-	return s.squares / s.count
+	return dialect.Quantile(rd.Quantile, values)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
@@ -71,4 +72,17 @@ func (a *variances) pane() (p Pane) {
 		}
 	}
 	return p
+}
+
+// deviation reads out the cells of Stddev and Stdvar.
+func (rd *reading) deviation(cells [][]byte, _ *[]float64) float64 {
+	var all moments
+	for _, payload := range cells {
+		s, _ := readMoments(payload)
+		all.join(s)
+	}
+	if rd.Summary.Kind == plan.Stddev {
+		return math.Sqrt(all.squares / all.count)
+	}
+	return all.squares / all.count
 }

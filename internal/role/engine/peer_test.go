@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
@@ -16,7 +17,7 @@ func FuzzReadReply(f *testing.F) {
 	times, series := []int64{0, 15_000}, []labels.Labels{labels.FromStrings("a", "1"), labels.EmptyLabels()}
 	columns := [][]float64{{1, 2}, {3}}
 	seed := func(reply readReply, valid bool) {
-		_, err := reply.table(times)
+		_, err := reply.table(plan.Quantile, times)
 		require.Equal(f, valid, err == nil, "%+v", reply)
 		data, err := cbor.Marshal(reply)
 		require.NoError(f, err)
@@ -33,7 +34,7 @@ func FuzzReadReply(f *testing.F) {
 		if wire.Decoder.Unmarshal(data, &reply) != nil {
 			return
 		}
-		read, err := reply.table(times)
+		read, err := reply.table(plan.Quantile, times)
 		if err != nil {
 			require.True(t, wire.Is(err, wire.Invalid))
 			return
