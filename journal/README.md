@@ -163,6 +163,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Making the comparison fair, and its figures mean something](comparing-fairly.md)
 - [Limits are tried under a memory cap](limits-under-a-cap.md)
 - [Input just within a limit](limits-at-the-edge.md)
+- [A newcomer adds a kind of summary](a-newcomer-adds-a-kind.md)
 
 ### Replaced: markers, claims, leases, etcd, Cortex and the embedded store
 
