@@ -36,6 +36,9 @@ var onBucket = storeKind{
 			{name: "mistreat requests to the bucket", prepare: requestsMistreated},
 			{name: "stop an owner", prepare: ownerStopped},
 			{name: "add a raw node", prepare: rawAdded},
+			{name: "kill an owner under a quota", altered: true, prepare: func(w *world) harm {
+				return underQuota(w, func() harm { return w.depose(w.victim("raw"), killed) })
+			}},
 			{name: "fill an owner's disk", prepare: func(w *world) harm { return diskFull(w, w.victim("raw")) }},
 			{name: "restore an owner's disk", prepare: ownersDiskRestored},
 		})),
@@ -130,13 +133,19 @@ func (w *world) hostsSpared(gone rig.Nodes) (hosts []string) {
 		if log.Log == objectlog.Catalog || slices.Contains(gone, w.OwnerOf(log)) {
 			continue
 		}
-		number := 0
-		for w.logOf(fmt.Sprint("spared-", number)) != log.Log {
-			number++
-		}
-		hosts = append(hosts, fmt.Sprint("spared-", number))
+		hosts = append(hosts, w.hostInLog("spared", log.Log))
 	}
 	return hosts
+}
+
+// hostInLog makes up the name of a host of some log.
+func (w *world) hostInLog(prefix string, log int) string {
+	for number := 0; ; number++ {
+		host := fmt.Sprint(prefix, "-", number)
+		if w.logOf(host) == log {
+			return host
+		}
+	}
 }
 
 // writeAs sends a sample of some hosts, which no query reads, through an agent that is up.

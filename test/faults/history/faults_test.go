@@ -34,7 +34,7 @@ func faults() (all []fault) {
 		}
 		all = append(all, clockFault(role), oneHoursAhead(role))
 	}
-	return append(slices.Concat(all, identityFaults(), regionFaults(), copyFaults()),
+	return append(slices.Concat(all, identityFaults(), regionFaults(), copyFaults(), ruleFaults()),
 		sharedClock("all controllers"),
 		fault{name: "fill the leader's disk", prepare: func(w *world) harm { return controllersFull(w, w.victim("controller")) }},
 		fault{name: "fill all controllers' disks", prepare: func(w *world) harm { return controllersFull(w, w.all("controller")...) }},
@@ -63,7 +63,9 @@ func faults() (all []fault) {
 		fault{name: "add and drain an engine", prepare: func(w *world) harm { return succeeded(w, "engine") }},
 		fault{name: "lose a holder in mid-answer", prepare: holderLostInMidAnswer},
 		fault{name: "abort", prepare: aborted},
-		fault{name: "teams edit through a fold", prepare: teamsEdit},
+		fault{name: "teams edit through a fold", prepare: func(w *world) harm { return teamsEdit(w, "aggregator") }},
+		fault{name: "kill the leader as teams edit", prepare: func(w *world) harm { return killedAfterAnEdit(w, "controller") }},
+		fault{name: "kill a holder as teams edit", prepare: func(w *world) harm { return killedAfterAnEdit(w, "engine") }},
 		fault{name: "roll back", prepare: rolledBack},
 		fault{name: "hosts join and leave", prepare: hostsJoinAndLeave},
 		fault{name: "replace an agent's machine", prepare: machineReplaced},

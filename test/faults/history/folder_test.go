@@ -16,6 +16,9 @@ var onFolder = storeKind{
 		}},
 		{name: "restore raw and the catalog", prepare: coreRestored},
 		{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w, w.one("raw"))) }},
+		{name: "kill raw under a quota", altered: true, prepare: func(w *world) harm {
+			return underQuota(w, func() harm { return outage(w, storeKilled(w)) })
+		}},
 		{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w, w.one("raw"))) }},
 		{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
 		{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w, w.one("raw"))) }},

@@ -47,11 +47,14 @@ var stepped struct {
 	err    error
 }
 
-// alteredBinary returns a build whose clock can be stepped, and whose logs cut blocks each minute.
+// cutEvery is how often the logs of the altered build cut blocks.
+const cutEvery = time.Minute
+
+// alteredBinary returns a build whose clock can be stepped, and whose logs soon cut blocks.
 func alteredBinary(t *testing.T) string {
 	dir := filepath.Dir(cluster.Binary(t, "terrace"))
 	stepped.once.Do(func() {
-		stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), dir, rig.CutEvery(time.Minute))
+		stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), dir, rig.CutEvery(cutEvery))
 	})
 	require.NoError(t, stepped.err)
 	return stepped.binary

@@ -17,6 +17,8 @@ type Totals struct {
 	verdicts                                          map[check.Verdict]int
 	// holes counts the answers that lacked samples, and warned of a gap that had not been mended. They have no verdict.
 	holes int
+	// adopted counts the right answers from summaries to queries that nobody installed.
+	adopted int
 	// fallbacks counts the planned requests that needed raw, by their reasons, and via all right answers that read raw samples, by where.
 	fallbacks, via                                   map[string]int
 	points, samples, lost, unavailable, contradicted int64
@@ -62,6 +64,9 @@ func (t *Totals) addAnswer(tr *Trial, r *check.Result) {
 	if planned(r) && r.Envelope.Terrace.Source != "summary" {
 		t.fallbacks[kindOfReason(r.Envelope.Terrace.Reason)]++
 	}
+	if strings.HasPrefix(r.Panel, unplannedPrefix) && r.Envelope.Terrace.Source == "summary" {
+		t.adopted++
+	}
 	if r.Envelope.Terrace.Via != "" {
 		t.via[r.Envelope.Terrace.Via]++
 	}
@@ -71,7 +76,7 @@ func (t *Totals) String() string {
 	return strings.Join([]string{
 		fmt.Sprintf("faults: %d; statuses read: %d; refreshes compared: %d", t.faults, t.statuses, t.refreshes),
 		fmt.Sprintf("answers: %v, and %d that showed a hole and warned of it; the slowest took %v", t.verdicts, t.holes, t.slowest.Round(time.Millisecond)),
-		fmt.Sprintf("%d from summaries of %d generations; %d points compared", t.summary, t.generations, t.points),
+		fmt.Sprintf("%d from summaries of %d generations, %d of them unplanned; %d points compared", t.summary, t.generations, t.adopted, t.points),
 		fmt.Sprintf("writes: %d acknowledged samples read back, %d lost or changed; %d got 503; %d second values refused", t.samples, t.lost, t.unavailable, t.contradicted),
 		fmt.Sprintf("losses were mended in: %v", slices.Sorted(slices.Values(t.mends))),
 		fmt.Sprintf("planned requests that needed raw: %v", t.fallbacks),

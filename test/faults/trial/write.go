@@ -60,6 +60,11 @@ func (tr *Trial) Write(agent *rig.Node, series ...series.Series) Reply {
 	return tr.postGood(agent, versionOne(), remotewrite.Encode(series))
 }
 
+// Offer is Write for samples that a limit may refuse. The caller judges the reply.
+func (tr *Trial) Offer(agent *rig.Node, series ...series.Series) Reply {
+	return post(tr.T.Context(), agent, versionOne(), remotewrite.Encode(series))
+}
+
 // versionOne returns the header of a request in Remote Write 1.0.
 func versionOne() http.Header {
 	return http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}

@@ -1,0 +1,189 @@
+//go:build linux
+
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
+)
+
+const (
+	rulesOwner   = "on-call"
+	ruleInterval = 15 * time.Second
+	// ruleDelay is how long after its time an evaluation sees every acknowledged write.
+	ruleDelay = 5 * time.Second
+	// senderDelay is how late the rules' samples are sent, so that an evaluation which does not wait lacks some.
+	senderDelay = 3 * time.Second
+	ruleWindow  = time.Minute
+
+	// ruleFile takes a host's name.
+	ruleFile = `groups:
+  - name: %[1]s
+    interval: 15s
+    rules:
+      - record: host:watched:count1m
+        expr: sum by (host) (count_over_time(watched{host=%[1]q}[1m]))
+      - alert: Watched
+        expr: sum by (host) (count_over_time(watched{host=%[1]q}[1m])) > 0
+        for: 15s
+`
+)
+
+// watchedHost sends a sample each second. One rule counts them, and another alerts while there are any.
+type watchedHost struct {
+	w    *world
+	name string
+	// stop ends its sender, which has writes to itself until then.
+	stop   func()
+	writes []watchedWrite
+}
+
+// watchedWrite was never acknowledged if that time is zero.
+type watchedWrite struct{ sampled, acknowledged time.Time }
+
+func ruleFaults() (all []fault) {
+	for _, f := range []namedHarm{{"kill", killed}, {"pause", paused}} {
+		all = append(all, fault{name: f.name + " the engine of a rule", prepare: func(w *world) harm { return rulesMove(w, f.harm) }})
+	}
+	return all
+}
+
+// rulesMove harms the engine that runs a group. Another must take the group over, and give it back.
+func rulesMove(w *world, how func(*world, *rig.Node) harm) harm {
+	host := newWatchedHost(w)
+	file := cluster.File(w.T, "rules.yaml", fmt.Sprintf(ruleFile, host.name))
+	w.Await("the rules are admitted", func() error { return w.Terrace(w.Nodes, "plan", "install", "--owner", rulesOwner, "--evaluate", file) })
+	w.Settle()
+	host.awaitPoint(w.one("engine"))
+	engine := w.engineOfGroup(host.name)
+	h := how(w, engine)
+	h.during = func() { host.awaitPoint(w.another(engine)) }
+	h.mend = inOrder(h.mend, func() {
+		host.awaitPoint(engine)
+		host.stop()
+		host.judgePoints()
+		host.judgeAlert()
+		none := cluster.QueryFile(w.T)
+		w.Await("the rules are removed", func() error {
+			return w.Terrace(w.Nodes, "plan", "install", "--owner", rulesOwner, "--no-evaluate", none)
+		})
+	})
+	return h
+}
+
+func newWatchedHost(w *world) *watchedHost {
+	ctx, cancel := context.WithCancel(w.T.Context())
+	var sender sync.WaitGroup
+	host := &watchedHost{w: w, name: fmt.Sprint("watched-", len(w.Faults())), stop: inOrder(cancel, sender.Wait)}
+	w.T.Cleanup(host.stop)
+	agent, name := w.one("agent"), labels.FromStrings("__name__", "watched", "host", host.name)
+	sender.Go(func() {
+		for next := time.Now().Truncate(time.Second); await.Sleep(ctx, time.Until(next)+senderDelay); next = next.Add(time.Second) {
+			write := watchedWrite{sampled: next}
+			reply := w.Write(agent, series.Series{Labels: name, Samples: []series.Sample{{T: next.UnixMilli()}}})
+			if reply.Taken() {
+				write.acknowledged = time.Now()
+			}
+			host.writes = append(host.writes, write)
+		}
+	})
+	return host
+}
+
+func (w *world) engineOfGroup(name string) *rig.Node {
+	var engines rig.Nodes
+	w.Await("an engine runs the group", func() error {
+		var reply struct {
+			Data struct {
+				Groups []struct{ Name, Engine string }
+			}
+		}
+		body, err := cluster.Get(w.Engines()[0] + "/api/v1/rules")
+		err = errors.Join(err, json.Unmarshal(body, &reply))
+		for _, group := range reply.Data.Groups {
+			if group.Name == name {
+				engines = w.Nodes.Where(func(n *rig.Node) bool { return n.ID == group.Engine })
+			}
+		}
+		if len(engines) == 0 {
+			return errors.Join(err, fmt.Errorf("the rules are %s", body))
+		}
+		return nil
+	})
+	return engines[0]
+}
+
+func (host *watchedHost) recorded() string {
+	return fmt.Sprintf("host:watched:count1m{host=%q}", host.name)
+}
+
+// awaitPoint waits until an engine reads a point that was recorded for a time after the present.
+func (host *watchedHost) awaitPoint(engine *rig.Node) {
+	now := time.Now().UnixMilli()
+	host.w.Await("a point is recorded", func() error {
+		all, err := host.w.lastHour(engine.URL, host.recorded())
+		if len(all) == 0 || !slices.ContainsFunc(all[0].Values, func(p check.Point) bool { return p.T > now }) {
+			return errors.Join(err, fmt.Errorf("there is none after %d in %v", now, all))
+		}
+		return nil
+	})
+}
+
+// points returns those of the one series that a selector matches.
+func (host *watchedHost) points(selector string) []check.Point {
+	all, err := host.w.lastHour(host.w.RawQuery, selector)
+	host.w.Must(err)
+	require.Len(host.w.T, all, 1, selector)
+	return all[0].Values
+}
+
+// judgePoints checks each recorded value against the writes, and that a move of the group cost at most one evaluation.
+func (host *watchedHost) judgePoints() {
+	t, points := host.w.T, host.points(host.recorded())
+	for i, point := range points {
+		at := time.UnixMilli(point.T)
+		least, most := host.mayCount(at)
+		assert.True(t, least <= point.V && point.V <= most, "the rule recorded %v for %s, and not %v to %v", point.V, at.Format(time.TimeOnly), least, most)
+		if i > 0 {
+			since := at.Sub(time.UnixMilli(points[i-1].T))
+			assert.Contains(t, []time.Duration{ruleInterval, 2 * ruleInterval}, since, "the rule recorded nothing for %v before %s", since, at.Format(time.TimeOnly))
+		}
+	}
+}
+
+// mayCount bounds the samples that the evaluation for a time may see.
+func (host *watchedHost) mayCount(at time.Time) (least, most float64) {
+	for _, write := range host.writes {
+		if write.sampled.After(at) || at.Sub(write.sampled) >= ruleWindow {
+			continue
+		}
+		most++
+		if !write.acknowledged.IsZero() && write.acknowledged.Sub(at) < ruleDelay {
+			least++
+		}
+	}
+	return least, most
+}
+
+// judgeAlert checks that no move of the group made the alert start again.
+func (host *watchedHost) judgeAlert() {
+	pending := host.points(fmt.Sprintf(`ALERTS{host=%q,alertstate="pending"}`, host.name))
+	firing := host.points(fmt.Sprintf(`ALERTS{host=%q,alertstate="firing"}`, host.name))
+	assert.Len(host.w.T, pending, 1, "the alert was pending for over one interval")
+	assert.Less(host.w.T, pending[0].T, firing[0].T)
+}
