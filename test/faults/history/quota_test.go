@@ -63,8 +63,9 @@ func underQuota(w *world, of func() harm) harm {
 	h.mend = inOrder(h.mend, end, func() {
 		team.awaitRefusals()
 		for _, host := range team.quiet {
-			team.writeActiveSeries(host, team.quietSince)
+			// The repeat comes last, since it would remind the owner of the series.
 			team.writeActiveSeries(host, time.Now())
+			team.writeActiveSeries(host, team.quietSince)
 		}
 		team.audit()
 		w.setLimits(cardinality.Limits{})
