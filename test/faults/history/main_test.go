@@ -40,12 +40,14 @@ const faultsPerCluster = 9
 var places = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *clusters) })
 
 func TestMain(m *testing.M) {
+	if rig.Isolated() {
+		// This is for the programs that the test starts, such as each cluster's MinIO.
+		os.Setenv("GOMAXPROCS", strconv.Itoa(min(6, runtime.GOMAXPROCS(0))))
+	}
 	if os.Getenv("TERRACE_TEST_LONG") == "" || rig.Isolated() {
 		cluster.Main(m)
 		return
 	}
-	// Judging a cluster would otherwise take every core for a while, and the other clusters' queries would time out.
-	os.Setenv("GOMAXPROCS", strconv.Itoa(min(6, runtime.GOMAXPROCS(0))))
 	// The namespace has no way out, so the modules are fetched first.
 	if out, err := exec.Command("go", "-C", "../../..", "list", "-deps", "./cmd/...").CombinedOutput(); err != nil {
 		fmt.Printf("cannot fetch the modules: %v: %s", err, out)

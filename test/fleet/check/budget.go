@@ -114,7 +114,7 @@ func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record,
 		c := newCompiler(b)
 		work := c.collect(results, o)
 		before := cpuTime()
-		open, err := c.evaluateHosts(ctx, engine, sample)
+		open, err := c.evaluateHosts(ctx, engine, sample, o.workers())
 		took := cpuTime() - before
 		if err != nil {
 			return b, 0, err

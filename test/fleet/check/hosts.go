@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -17,7 +16,7 @@ import (
 
 // evaluateHosts fills in every moment of every leaf, building each host's samples once.
 // It returns the bytes that it keeps for hosts that answers may see differently.
-func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, record *fleet.Record) (int64, error) {
+func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, record *fleet.Record, workers int) (int64, error) {
 	from, to := int64(math.MaxInt64), int64(0)
 	for _, f := range c.fragments {
 		f.plan()
@@ -27,7 +26,7 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 	}
 	var next, bytes atomic.Int64
 	g, running := errgroup.WithContext(ctx)
-	for range runtime.GOMAXPROCS(0) {
+	for range workers {
 		g.Go(func() error {
 			h := newHostEvaluator(engine)
 			defer func() { bytes.Add(h.openBytes) }()
@@ -58,7 +57,7 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 			pools = append(pools, m.pools...)
 		}
 	}
-	err := each(ctx, runtime.GOMAXPROCS(0), pools, func(pool []float64) error { slices.Sort(pool); return nil })
+	err := each(ctx, workers, pools, func(pool []float64) error { slices.Sort(pool); return nil })
 	for _, p := range c.programs {
 		p.bind()
 	}

@@ -220,10 +220,10 @@ func benchmarkExactAnswers(b *testing.B, record *fleet.Record, o Options, phases
 		b.ReportMetric(time.Since(started).Seconds(), "s_to_fit")
 		c := newCompiler(fitted)
 		work := c.collect(results, o)
-		_, err = c.evaluateHosts(b.Context(), engine, record)
+		_, err = c.evaluateHosts(b.Context(), engine, record, runtime.GOMAXPROCS(0))
 		require.NoError(b, err)
 		b.ReportMetric(time.Since(started).Seconds(), "s_to_evaluate")
-		require.NoError(b, c.inTime(b.Context(), work, func(s *same) error {
+		require.NoError(b, c.inTime(b.Context(), runtime.GOMAXPROCS(0), work, func(s *same) error {
 			for _, t := range s.times {
 				s.program.at(t, s.results[0].claim.view)
 			}
