@@ -41,7 +41,7 @@ func newCursor(s *selection, r *reader) *cursor {
 	if s.hints.Limit > 0 {
 		c.count = min(s.hints.Limit, firstEntries)
 	}
-	c.ahead = future(c.readBatch)
+	c.ahead = future(c.readFirstBatch)
 	return c
 }
 
@@ -71,15 +71,26 @@ func (c *cursor) advance() error {
 
 func (c *cursor) labels() labels.Labels { return c.batch.entries[c.at].labels }
 
+// readFirstBatch waits until there is room for the block's header. If that batch has all the series, as in a narrow
+// read, the header is needed no longer.
+func (c *cursor) readFirstBatch() (*batch, error) {
+	ctx, headers := c.selection.ctx, c.selection.querier.headers
+	bytes := min(max(c.reader.meta.HeaderBytes, 0), c.reader.store.Cache.MaxHeaderBytes())
+	err := headers.Acquire(ctx, bytes)
+	if err != nil {
+		return nil, err
+	}
+	defer headers.Release(bytes)
+	err = c.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.readBatch()
+}
+
 // readBatch returns nil if there are no more series.
 func (c *cursor) readBatch() (*batch, error) {
 	ctx := c.selection.ctx
-	if c.entries == nil {
-		err := c.open(ctx)
-		if err != nil {
-			return nil, err
-		}
-	}
 	for len(c.pending) == 0 && !c.exhausted() {
 		err := c.readEntries(ctx)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+	"golang.org/x/sync/semaphore"
 )
 
 // A selection reads about selectionBytes of chunks at a time, which its blocks share.
@@ -59,6 +60,8 @@ func (s chunkSet) At() storage.ChunkSeries { return chunkSeries{s.current} }
 type querier struct {
 	readers    []*reader
 	mint, maxt int64
+	// headers bounds the Meta.HeaderBytes of the blocks that its selections open at once.
+	headers *semaphore.Weighted
 
 	mu         sync.Mutex
 	selections []*selection
@@ -66,7 +69,7 @@ type querier struct {
 }
 
 func (s Store) newQuerier(metas []Meta, mint, maxt int64) *querier {
-	q := &querier{mint: mint, maxt: maxt}
+	q := &querier{mint: mint, maxt: maxt, headers: semaphore.NewWeighted(s.Cache.MaxHeaderBytes())}
 	for _, meta := range metas {
 		if meta.Overlaps(mint, maxt) {
 			q.readers = append(q.readers, &reader{store: s, meta: meta})

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const hour = int64(time.Hour / time.Millisecond)
@@ -126,10 +125,24 @@ func readUp(t *testing.T, n *node, from, to int64) (err error) {
 }
 
 func TestOneSeriesCanBeReadAcrossBlocksWithManyLabelValues(t *testing.T) {
-	xfail.OnRequest(t, "a read holds every label value of every block that it reaches")
 	n, now := newCluster(t, build(t, nil), []string{"--max-memory", "256MiB"}).nodes[0], time.Now().UnixMilli()
-	shapes["old series with long labels of their own"].send(t, n, now)
+	wide := shapes["old series with long labels of their own"]
+	shape{wide.writes, wide.seriesPerWrite + 2500, func(now int64, write, i int) series.Series {
+		one := wide.series(now, write, i)
+		if i >= wide.seriesPerWrite {
+			one.Labels = named("many", 0, "id", fmt.Sprint(i))
+		}
+		return one
+	}}.send(t, n, now)
 	assert.NoError(t, readUp(t, n, now-50*hour, now))
+
+	// These reads need every block's label values until they end. They may be refused, but must not pass the ceiling.
+	for _, metric := range []string{"many", "statement"} {
+		_, err := readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", metric), from: now - 50*hour, to: now})
+		t.Logf("%s: %v", metric, err)
+	}
+	t.Logf("%d MiB at the peak", n.peak.Load())
+	assert.LessOrEqual(t, n.peak.Load(), int64(256), "MiB at the peak")
 }
 
 func matching(name, pattern string) []*labels.Matcher {
