@@ -39,8 +39,8 @@ type Envelope[Request any] struct {
 	Store   objectlog.StoreID
 	Log     int
 	Request Request
-	// Unheard says that the caller's last calls for this log have had no answer. Such a call does not keep an owner in
-	// its place, or one whose replies are lost would stay there for ever.
+	// Unheard says that the caller has had no answer for this log of late, or none to its last calls. Such a call does not
+	// keep an owner in its place, or one whose replies are lost would stay there for ever.
 	Unheard bool `cbor:",omitempty"`
 	// Replaces says that the caller was told to take this store in the place of a lost one. A log of samples then has a gap first.
 	Replaces bool `cbor:",omitempty"`

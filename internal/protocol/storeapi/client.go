@@ -60,9 +60,10 @@ type Client struct {
 	// guide indexes the address that is asked first.
 	guide atomic.Int64
 
-	mu      sync.Mutex
-	routes  map[int]route
-	doubted map[int]time.Time
+	mu     sync.Mutex
+	routes map[int]route
+	// doubted has since when each log's calls have gone unanswered, and answered when one last had an answer.
+	doubted, answered map[int]time.Time
 }
 
 // NewClient returns a client. It makes no call yet.
@@ -84,7 +85,7 @@ func NewClient(config Config) (*Client, error) {
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
 	c := &Client{
 		config: config, transport: wire.HTTPTransport{Client: config.HTTP, Account: config.Account},
-		routes: map[int]route{}, doubted: map[int]time.Time{},
+		routes: map[int]route{}, doubted: map[int]time.Time{}, answered: map[int]time.Time{},
 	}
 	c.sender = samplelog.NewSender(min(cmp.Or(config.Account.Usage().Ceiling/senderShare, maxSenderBytes), maxSenderBytes))
 	c.guide.Store(rand.Int64N(int64(len(addresses))))
@@ -201,7 +202,7 @@ func callHeld[Request, Reply any](ctx context.Context, c *Client, method Method[
 		exchange := c.beginExchange(ctx, log, owner)
 		defer exchange.end()
 		return exchange.await(held, func() error {
-			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: c.isUnanswered(log), Replaces: c.replaces(layout)}
+			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: !c.hearsOwner(log), Replaces: c.replaces(layout)}
 			reply, err = method.Call(exchange.ctx, c.transport, owner, envelope)
 			return err
 		})

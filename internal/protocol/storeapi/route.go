@@ -24,6 +24,8 @@ const (
 	// hedgeAfter is how long one node has to say who owns a log before the next is asked too, and askTimeout how long all have.
 	hedgeAfter = 4 * time.Second
 	askTimeout = 10 * time.Second
+	// heardFor is how long an answer shows that the owner is heard.
+	heardFor = 10 * time.Second
 )
 
 // route is the node to call for a log. It only saves a question: a wrong one costs time, and never a right answer.
@@ -57,16 +59,18 @@ func (c *Client) markUnanswered(log int) time.Time {
 	return c.doubted[log]
 }
 
-func (c *Client) isUnanswered(log int) bool {
+// hearsOwner reports whether this client's calls show that a log's owner is heard. A raw node's do not, since it may be the owner.
+func (c *Client) hearsOwner(log int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.doubted[log].IsZero()
+	return c.config.Local == nil && c.doubted[log].IsZero() && time.Since(c.answered[log]) < heardFor
 }
 
 func (c *Client) markAnswered(log int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.doubted, log)
+	c.answered[log] = time.Now()
 }
 
 func (c *Client) ownerOf(ctx context.Context, log int, suspect string) (wire.Peer, error) {

@@ -11,9 +11,10 @@ import (
 
 const (
 	// takeoverAfter is how long an owner must be silent before it loses its log. Each recent takeover doubles that,
-	// up to mostDoublings times, so that a log which kills its owners goes through the nodes ever more slowly.
+	// up to mostDoublings times, so that a log which kills its owners goes through the nodes more slowly.
+	// The longest wait stays under the 45 s or so after which engines refuse instant queries.
 	takeoverAfter = 10 * time.Second
-	mostDoublings = 4
+	mostDoublings = 2
 	// watchEvery is how often a watcher writes to the bucket and reads the owner's beat.
 	watchEvery = 500 * time.Millisecond
 	// slowRound is the longest that a round of watching may take and still count. After a longer one, the bucket or the

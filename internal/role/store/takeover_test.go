@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,9 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 var (
@@ -73,21 +76,7 @@ func TestWritesResumeWithin15SecondsOfAnOwnersFailure(t *testing.T) {
 			w.nodes["a"].path.Pause()
 			return w.nodes["a"].path.Resume
 		},
-		"its replies are lost": func(w *world) func() {
-			var mute atomic.Bool
-			mute.Store(true)
-			w.net.Wrap("a", func(next http.Handler) http.Handler {
-				return http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
-					if !mute.Load() {
-						next.ServeHTTP(reply, r)
-						return
-					}
-					next.ServeHTTP(httptest.NewRecorder(), r)
-					<-r.Context().Done()
-				})
-			})
-			return func() { mute.Store(false) }
-		},
+		"its replies are lost": func(w *world) func() { return w.mute("a") },
 		"cut off from all nodes": func(w *world) func() {
 			w.net.SetCut("", "a", true)
 			return func() { w.net.SetCut("", "a", false) }
@@ -108,6 +97,85 @@ func TestWritesResumeWithin15SecondsOfAnOwnersFailure(t *testing.T) {
 			})
 		})
 	}
+}
+
+// mute loses a node's replies.
+func (w *world) mute(name string) (undo func()) {
+	var mute atomic.Bool
+	mute.Store(true)
+	w.net.Wrap(name, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+			if !mute.Load() {
+				next.ServeHTTP(reply, r)
+				return
+			}
+			next.ServeHTTP(httptest.NewRecorder(), r)
+			<-r.Context().Done()
+		})
+	})
+	return func() { mute.Store(false) }
+}
+
+// outage returns how long it takes until an engine gets the head of log 0, up to 3 minutes.
+func (w *world) outage() time.Duration {
+	engine, began := w.client(wire.Engine, "engine"), time.Now()
+	for {
+		_, err := engine.Head(w.t.Context(), 0)
+		if err == nil || time.Since(began) > 3*time.Minute {
+			return time.Since(began)
+		}
+	}
+}
+
+func TestIdleCallersDoNotKeepAMuteOwnerInItsPlace(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for i := range 12 {
+			idle := w.client(wire.Engine, fmt.Sprint("idle-", i))
+			_, err := idle.Head(t.Context(), 0)
+			require.NoError(t, err)
+			callers.Go(func() {
+				time.Sleep(time.Minute + time.Duration(i)*5*time.Second)
+				_, err := idle.Head(t.Context(), 0)
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(time.Minute)
+		w.mute(w.status(0).Owner.ID)
+		assert.Less(t, w.outage(), 20*time.Second)
+	})
+}
+
+func TestAnOwnerThatOnlyHearsItselfLosesItsLogs(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		// With a quota, each node asks every log for its teams.
+		require.NoError(t, w.admin().SetLimits(t.Context(), cardinality.Limits{SeriesPerTeam: 100}))
+		time.Sleep(time.Minute)
+		owner := w.status(0).Owner.ID
+		for _, caller := range []string{"a", "b", "engine"} {
+			w.net.SetCut(caller, owner, caller != owner)
+		}
+		assert.Less(t, w.outage(), 20*time.Second)
+	})
+}
+
+func TestAnOwnerThatOneScrapingHostHearsKeepsItsLog(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		before, agent := w.status(0), w.agent("agent")
+		scrape := func() { agent.write(point(w.hostIn(0), now(), 1)) }
+		scrape()
+		for _, caller := range []string{"a", "b", "engine"} {
+			w.net.SetCut(caller, before.Owner.ID, true)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		go func() { _, _ = w.client(wire.Engine, "engine").Head(ctx, 0) }()
+		for await.Sleep(ctx, 8*time.Second) {
+			scrape()
+		}
+		assert.Equal(t, before.Epoch, w.status(0).Epoch)
+	})
 }
 
 func TestANodeThatCannotBeCalledIsHandedNoLog(t *testing.T) {
@@ -218,7 +286,7 @@ func TestAStalledBucketDeposesNobody(t *testing.T) {
 }
 
 func TestTheWaitDoublesWithEachRecentTakeover(t *testing.T) {
-	inWorld(t, 1, []string{"a", "b", "c", "d", "e"}, func(t *testing.T, w *world) {
+	inWorld(t, 1, []string{"a", "b", "c", "d", "e", "f"}, func(t *testing.T, w *world) {
 		engine := w.client(wire.Engine, "engine")
 		outage := func() float64 {
 			w.nodes[w.status(0).Owner.ID].kill()
@@ -233,6 +301,7 @@ func TestTheWaitDoublesWithEachRecentTakeover(t *testing.T) {
 		assert.InDelta(t, 11.5, outage(), 1.5)
 		assert.InDelta(t, 21.5, outage(), 1.5)
 		assert.InDelta(t, 41.5, outage(), 1.5)
+		assert.InDelta(t, 41.5, outage(), 1.5, "a longer wait would have queries refused")
 		time.Sleep(10 * time.Minute)
 		assert.InDelta(t, 11.5, outage(), 1.5)
 	})
@@ -300,6 +369,9 @@ func TestANodeThatRestartsTakesItsOwnLogsAtOnce(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		assert.Less(t, finish(), 3*time.Second)
+
+		w.nodes[w.status(0).Owner.ID].kill()
+		assert.Less(t, w.outage(), 15*time.Second, "a restart is no takeover")
 	})
 }
 

@@ -160,7 +160,8 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 		Time:      time.Now().UnixMilli(),
 		Takeovers: previous.recentTakeovers(),
 	}
-	if !previous.Released {
+	restarted := previous.Owner == c.Owner
+	if !previous.Released && !restarted {
 		content.Takeovers++
 	}
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -82,7 +83,7 @@ func takeLog(ctx context.Context, b bucket.Bucket, log int, options objectlog.Op
 		return nil, err
 	}
 	o := &owner{ledger: &ledger{}}
-	claim := objectlog.Claim{Log: log, After: status.Epoch, Owner: objectlog.Owner{ID: "node", Address: "address"}}
+	claim := objectlog.Claim{Log: log, After: status.Epoch, Owner: objectlog.Owner{ID: "node", Address: fmt.Sprint("address-", status.Epoch)}}
 	o.Log, err = store.Take(ctx, claim, o.ledger, options)
 	return o, err
 }

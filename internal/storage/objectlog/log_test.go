@@ -175,7 +175,7 @@ func TestReleaseDrainsAndFreesTheLog(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		assert.True(t, w.peek().Released, "a new log is free")
 		o := w.take()
-		assert.Equal(t, objectlog.Status{Epoch: o.Epoch(), Owner: objectlog.Owner{ID: "node", Address: "address"}}, w.peek())
+		assert.Equal(t, objectlog.Status{Epoch: o.Epoch(), Owner: objectlog.Owner{ID: "node", Address: "address-1"}}, w.peek())
 
 		o.write(t, "a")
 		pending, err := o.Append([]byte("b"), nil)

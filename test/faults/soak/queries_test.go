@@ -103,6 +103,13 @@ func (s *soak) query(ctx context.Context) {
 	}
 }
 
+// drawUnplanned draws a query of an incident. It is not for drawing, or engines would plan it, and the plan would grow all hour.
+func drawUnplanned(random *rand.Rand, now time.Time) load.Request {
+	r := trial.DrawIncident(random, now)
+	r.Draw = false
+	return r
+}
+
 // ask sends the queries of one period and judges them. It keeps the answers, with the record, only if some broke a promise.
 func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 	answers, err := load.CreateLog(dir)
@@ -111,7 +118,7 @@ func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 	}
 	defer answers.Close()
 	unplanned := config
-	unplanned.PerSecond, unplanned.Seed, unplanned.Draw = unplannedPerSecond, ^config.Seed, trial.DrawIncident
+	unplanned.PerSecond, unplanned.Seed, unplanned.Draw = unplannedPerSecond, ^config.Seed, drawUnplanned
 	var drivers errgroup.Group
 	drivers.Go(func() error { return load.Drive(ctx, config, answers) })
 	drivers.Go(func() error { return load.Drive(ctx, unplanned, answers) })
