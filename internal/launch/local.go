@@ -111,11 +111,12 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
 		p.lay(l.Dir, address)
 		p.flag("memory", l.Memory[role])
-		if role == wire.Engine {
+		switch role {
+		case wire.Engine:
 			p.flag("disk", l.EngineDisk)
 			p.flag("alertmanager", strings.Join(l.Alertmanagers, ","))
 			p.flag("alerting-config", l.AlertingConfig)
-		} else if role == wire.Agent {
+		case wire.Agent:
 			p.flag("query-cores", l.AgentQueryCores)
 		}
 		p.flag("max-memory", l.MaxMemory[role])
