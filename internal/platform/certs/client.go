@@ -122,7 +122,7 @@ func (s *secured) RoundTrip(r *http.Request) (*http.Response, error) {
 		_ = resp.Body.Close() // unread
 		return nil, err
 	}
-	s.credential.callees.note(resp.TLS.VerifiedChains[0])
+	s.credential.peers.note(resp.TLS.VerifiedChains[0])
 	return resp, nil
 }
 

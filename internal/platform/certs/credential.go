@@ -33,7 +33,7 @@ type Credential struct {
 
 	holder  wire.Identity
 	version atomic.Pointer[version]
-	callees endings
+	peers   endings
 
 	// rereading guards the fields below. Nobody waits for it, so a slow disk holds up only one call.
 	rereading sync.Mutex

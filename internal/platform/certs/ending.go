@@ -16,10 +16,12 @@ const (
 	// warnAhead is how long before its end a certificate is reported. One with a short life is reported in its last quarter,
 	// so a regular run of terrace certs, which renews in the last third, comes first.
 	warnAhead = 30 * 24 * time.Hour
-	// rememberFor is how long a callee's certificate is reported after the last call to it.
+	// rememberFor is how long a peer's certificate is reported after the last call to or from it.
 	rememberFor = time.Minute
 	// MaxEndings is how many are reported. A fleet's certificates are made together, and so end together.
 	MaxEndings = 10
+	// maxSightings bounds those that are remembered, since a whole fleet may call one node.
+	maxSightings = 1024
 )
 
 // Ending is a certificate that is near its end, or past it.
@@ -29,21 +31,29 @@ type Ending struct {
 	At int64
 }
 
-// Endings returns those of this holder and of the nodes that it has lately called. Every node is called by an aggregator,
-// an engine or the leader, so their reports cover the cluster. A nil credential has none.
+// Endings returns those of this holder, of the nodes that it has lately called, and of the agents that have lately called it.
+// Every node is called by an aggregator, an engine or the leader, or calls a raw node. So their reports cover the cluster.
+// A nil credential has none.
 func (c *Credential) Endings() []Ending {
 	if c == nil {
 		return nil
 	}
-	c.callees.note(c.current().chain)
-	c.callees.mu.Lock()
-	defer c.callees.mu.Unlock()
-	maps.DeleteFunc(c.callees.byHolder, func(_ wire.Identity, s sighting) bool { return time.Since(s.at) > rememberFor })
+	c.peers.note(c.current().chain)
+	c.peers.mu.Lock()
+	defer c.peers.mu.Unlock()
+	maps.DeleteFunc(c.peers.byHolder, func(_ wire.Identity, s sighting) bool { return time.Since(s.at) > rememberFor })
 	var all []Ending
-	for holder, s := range c.callees.byHolder {
+	for holder, s := range c.peers.byHolder {
 		all = append(all, Ending{holder, s.end.Unix()})
 	}
 	return Soonest(all)
+}
+
+// noteCaller notes only agents. Other nodes report themselves, and the admin's command warns of its own certificate.
+func (c *Credential) noteCaller(chain []*x509.Certificate) {
+	if holderOf(chain[0]).Role == wire.Agent {
+		c.peers.note(chain)
+	}
 }
 
 // Soonest sorts endings, and returns the first MaxEndings that differ.
@@ -74,7 +84,9 @@ func (e *endings) note(chain []*x509.Certificate) {
 	if e.byHolder == nil {
 		e.byHolder = map[wire.Identity]sighting{}
 	}
-	e.byHolder[holder] = sighting{time.Now(), end}
+	if _, known := e.byHolder[holder]; known || len(e.byHolder) < maxSightings {
+		e.byHolder[holder] = sighting{time.Now(), end}
+	}
 }
 
 // endOf returns when a certificate or its authority ends, whichever is first.

@@ -29,7 +29,7 @@ type versionKey struct{}
 
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
 // TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
-// The server must have its Handler and its ConnContext.
+// It also notes callers' certificates for Endings. The server must have its Handler and its ConnContext.
 func (c *Credential) RetireConnections(s *http.Server) {
 	handler, connContext := s.Handler, s.ConnContext
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -43,6 +43,7 @@ func (c *Credential) RetireConnections(s *http.Server) {
 				return
 			}
 		}
+		c.noteCaller(r.TLS.VerifiedChains[0])
 		handler.ServeHTTP(w, r)
 	})
 }

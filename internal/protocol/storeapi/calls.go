@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
@@ -244,6 +245,8 @@ type LogStatus struct {
 	BlockBytes       int64 `json:"block_bytes"`
 	// Offenders are those that a limit has refused in the last 5 minutes.
 	Offenders cardinality.Offenders `json:"offenders,omitempty"`
+	// Certificates are those that the owner has found near their end. Status shows them as a problem, and not for each log.
+	Certificates []certs.Ending `cbor:"certificates,omitempty" json:"-"`
 }
 
 // Repair is the outcome of giving up what cannot be read of a block.

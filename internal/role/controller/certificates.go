@@ -58,11 +58,16 @@ func (c *controller) checkAgentCertificates(ctx context.Context) {
 	}
 }
 
-// describeCertificates adds to a status the certificates that this controller, or a node that reports, has found near their end.
-func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports) {
+// describeCertificates adds to a status the certificates that this controller, a node that reports or a log's owner has found near their end.
+func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports, logs []admin.Log) {
 	endings := c.node.Credential.Endings()
 	for _, report := range reports {
 		endings = append(endings, report.Certificates...)
+	}
+	for _, log := range logs {
+		if !log.Down {
+			endings = append(endings, log.Certificates...)
+		}
 	}
 	var list []string
 	for _, e := range certs.Soonest(endings) {

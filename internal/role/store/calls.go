@@ -201,6 +201,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 		Log: log.objects.Number(), Owner: n.env.Self, Epoch: log.objects.Epoch(), Gaps: end.Gaps,
 		Sources: int64(stats.Sources), Series: int64(stats.Series), MemoryBytes: stats.MemoryBytes,
 		Blocks: int64(stats.Blocks), BlockBytes: stats.BlockBytes,
+		Certificates: n.env.Credential.Endings(),
 	}
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())

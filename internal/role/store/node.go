@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -49,6 +50,8 @@ type Env struct {
 	Bucket bucket.Bucket
 	// HTTP calls other raw nodes.
 	HTTP *http.Client
+	// Credential is nil if links are not secured.
+	Credential *certs.Credential
 	// Account is nil if memory is not bounded.
 	Account *memory.Account
 	Logger  *slog.Logger

@@ -26,12 +26,13 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 	}
 	defer objects.Close()
 	n, err := Start(Env{
-		Self:    objectlog.Owner{ID: process.ID, Address: process.URL},
-		Dir:     process.Dir,
-		Bucket:  objects,
-		HTTP:    node.StoreClient(process.Credential),
-		Account: process.Memory,
-		Logger:  process.Log,
+		Self:       objectlog.Owner{ID: process.ID, Address: process.URL},
+		Dir:        process.Dir,
+		Bucket:     objects,
+		HTTP:       node.StoreClient(process.Credential),
+		Credential: process.Credential,
+		Account:    process.Memory,
+		Logger:     process.Log,
 	}, config)
 	if err != nil {
 		return err

@@ -95,6 +95,17 @@ func TestStatusNamesTheEndingCertificateOfAnAgentThatNoPlanCalls(t *testing.T) {
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}})
 	c.Write(0, Steady(time.Now(), time.Now().Add(time.Second), "__name__", "m", "host", "a"))
+	requireEndingIsNamed(t, c)
+}
+
+func TestStatusNamesTheEndingCertificateOfAnAgentThatHasNeverWritten(t *testing.T) {
+	t.Parallel()
+	requireEndingIsNamed(t, Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}}))
+}
+
+// requireEndingIsNamed gives all nodes certificates that are near their end, and waits for status to name the first agent's.
+func requireEndingIsNamed(t *testing.T, c *Cluster) {
+	t.Helper()
 	out, err := rig.Command(c.Context(), Binary(t, "terrace"), "certs", "--dir", filepath.Join(c.Config.Dir, "data", "certs"), "--renew", "--valid", "10h")
 	require.NoError(t, err, "%s", out)
 	require.NoError(t, Await("a warning", func() error {
