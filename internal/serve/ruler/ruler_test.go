@@ -37,6 +37,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 var discard = slog.New(slog.DiscardHandler)
@@ -269,6 +270,17 @@ func TestAnAlertThatALateSampleEndsAtATakeoverLeavesNoSeries(t *testing.T) {
 	require.Empty(t, w.firing(at))
 	require.Regexp(t, "NaN\n$", w.samples(t)[`{__name__="ALERTS", alertname="A", alertstate="firing"}`])
 	require.Regexp(t, "NaN\n$", w.samples(t)[`{__name__="ALERTS_FOR_STATE", alertname="A"}`])
+}
+
+func TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved(t *testing.T) {
+	xfail.Always(t, "only the engine that runs a rule resolves its alerts when it is removed")
+	running(t, func(t *testing.T, w *world, _ *Ruler, install func(...string)) {
+		away := w.newRuler(time.Now)
+		away.Install("default", []plan.RuleGroup{{Text: `groups: [{name: g, rules: [{alert: Old, expr: vector(1)}]}]`}})
+		away.adopt(t.Context(), away.definitions()[0]).evaluate(t.Context(), time.Now(), missing{})
+		install(`{alert: New, expr: vector(1)}`)
+		require.Equal(t, map[string]string{`{alertname="New"}`: "{}"}, w.firing(time.Now()))
+	})
 }
 
 func TestAFailingRuleKeepsItsAlertsAndIsReported(t *testing.T) {
