@@ -350,7 +350,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 
 ### Status and commands
 
-- [The manual disagreed with itself and with the contract](bug-documents-disagreed.md)
+- [The manual disagreed with itself and with the promised interface](bug-documents-disagreed.md)
 - [`terrace up` and `terrace start` ended on a full disk](bug-full-disk-ends-the-supervisor.md)
 - [An engine with no round reported no lag](bug-no-round-no-lag.md)
 - [A removed agent stayed late, and a stopped one counted as ready](bug-removed-agent-stays-late.md)

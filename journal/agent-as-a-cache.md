@@ -59,7 +59,7 @@ the sample store had refused a write, the log on disk had taken it, the sender g
 
 ## No room
 
-The old agent answered 400 for sources past a quarter of its ceiling. The contract forbids refusing a series that is active, and only the store knows which are.
+The old agent answered 400 for sources past a quarter of its ceiling. The promised interface forbids refusing a series that is active, and only the store knows which are.
 
 | Option | |
 |---|---|

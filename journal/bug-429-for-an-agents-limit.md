@@ -1,6 +1,6 @@
 # An agent's own limit on sources answered 429
 
-**Found by** reading. Prometheus drops what gets a 429, and the contract allows one only for the raw store's limit on series.
+**Found by** reading. Prometheus drops what gets a 429, and the promised interface allows one only for the raw store's limit on series.
 
 **Cause.** The refusal was worded to pass for the store's. The limit also went by the heap, so a query's garbage could set it off.
 

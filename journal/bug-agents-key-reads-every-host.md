@@ -21,14 +21,14 @@ Series that a selector only happens to match are left out, since agents look up 
 **A regression**, found by the independent check of this fix: the store first asked only when a read found a series. A healthy pair's reads find none, so with the controllers down its backlog got 503s.
 The store now also asks when an agent writes a source that it does not know of. `TestAPairsAgentReadsWhileTheControllersAreDown` shows it.
 
-**What remains: the key can claim any source, and then read it.** That leaves a record in the catalog, and makes a live host a shared source. It cannot be closed under the contract,
+**What remains: the key can claim any source, and then read it.** That leaves a record in the catalog, and makes a live host a shared source. It cannot be closed under the promised interface,
 by which series may be sent to any agent: a thief's claim is, byte for byte, that of an agent to which a sender has just moved. Of these narrower rules, only the first was built.
 
 | Rule | Why not |
 |---|---|
 | Only a source's owner or deputy reads | An HA pair's agent must read a source that another agent writes too, such as a host with its own agent. In the test below its write was refused until the other agent, which was idle, had a deputy: the test took 171 s. With a busy one that would be for good. And a thief still becomes the deputy of any host that is silent for 2 minutes. |
 | A lease gives the right to read | A thief takes a lease as easily, and that shows nowhere. |
-| A list of sources in each certificate | That closes it, and is a new feature which changes the contract. |
+| A list of sources in each certificate | That closes it, and is a new feature which changes the promised interface. |
 
 **Tests.** `TestAnAgentsKeyReadsNoOtherHost`, which failed before. `TestAnAgentsKeyClaimsNoOtherHost` shows what remains.
 

@@ -19,7 +19,7 @@
 - **With no controller,** an engine stops its rounds once a listed write has waited 3 minutes. On another store it does so after 3 minutes if there are strays at all. Queries go to raw.
 - **Hosts in the wrong ring** are listed in the catalog, and read from all rings. They are not given back to an agent, which would refill from one.
 - **There each agent also counts its own sources' last 5 minutes,** every 3 minutes, and refills and marks them if the store has more (`agent/surplus.go`). That finds a live sample in a fleet of any size.
-  At the 80 to 240 ms that such reads were measured at, the brief's fleet would spend 20 to 55 cores on it.
+  At the 80 to 240 ms that such reads were measured at, the default fleet would spend 20 to 55 cores on it.
 
 **Not chosen.**
 
@@ -31,10 +31,10 @@
 - Marking every first count on the embedded store too. Each restart of a cluster with imported history would have built its summaries again.
 
 **Tried:** each agent counts the whole last day of its sources every 3 minutes, an hour at a time. That is sound, and needs no controller.
-For one host of 1,500 series, each pass cost a real ring 22 to 30 s of processor time, where it otherwise used 12 s in 3 minutes. For the brief's fleet that is about 5,000 cores, beside 150 for its writes. It was not kept.
+For one host of 1,500 series, each pass cost a real ring 22 to 30 s of processor time, where it otherwise used 12 s in 3 minutes. For the default fleet that is about 5,000 cores, beside 150 for its writes. It was not kept.
 An exact list needs a proxy before every replica's port, which was not built.
 
-**What is left.** On Cortex, a direct write of samples over 2 minutes old, to a source that an agent writes too, is found within 5 minutes only in a small cluster. By arithmetic a comb takes 2.5 minutes for each host of 1,500 series, and from 240 sources on there is no spare turn. Cortex has no log of changes and no digests, so finding such a write takes reading everything: at the audit's measured 2 µs a sample, 2,900 cores for a day of the brief's fleet in 5 minutes. `TestABriefDirectWriteIsFoundInAFleet` is marked as expected to fail. A new stray is found only while a controller runs. On the embedded store, only the audit's sample finds a block of an agent's source that is added while the store runs, or after a crash.
+**What is left.** On Cortex, a direct write of samples over 2 minutes old, to a source that an agent writes too, is found within 5 minutes only in a small cluster. By arithmetic a comb takes 2.5 minutes for each host of 1,500 series, and from 240 sources on there is no spare turn. Cortex has no log of changes and no digests, so finding such a write takes reading everything: at the audit's measured 2 µs a sample, 2,900 cores for a day of the default fleet in 5 minutes. `TestABriefDirectWriteIsFoundInAFleet` is marked as expected to fail. A new stray is found only while a controller runs. On the embedded store, only the audit's sample finds a block of an agent's source that is added while the store runs, or after a crash.
 
 **Tests.** `TestAStraysPastIsMarkedWheneverItIsLoaded`, `TestWhatCannotBeCountedInTimeIsFencedOff`, `TestADirectWriteIsListedFromItsEndUntilItIsMarked`, `TestAnAddedBlockIsADirectWriteUntilTheCatalogKnows`,
 `TestSummariesStopWhileDirectWritesWaitForAController`, `TestABriefDirectWriteToALargeSourceIsFound`, `TestAnAgentFindsALiveSampleThatWentStraightToAForeignStore`, `TestAScatteredHostIsReadFromEveryRing`, and `TestABriefDirectWriteToAnAgentsSourceReachesSummaries` in `test/cluster`. The six scripts hold.

@@ -6,7 +6,7 @@
 If they are behind, the claim is true but too weak, and requests for the present go to raw.
 
 **Why.** A node learns the time only from clocks. Take two runs with the same messages and the same readings of every clock, and let true time in the second be 5 minutes earlier. Nothing that a node sees differs, so it gives the same `as_of` in both.
-The contract wants `as_of` no later than the truth, and at most `max_lag` before it. No value does both in both runs. So Terrace would have to refuse in both, or be wrong in one:
+The promised interface wants `as_of` no later than the truth, and at most `max_lag` before it. No value does both in both runs. So Terrace would have to refuse in both, or be wrong in one:
 
 | The first run | The second | Refusing in both would mean |
 |---|---|---|

@@ -32,7 +32,7 @@ Choosing by group alone would acknowledge samples that a dying leader never send
 **Tests.** `TestScrapesAreStoredWhole` in `internal/role/agent/replicas` runs two simulated servers with up to four queues each, under pauses and kills of either and of the agent, and judges whole scrapes and a changing label.
 It passed 150 seeds of each story, and runs 12. `TestStories` has the three losses. `TestRandomPairsKeepThePromises`, in which up to three replicas are arbitrarily far apart, lost no sample and showed no false reset in 5,000 seeds.
 Two of those had more seams where two replicas' samples lie within an interval than its limit of five, and one a gap of 2.1 intervals, where closing it would have shown a false reset. It runs the first 500.
-With [scrapes taken whole](bug-pair-scrape-stored-in-part.md), 7 of 20,000 seeds failed, and each had passed the contract's check that every sample has one to stand for it. Five have too many seams.
+With [scrapes taken whole](bug-pair-scrape-stored-in-part.md), 7 of 20,000 seeds failed, and each had passed the check that every sample has one to stand for it. Five have too many seams.
 In two, a replica missed a scrape and its next would show a false reset, which leaves a gap of 2.0 to 2.1 intervals. Where the scrape before could have closed such a gap, it is now stored.
 
 Two real Prometheus servers scraped six targets with 40 histograms each, every 5 s through four queues, for 11 minutes. The store, each server and the agent were paused, and each server and the agent killed. One run each:
@@ -51,6 +51,6 @@ Two more runs then had wrong points only where a server was killed with part of 
 the worst 0.26 s for 5 ms. At 15 s it was 540 raw points and 40 from summaries, the worst 24 ms, and a ratio of 0.13 for 0.1.
 
 **What remains.** A server that dies with half of a scrape sent leaves that half, since a request does not say where a scrape ends, and [the attempts at it](bug-dead-leader-leaves-half-a-scrape.md) failed. A successor agent did not know whose the last samples are, [which is fixed](bug-successor-stores-both-replicas.md).
-Samples that are set aside are only in memory; the contract holds without them.
+Samples that are set aside are only in memory; the promise holds without them.
 
 **Cost.** A replica that does not lead is held for up to the leader's batch deadline, and a failover takes 10 s longer to show. A series takes 230 to 450 bytes, where it took 180. One more file on the agent, synced for each new group and each change of leader. No protocol changes.

@@ -15,7 +15,7 @@ So has the first marker on each connection: a repeated sample, which the right s
 has the stamp looked for again. On any other store, one read after each marker must show both that marker and the last stamp (`rawclient/swap.go`). With rings, the samples' ring is asked for its stamp too.
 The tests are `TestAStoreThatIsSwappedBehindAProxyAcknowledgesNoWrite` and `TestAnotherRunOfTheEmbeddedStoreIsCheckedAfresh`.
 
-That costs a write on Cortex one more round trip, and two with rings. At the measured 7 ms a read, the brief's 2,700 writes a second would take 38 more cores, a quarter on top of their samples'. That was not run.
+That costs a write on Cortex one more round trip, and two with rings. At the measured 7 ms a read, the default fleet's 2,700 writes a second would take 38 more cores, a quarter on top of their samples'. That was not run.
 
 **Left.** As above, a read that fails or takes over 2 s lets the write count.
 

@@ -8,7 +8,7 @@
 An agent that was down could not be told, so after a start it asks once for each source.
 The first version had the news void any claim that was under way. Two agents that claimed one source together could have voided each other's without end.
 
-Asking the controller for every batch was rejected: the brief's fleet makes 2,700 a second, and a replica takes 1,000 calls from agents.
+Asking the controller for every batch was rejected: the default fleet makes 2,700 a second, and a replica takes 1,000 calls from agents.
 
 **Tests.** `share_test.go` in `internal/role/agent`.
 

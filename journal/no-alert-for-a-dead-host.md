@@ -10,4 +10,4 @@
 
 **Test.** `hosts_test.yaml`, run by promtool: a dead host fires once, and a reboot, a failing target and a removed target do not.
 
-**Cost.** On the brief's fleet its two summaries reserve 3.4 GiB on each engine that holds one.
+**Cost.** On the default fleet its two summaries reserve 3.4 GiB on each engine that holds one.

@@ -11,10 +11,10 @@ The README had seven rows, and has three.
 | [An emptied store answers](bug-emptied-store-answered.md) | Fixed. One that a new sender writes passes for new, which is limit A. |
 | [A late warning after `repair-block`](warnings-that-came-late-or-ended-early.md) | Fixed, with an early `clear-gap`. |
 | [A partial Cortex bucket](upgrade-to-the-log-store.md) | Refused. |
-| [`sources_behind`](backlogs-from-headers.md) | Two cases are fixed. The third was judged no bug, and its test inverted: a late host that the query cannot read is not counted. A reviewer noted that the promise only implies this. |
+| [`sources_behind`](backlogs-from-headers.md) | Two cases are fixed. The third was judged no bug, and its test inverted: a late host that the query cannot read is not counted. A review noted that the promise only implies this. |
 | [Three rows of HA pairs](slow-pairs-and-holes.md) | Two are fixed, though a late queue can now mix two scrapes' buckets. Slow pairs are mostly fixed. False resets and torn points rose by 6 to 7% in random mixes. |
 
-Speed work began with one row left: pairs that sample over an hour apart, taken for limit E. [A tester](breaking-teams-and-speed.md) then found healthy slow pairs that counted twice. A rare remainder of that is open, and so is a source that counts as both behind and silent.
+Speed work began with one row left: pairs that sample over an hour apart, taken for limit E. [An independent trial](breaking-teams-and-speed.md) then found healthy slow pairs that counted twice. A rare remainder of that is open, and so is a source that counts as both behind and silent.
 So the target of no known wrong answer is **missed**. For 24 minutes main acknowledged and dropped writes that had only metadata.
 
 ## Teams
@@ -62,7 +62,7 @@ So the target of no known wrong answer is **missed**. For 24 minutes main acknow
   Only CI's few faults and three others have run since 2d896e3.
 - **The soak ran its 62 minutes at 2d896e3, and failed.** No answer was wrong. Four raw queries passed 30 s. The raw node's memory went 187, 322 and 615 MiB by thirds: its heap rose until minute 36, and then swung between 310 and 570 MB.
   Five nodes' disks were not level. The two that were looked at go up and down, probably with the plans. None of it was traced.
-- The simulation's disks do not reach the agents' rows and sheets. A property test and the tester's runs cover those.
+- The simulation's disks do not reach the agents' rows and sheets. A property test and the independent trial's runs cover those.
 - Sending unplanned queries to agents needs 200 of them, and has run only against fakes.
 - A join's copied labels were not charged, which took an engine of 320 MiB to 625 once in CI. Joins that copy over 256 bytes now go to the charged path. Other layouts of the kernels are still uncharged while they are built.
 - Raw nodes refused a query whose work was done, in 91 of 300 runs of one test. A query may now wait as long as it has worked.

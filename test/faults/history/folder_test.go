@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// onFolder is the embedded store: one raw node, with one log on its own disk.
+// onFolder is a store in a folder: one raw node, with one log on its own disk.
 var onFolder = storeKind{
 	start: (*world).BootEmbeddedStore,
 	faults: withBlocksToo(slices.Concat(rollbackFaults("restore raw", rawRestored), storeFaults(), backupFaults(), []fault{

@@ -38,7 +38,7 @@ func (s *soak) faults() func(*rand.Rand) error {
 	var deck []card
 	return func(random *rand.Rand) error {
 		if len(deck) == 0 {
-			// The embedded store is not meant to survive the loss of its disk, and restartRaw ends it.
+			// A store in a folder is not meant to survive the loss of its disk, and restartRaw ends it.
 			deck = []card{{"pause", "raw"}}
 			for _, role := range []string{"agent", "aggregator", "engine", "controller"} {
 				deck = append(deck, card{"pause", role}, card{"kill", role}, card{"wipe", role}, card{"restore", role})
