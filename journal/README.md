@@ -77,6 +77,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A pair's write touches earlier panes only if it changes who led](ha-pairs-touched-the-past.md)
 - [What a header may leave out](a-pairs-header.md)
 - [Slow pairs, labels that are gone, and holes beside a healthy replica](slow-pairs-and-holes.md)
+- [Choosing by series for slow HA pairs: built, and not taken](slow-pairs-by-series.md)
 
 ### Summaries and their bounds
 
@@ -163,7 +164,11 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Making the comparison fair, and its figures mean something](comparing-fairly.md)
 - [Limits are tried under a memory cap](limits-under-a-cap.md)
 - [Input just within a limit](limits-at-the-edge.md)
+
+### Readability
+
 - [A newcomer adds a kind of summary](a-newcomer-adds-a-kind.md)
+- [Names that say what they do, and a request in stages](names-and-states.md)
 
 ### Replaced: markers, claims, leases, etcd, Cortex and the embedded store
 
@@ -194,6 +199,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [The log store against its targets](log-store-against-its-targets.md)
 - [Targets met and missed in the switch to the log](targets-of-the-switch.md)
 - [Targets met and missed: teams, speed and paging](targets-of-teams-speed-and-paging.md)
+- [Targets met and missed: release 0.4.0](targets-of-0.4.md)
 
 ### Speed and cost
 
@@ -218,7 +224,9 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Trying to break HA pairs and the new outage rules](breaking-ha-pairs.md)
 - [Trying to break the work on teams and speed](breaking-teams-and-speed.md)
 - [Breaking the switch](breaking-the-switch.md)
+- [Trying to break the last mechanisms](breaking-the-last-mechanisms.md)
 - [Old bugs, tried on the log](old-bugs-on-the-log.md)
+- [The known issues, tried again](known-issues-tried-again.md)
 - [The history checker on the log store](history-checker-on-the-log.md)
 - [A review of the fault tests that changed since 8b12857](changed-fault-tests.md)
 - [Review of the tests that moved to the log store](review-of-the-switched-tests.md)
@@ -284,6 +292,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 
 - [An emptied store answered its own clients](bug-emptied-store-answered.md)
 - [A gap's warning came late, or ended early](warnings-that-came-late-or-ended-early.md)
+- [Takeovers that took minutes](takeovers-that-took-minutes.md)
 
 ### Plans and installs
 
