@@ -1,5 +1,5 @@
 // This module only builds a small OpenTelemetry collector, whose dependencies stay out of Terrace's own.
-module github.com/pellucid-freight/terrace/test/peers/collector
+module github.com/pellucid-freight/terrace/test/support/peers/collector
 
 go 1.26.8
 

@@ -1,6 +1,6 @@
 // This module only builds Cortex, which needs other versions of Prometheus and gRPC than Terrace does.
 // The replace and exclude lines are those of Cortex's own go.mod, which Go ignores in a dependency.
-module github.com/pellucid-freight/terrace/test/peers/cortex
+module github.com/pellucid-freight/terrace/test/support/peers/cortex
 
 go 1.26.8
 

@@ -1,4 +1,4 @@
-module github.com/pellucid-freight/terrace/test/peers/pinned
+module github.com/pellucid-freight/terrace/test/support/peers/pinned
 
 go 1.26.8
 
