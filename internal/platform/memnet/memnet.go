@@ -80,7 +80,7 @@ func (n *Network) Deafen(host string) {
 func (n *Network) Count(method string) int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.calls["/peer/v1/"+method]
+	return n.calls["/peer/v2/"+method]
 }
 
 // Client returns one whose requests carry an identity, as its certificate would.

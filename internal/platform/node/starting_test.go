@@ -15,7 +15,7 @@ import (
 )
 
 func TestAStartingEngineHoldsQueries(t *testing.T) {
-	holdsQueries(t, wire.Engine, "/peer/v1/engine/answer")
+	holdsQueries(t, wire.Engine, "/peer/v2/engine/answer")
 }
 
 func holdsQueries(t *testing.T, role wire.Role, peersPath string) {

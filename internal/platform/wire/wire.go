@@ -1,6 +1,6 @@
 // Package wire carries typed calls between nodes.
 //
-// A call is POST /peer/v1/METHOD with a CBOR body. The reply is 200 with a CBOR body, or 500 with a CBOR
+// A call is POST /peer/v2/METHOD with a CBOR body. The reply is 200 with a CBOR body, or 500 with a CBOR
 // Error. The v1 is the version of this format and of every message; fields may be added within it.
 // Headers carry the priority, deadline and client of the caller's context: see schedule.Send.
 package wire
@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	prefix      = "/peer/v1/"
+	prefix      = "/peer/v2/"
 	contentType = "application/cbor"
 	// maxRequest bounds a request's body. The largest requests carry a plan.
 	maxRequest = 64 << 20

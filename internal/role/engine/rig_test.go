@@ -97,7 +97,7 @@ func (r *rig) write(host string, value float64) {
 func (r *rig) listen(ctx context.Context, host string) wire.Server {
 	mux := http.NewServeMux()
 	r.store.Net.Listen(ctx, host, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if hook, ok := r.hooks.Load(strings.TrimPrefix(request.URL.Path, "/peer/v1/")); ok {
+		if hook, ok := r.hooks.Load(strings.TrimPrefix(request.URL.Path, "/peer/v2/")); ok {
 			hook.(func())()
 		}
 		mux.ServeHTTP(w, request)

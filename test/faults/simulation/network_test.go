@@ -311,7 +311,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	method := strings.TrimPrefix(r.URL.Path, "/peer/v1/")
+	method := strings.TrimPrefix(r.URL.Path, "/peer/v2/")
 	reply, err := d.from.call(r.Context(), r.URL.Host, method, body, func(ctx context.Context, callee *life) ([]byte, error) {
 		request := r.Clone(wire.WithCaller(ctx, d.from.identity))
 		request.Body = io.NopCloser(bytes.NewReader(body))

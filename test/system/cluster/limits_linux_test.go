@@ -127,7 +127,7 @@ func engineAttempts(base string) []attempt {
 		{"plan of empty queries", check, jsonType, queries("{}", 10_000_000), http.StatusRequestEntityTooLarge, "queries"},
 		{"plan queries", check, jsonType, queries(`{"name":"a","expr":"sum(m)","skipped":"so that none is a copy"}`, 100_001), http.StatusRequestEntityTooLarge, "queries"},
 		{"plan history", check, jsonType, queries(`{"name":"a","expr":"sum(m)","history":8640000000}`, 1), http.StatusOK, "at most 92d"},
-		{"call", base + "/peer/v1/ping", "application/cbor", undeclared(64<<20 + 1), http.StatusInternalServerError, "too_large"},
+		{"call", base + "/peer/v2/ping", "application/cbor", undeclared(64<<20 + 1), http.StatusInternalServerError, "too_large"},
 	}
 }
 

@@ -78,7 +78,7 @@ func TestAWebPageCannotChangeALoopbackCluster(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, status, text)
 	}
 	urls := publicURLs(t, c)
-	_, text := request(t, http.DefaultClient, http.MethodPost, urls["controller-0"]+"/peer/v1/"+admin.InstallMethod.Name, "Host", "rebound.example", "Content-Type", "application/cbor")
+	_, text := request(t, http.DefaultClient, http.MethodPost, urls["controller-0"]+"/peer/v2/"+admin.InstallMethod.Name, "Host", "rebound.example", "Content-Type", "application/cbor")
 	require.Contains(t, text, wire.Denied)
 	status, text := request(t, http.DefaultClient, http.MethodPost, install)
 	require.Equal(t, http.StatusOK, status, text)
