@@ -208,17 +208,15 @@ and of its encoder, and not by comparing stored bytes.
 | Saved panes | 1 | 4 | c83f3c02; 3 by 9caab260 | e07963c7 |
 | An engine's checkpoint | No number | 2 | c83f3c02 | c83f3c02 |
 | Blocks of panes | 4 | 6 | 9caab260 | 529e6629 |
-| Calls of the raw store | | 1 | c6c802ac | fb8cb6c7 |
-| Continuations | | 1 | dc18e04a | dc18e04a |
+| Calls between nodes, with the raw store's and continuations | 1 | 2 | 8b41d908 | 8b41d908 |
 | A batch of an import | | 1 | f96d25c2 | f96d25c2 |
 | Write records of `terrace-fleet` | 2 | 3 | 6979e615 | 6979e615 |
 
 Waiting scrapes, certificates, answer logs and the envelope of state files keep their layout and their version.
-**Five things changed with no new number:**
+**Four things changed with no new number:**
 
 | What | How an old one is told apart |
 |---|---|
-| Calls between nodes are still version 1. | Those that carry panes have new names. Others, such as `agent/measure` and `controller/report`, kept their names with other bodies. Releases no longer run side by side. |
 | The state file `catalog` has other fields. | An old one has no position, so it is ignored. It is only a cache. |
 | A fleet description is still version 1, with `store` for `raw_store`. | The old key is refused, with the steps to take. |
 | A query file is still version 1, with the new optional key `expanded`. | Old files are read as before. |
