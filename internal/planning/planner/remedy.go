@@ -36,7 +36,8 @@ func eachForm(q *plan.Query, change func(*plan.Form) bool) (changed bool) {
 	return changed
 }
 
-// editsByKind are the kinds of change that make a query cheaper, the mildest kind first. Each gives up more from rung to rung.
+// editsByKind returns the kinds of change that make a query cheaper, the mildest kind first.
+// Each kind is a ladder: a list of edits in which each gives up more than the one before.
 func editsByKind() [][]edit {
 	var errors, steps, histories []edit
 	for _, target := range []float64{0.02, 0.05} {
@@ -59,7 +60,11 @@ func editsByKind() [][]edit {
 			})
 		}})
 	}
-	for _, h := range []int64{60 * day, 30 * day, 21 * day, 14 * day, 7 * day, 3 * day, 2 * day, day, 18 * hour, 12 * hour, 6 * hour, 3 * hour, hour, 15 * minute, 5 * minute} {
+	lengths := []int64{
+		60 * day, 30 * day, 21 * day, 14 * day, 7 * day, 3 * day, 2 * day, day,
+		18 * hour, 12 * hour, 6 * hour, 3 * hour, hour, 15 * minute, 5 * minute,
+	}
+	for _, h := range lengths {
 		histories = append(histories, edit{"set the history of %s to " + duration(h), func(q *plan.Query) bool {
 			longer := cmp.Or(q.History, defaultHistory) > h
 			if longer {
@@ -98,28 +103,14 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 	rest, whom := leftOut(s, culprits)
 	// If the plan does not fit without those queries, no change to them alone can help.
 	alone := fits(rest)
+	mayEdit := func(query int) bool { return !alone || slices.Contains(culprits, query) }
+	target := whom
+	if !alone {
+		target = "every query"
+	}
 	for _, ladder := range editsByKind() {
-		var rungs []string
-		var plans [][]plan.Query
-		for _, e := range ladder {
-			edited, changed := slices.Clone(s.queries), false
-			for i := range edited {
-				if edited[i].CopyOf == 0 && (!alone || slices.Contains(culprits, i)) {
-					changed = e.apply(&edited[i]) || changed
-				}
-			}
-			if changed {
-				rungs = append(rungs, e.text)
-				plans = append(plans, edited)
-			}
-		}
-		// Most ladders do not help at all, which the last rung shows in one try.
-		if last := len(plans) - 1; last >= 0 && fits(plans[last]) {
-			target := whom
-			if !alone {
-				target = "every query"
-			}
-			changes = append(changes, fmt.Sprintf(rungs[sort.Search(last, func(i int) bool { return fits(plans[i]) })], target))
+		if text, ok := mildestEdit(ladder, s.queries, mayEdit, fits); ok {
+			changes = append(changes, fmt.Sprintf(text, target))
 		}
 	}
 	edited := len(changes) > 0
@@ -135,6 +126,31 @@ func remedies(s *search, culprits []int, running *plan.Plan) (changes []string) 
 		changes = append(changes, "remove "+whom)
 	}
 	return changes
+}
+
+// mildestEdit returns the text of the first edit in a ladder that makes the queries fit, or false if none does.
+func mildestEdit(ladder []edit, queries []plan.Query, mayEdit func(query int) bool, fits func([]plan.Query) bool) (string, bool) {
+	var texts []string
+	var plans [][]plan.Query
+	for _, e := range ladder {
+		edited, changed := slices.Clone(queries), false
+		for i := range edited {
+			if edited[i].CopyOf == 0 && mayEdit(i) {
+				changed = e.apply(&edited[i]) || changed
+			}
+		}
+		if changed {
+			texts = append(texts, e.text)
+			plans = append(plans, edited)
+		}
+	}
+	// Most ladders do not help at all, which the last edit shows in one try.
+	last := len(plans) - 1
+	if last < 0 || !fits(plans[last]) {
+		return "", false
+	}
+	first := sort.Search(last, func(i int) bool { return fits(plans[i]) })
+	return texts[first], true
 }
 
 // leftOut returns the queries without the culprits, and what a message calls those.
