@@ -176,30 +176,10 @@ func (f *Fleet) add(keys *machineKeys) error {
 		return fmt.Errorf("bind is %.80q; give an IP address, such as 0.0.0.0", keys.Bind)
 	}
 	for i, name := range names {
-		if err := certs.CheckName(name); err != nil {
+		err := f.addMachine(name, addresses[i], keys)
+		if err != nil {
 			return err
 		}
-		if _, err := netip.ParseAddr(addresses[i]); err != nil && (certs.CheckName(addresses[i]) != nil || strings.Trim(addresses[i], "0123456789.") == "") {
-			return fmt.Errorf("the address %.80q is neither an IP address nor a host name; give it without a scheme or a port", addresses[i])
-		}
-		if name == certs.Admin.ID || f.byName[name] != nil {
-			return fmt.Errorf("the name %s is taken; choose another", name)
-		}
-		m := &Machine{Name: name, address: addresses[i], keys: keys}
-		for _, role := range wire.NodeRoles {
-			count := int(*keys.Run.of(role))
-			if count < 0 || count > maxNodes-len(f.Members) {
-				return fmt.Errorf("run.%s is %d; a fleet has from 0 to %d nodes", role, count, maxNodes)
-			}
-			for index := range count {
-				member := &Member{Identity: wire.Identity{Role: role, ID: fmt.Sprintf("%s-%s-%d", role, name, index)}, machine: m, index: index, rank: len(f.Members)}
-				f.Members, m.Members = append(f.Members, member), append(m.Members, member)
-			}
-		}
-		if len(m.Members) == 0 {
-			return errors.New("it runs nothing; add a line like run: {agent: 1}")
-		}
-		f.Machines, f.byName[name] = append(f.Machines, m), m
 	}
 	for _, role := range []wire.Role{wire.Controller, wire.Raw} {
 		if keys.Settings.Roles.of(role).Memory != 0 {
@@ -207,6 +187,47 @@ func (f *Fleet) add(keys *machineKeys) error {
 		}
 	}
 	return nil
+}
+
+// addMachine adds one machine and the nodes that it runs.
+func (f *Fleet) addMachine(name, address string, keys *machineKeys) error {
+	if err := certs.CheckName(name); err != nil {
+		return err
+	}
+	if !isHost(address) {
+		return fmt.Errorf("the address %.80q is neither an IP address nor a host name; give it without a scheme or a port", address)
+	}
+	if name == certs.Admin.ID || f.byName[name] != nil {
+		return fmt.Errorf("the name %s is taken; choose another", name)
+	}
+	m := &Machine{Name: name, address: address, keys: keys}
+	for _, role := range wire.NodeRoles {
+		count := int(*keys.Run.of(role))
+		if count < 0 || count > maxNodes-len(f.Members) {
+			return fmt.Errorf("run.%s is %d; a fleet has from 0 to %d nodes", role, count, maxNodes)
+		}
+		for index := range count {
+			identity := wire.Identity{Role: role, ID: fmt.Sprintf("%s-%s-%d", role, name, index)}
+			member := &Member{Identity: identity, machine: m, index: index, rank: len(f.Members)}
+			f.Members = append(f.Members, member)
+			m.Members = append(m.Members, member)
+		}
+	}
+	if len(m.Members) == 0 {
+		return errors.New("it runs nothing; add a line like run: {agent: 1}")
+	}
+	f.Machines = append(f.Machines, m)
+	f.byName[name] = m
+	return nil
+}
+
+// isHost reports whether an address is an IP address or a host name. A name of only digits and dots is a mistyped IP address.
+func isHost(address string) bool {
+	_, err := netip.ParseAddr(address)
+	if err == nil {
+		return true
+	}
+	return certs.CheckName(address) == nil && strings.Trim(address, "0123456789.") != ""
 }
 
 // checkRoles accepts a whole cluster, or a store alone.

@@ -44,14 +44,14 @@ type Local struct {
 	ReplaceStore string
 	// Settings are saved for the next run.
 	Settings Settings
-	// Save, if set, makes the write of a resumed cluster's layout, and may put it off.
+	// Save, if set, is handed the function that writes a resumed cluster's layout. It may call that later.
 	Save func(write func() error) error
 }
 
 // Settings are the values of a command's flags, by name.
 type Settings map[string]json.RawMessage
 
-// SavedSettings returns those of the last run in a directory, if there was one.
+// SavedSettings returns the settings of the last run in a directory, if there was one.
 func SavedSettings(dir string) (Settings, error) {
 	saved, err := readLayout(filepath.Join(dir, layoutFile))
 	return saved.Settings, err
@@ -78,8 +78,7 @@ type layout struct {
 
 // Processes lays the cluster out in its directory. It also returns the raw store's address.
 func (l Local) Processes() (processes []*Process, rawURL string, err error) {
-	path := filepath.Join(l.Dir, layoutFile)
-	saved, err := readLayout(path)
+	saved, err := readLayout(filepath.Join(l.Dir, layoutFile))
 	if err != nil {
 		return nil, "", err
 	}
@@ -88,85 +87,21 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	if saved.Version == 1 && saved.Ports["raw"] == 0 && len(l.RawURLs) == 0 && l.Bucket == "" {
-		return nil, "", fmt.Errorf("%s was last run with --raw-url, by a version that kept no settings; give them all once more", l.Dir)
-	}
-	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
-		return nil, "", fmt.Errorf("%s was first started with --tls=%t; give that, with any --web-config that it had, or use another --data", l.Dir, saved.TLS)
+	err = l.checkResumable(saved)
+	if err != nil {
+		return nil, "", err
 	}
 	resumed := len(saved.Ports) > 0
-	saved.Version, saved.Settings, saved.TLS = layoutVersion, l.Settings, l.Certs != ""
-	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
-	ports := ports{byName: saved.Ports}
+	saved.update(l)
 
-	scheme, known := "http://", schemes{}
-	if l.Certs != "" {
-		scheme = "https://"
-	}
-	add := func(role wire.Role, id string, port int) (p *Process, peerURL string) {
-		address, webConfig := ports.reserve(id, port), ""
-		if role == wire.Engine || role == wire.Agent || role == wire.Raw {
-			webConfig = l.WebConfig
-		}
-		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
-		p.lay(l.Dir, address)
-		p.flag("memory", l.Memory[role])
-		switch role {
-		case wire.Engine:
-			p.flag("disk", l.EngineDisk)
-			p.flag("alertmanager", strings.Join(l.Alertmanagers, ","))
-			p.flag("alerting-config", l.AlertingConfig)
-		case wire.Agent:
-			p.flag("query-cores", l.AgentQueryCores)
-		}
-		p.flag("max-memory", l.MaxMemory[role])
-		p.flag("web-config", webConfig)
-		if l.Certs != "" {
-			address = ports.reserve(id+"/peer", 0)
-			p.flag("certs", l.Certs)
-			p.flag("peer-listen", address)
-		}
-		p.flag("replace-store", l.ReplaceStore)
-		if role != wire.Raw {
-			p.flag("raw-url", strings.Join(l.RawURLs, ","))
-		}
-		processes = append(processes, p)
-		return p, scheme + address
-	}
-	for _, id := range l.rawIDs() {
-		p, peerURL := add(wire.Raw, id, 0)
-		store.point(p)
-		p.flag("aggregators", aggregatorsFlag(map[string]int{"": saved.Aggregators}))
-		if l.Retention != 0 {
-			p.flag("retention", l.Retention.String())
-		}
-		rawURL = cmp.Or(rawURL, p.URL)
-		l.RawURLs = append(l.RawURLs, peerURL)
-	}
-	rawURL = cmp.Or(rawURL, l.RawURLs[0])
-	var controllerURLs []string
-	for i := range controllers {
-		p, peerURL := add(wire.Controller, fmt.Sprintf("controller-%d", i), 0)
-		p.flag("agent-memory", l.Memory[wire.Agent])
-		controllerURLs = append(controllerURLs, peerURL)
-	}
-	for _, tier := range []struct {
-		role             wire.Role
-		count, firstPort int
-	}{{wire.Aggregator, saved.Aggregators, 0}, {wire.Engine, saved.Engines, l.QueryPort}, {wire.Agent, saved.Agents, l.WritePort}} {
-		for i := range tier.count {
-			port := 0
-			if tier.firstPort != 0 {
-				port = tier.firstPort + i
-			}
-			p, _ := add(tier.role, fmt.Sprintf("%s-%d", tier.role, i), port)
-			if tier.role != wire.Agent {
-				p.flag("controllers", strings.Join(controllerURLs, ","))
-			}
-		}
-	}
-	if ports.err != nil {
-		return nil, "", ports.err
+	cluster := localCluster{Local: l, ports: ports{byName: saved.Ports}, schemes: schemes{}}
+	rawURL = cluster.addRawNodes(store, saved.Aggregators)
+	cluster.addControllers()
+	cluster.addTier(wire.Aggregator, saved.Aggregators, 0)
+	cluster.addTier(wire.Engine, saved.Engines, l.QueryPort)
+	cluster.addTier(wire.Agent, saved.Agents, l.WritePort)
+	if cluster.ports.err != nil {
+		return nil, "", cluster.ports.err
 	}
 
 	data, err := json.MarshalIndent(saved, "", "  ")
@@ -174,15 +109,120 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		return nil, "", err
 	}
 	write := func() error {
-		return errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o600))
+		logsErr := os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750)
+		layoutErr := durable.Replace(filepath.Join(l.Dir, layoutFile), data, 0o600)
+		return errors.Join(logsErr, layoutErr)
 	}
 	if resumed && l.Save != nil {
-		return processes, rawURL, l.Save(write)
+		return cluster.processes, rawURL, l.Save(write)
 	}
-	return processes, rawURL, write()
+	return cluster.processes, rawURL, write()
 }
 
-// rawIDs returns those of the raw nodes to start.
+// checkResumable refuses settings with which the cluster of the last run cannot go on.
+func (l Local) checkResumable(saved layout) error {
+	forgotItsStore := saved.Version == 1 && saved.Ports["raw"] == 0
+	if forgotItsStore && len(l.RawURLs) == 0 && l.Bucket == "" {
+		return fmt.Errorf("%s was last run with --raw-url, by a version that kept no settings; give them all once more", l.Dir)
+	}
+	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
+		return fmt.Errorf("%s was first started with --tls=%t; give that, with any --web-config that it had, or use another --data", l.Dir, saved.TLS)
+	}
+	return nil
+}
+
+// update replaces the last run's settings with this run's. A count of zero keeps the old one.
+func (saved *layout) update(l Local) {
+	saved.Version = layoutVersion
+	saved.Settings = l.Settings
+	saved.TLS = l.Certs != ""
+	saved.Agents = cmp.Or(l.Agents, saved.Agents)
+	saved.Aggregators = cmp.Or(l.Aggregators, saved.Aggregators)
+	saved.Engines = cmp.Or(l.Engines, saved.Engines)
+}
+
+// localCluster collects the processes of a Local. Raw nodes and controllers are added first, since the others need their addresses.
+type localCluster struct {
+	Local
+	ports          ports
+	schemes        schemes
+	controllerURLs []string
+	processes      []*Process
+}
+
+// addRawNodes adds the store's nodes, unless it runs apart. It returns the store's address.
+func (c *localCluster) addRawNodes(store storeKeys, aggregators int) (rawURL string) {
+	for _, id := range c.rawIDs() {
+		p, peerURL := c.add(wire.Raw, id, 0)
+		store.point(p)
+		p.flag("aggregators", aggregatorsFlag(map[string]int{"": aggregators}))
+		if c.Retention != 0 {
+			p.flag("retention", c.Retention.String())
+		}
+		rawURL = cmp.Or(rawURL, p.URL)
+		c.RawURLs = append(c.RawURLs, peerURL)
+	}
+	return cmp.Or(rawURL, c.RawURLs[0])
+}
+
+func (c *localCluster) addControllers() {
+	for i := range controllers {
+		p, peerURL := c.add(wire.Controller, fmt.Sprintf("controller-%d", i), 0)
+		p.flag("agent-memory", c.Memory[wire.Agent])
+		c.controllerURLs = append(c.controllerURLs, peerURL)
+	}
+}
+
+// addTier adds the nodes of one role. They take consecutive ports from firstPort, or any ports if that is 0.
+func (c *localCluster) addTier(role wire.Role, count, firstPort int) {
+	for i := range count {
+		port := 0
+		if firstPort != 0 {
+			port = firstPort + i
+		}
+		p, _ := c.add(role, fmt.Sprintf("%s-%d", role, i), port)
+		if role != wire.Agent {
+			p.flag("controllers", strings.Join(c.controllerURLs, ","))
+		}
+	}
+}
+
+// add adds one node. It also returns the URL at which other nodes call it.
+func (c *localCluster) add(role wire.Role, id string, port int) (p *Process, peerURL string) {
+	address := c.ports.reserve(id, port)
+	webConfig := ""
+	if role == wire.Engine || role == wire.Agent || role == wire.Raw {
+		webConfig = c.WebConfig
+	}
+	p = &Process{Role: role, ID: id, URL: c.schemes.of(webConfig) + address}
+	p.lay(c.Dir, address)
+	p.flag("memory", c.Memory[role])
+	switch role {
+	case wire.Engine:
+		p.flag("disk", c.EngineDisk)
+		p.flag("alertmanager", strings.Join(c.Alertmanagers, ","))
+		p.flag("alerting-config", c.AlertingConfig)
+	case wire.Agent:
+		p.flag("query-cores", c.AgentQueryCores)
+	}
+	p.flag("max-memory", c.MaxMemory[role])
+	p.flag("web-config", webConfig)
+	peerURL = "http://" + address
+	if c.Certs != "" {
+		peerAddress := c.ports.reserve(id+"/peer", 0)
+		p.flag("certs", c.Certs)
+		p.flag("peer-listen", peerAddress)
+		peerURL = "https://" + peerAddress
+	}
+	p.flag("replace-store", c.ReplaceStore)
+	if role != wire.Raw {
+		p.flag("raw-url", strings.Join(c.RawURLs, ","))
+	}
+	c.processes = append(c.processes, p)
+	return p, peerURL
+}
+
+// rawIDs returns the IDs of the raw nodes to start.
 func (l Local) rawIDs() (ids []string) {
 	if len(l.RawURLs) > 0 {
 		return nil
