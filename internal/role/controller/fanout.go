@@ -27,9 +27,6 @@ const (
 
 // measure returns each candidate's size over all shards, and notes on what could not be measured.
 // A shard that its first aggregator does not measure goes to its second, and counts once.
-//
-// An aggregator that runs out of time for some agents is asked again with more. The slowest agent to
-// measure is the one with the most series, which is the one that a plan is least likely to fit.
 func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ pull.MeasureReply, notes []string) {
 	if len(candidates) == 0 {
 		return pull.MeasureReply{}, nil
@@ -39,20 +36,15 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
-		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), pull.MeasureTime+pull.PatientMeasureTime+2*slackFor(candidates), func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-			request, began := pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, time.Now()
-			reply, err := measureAt(ctx, t, to, request)
-			request.Patient = err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime
-			if request.Patient {
-				if again, err := measureAt(ctx, t, to, request); err == nil && again.LeftOut <= reply.LeftOut {
-					reply = again
-				}
-			}
+		ask := func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+			reply, err := measureWithRetry(ctx, t, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
 			if err == nil {
 				total.Add(reply)
 			}
 			return wire.Empty{}, err
-		}) {
+		}
+		timeout := pull.MeasureTime + pull.PatientMeasureTime + 2*slackFor(candidates)
+		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), timeout, ask) {
 			if a.err != nil {
 				failure = fmt.Errorf("%s: %w", a.from, a.err)
 				continue
@@ -74,6 +66,25 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 		notes = append(notes, fmt.Sprintf("the sources of %s could not be measured, so sizes may be too small: %s", english.Plural(sum.LeftOut, "agent", ""), sum.Why))
 	}
 	return sum, notes
+}
+
+// measureWithRetry asks one aggregator to measure its shards.
+//
+// An aggregator that runs out of time for some agents is asked again with more. The slowest agent to
+// measure is the one with the most series, which is the one that a plan is least likely to fit.
+func measureWithRetry(ctx context.Context, t wire.Transport, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+	began := time.Now()
+	reply, err := measureAt(ctx, t, to, request)
+	ranOutOfTime := err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime
+	if !ranOutOfTime {
+		return reply, err
+	}
+	request.Patient = true
+	again, err := measureAt(ctx, t, to, request)
+	if err == nil && again.LeftOut <= reply.LeftOut {
+		return again, nil
+	}
+	return reply, nil
 }
 
 // slackFor adds to measureSlack the time in which an aggregator reads many candidates, and adds up and sends their sizes.

@@ -1,4 +1,14 @@
 // Package rules is the controller's state, and the rules by which it changes. It has no I/O, clock or lock.
+//
+// The state is built from the records of the catalog's log, and changes only by a new record. Start reading at [State] and
+// [State.Apply], in state.go. Then read [State.Propose], in change.go: it runs an edit on a [Change], and returns the record
+// for the controller to append. The edits are methods of Change, in files by subject:
+//
+//   - nodes.go registers, drains and removes nodes, and assign.go gives shards their aggregators.
+//   - generations.go stages and activates generations, and placement.go moves their summaries between engines.
+//   - owners.go keeps the installs of each owner.
+//
+// [Assess], in readiness.go, tells from the engines' reports whether a generation is ready.
 package rules
 
 import (
