@@ -63,8 +63,8 @@ func TestEveryKindReadsTheSameRegroupedAndPartitioned(t *testing.T) {
 			var tables []*table.Table
 			for i, partition := range split.Pulled() {
 				part := readAsOneGroup(t, readOf(partition), blocks[i])
-				for _, column := range part.Sketches {
-					require.True(t, ValidSketches(kind, column, 1), "another engine would refuse these cells")
+				for _, column := range part.Cells {
+					require.True(t, ValidCells(kind, column, 1), "another engine would refuse these cells")
 				}
 				tables = append(tables, part)
 			}

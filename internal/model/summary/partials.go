@@ -94,8 +94,8 @@ func (p *partials) merge(s *plan.Summary, series int, plane func(*table.Table) [
 			if t.Terms != nil {
 				part.terms = t.Terms[i]
 			}
-			if t.Sketches != nil {
-				part.cells = t.Sketches[i]
+			if t.Cells != nil {
+				part.cells = t.Cells[i]
 			}
 			decided = decided && a.merge(part, Mapping{To: p.to[n]})
 			for row := 0; t.Histograms != nil && row < len(t.Histograms[i]); row++ {
@@ -118,8 +118,8 @@ func (p *partials) Merge(_, through int64, f func(Pane, Mapping)) { f(p.Pane(thr
 
 func (p *partials) Undecided(span pane.Span) bool { return p.panes[span.To].undecided }
 
-// ValidSketches reports whether a column of Table.Sketches that came from outside has well-formed cells of a kind.
-func ValidSketches(kind plan.Kind, cells []byte, series int) bool {
+// ValidCells reports whether a column of Table.Cells that came from outside has well-formed cells of a kind.
+func ValidCells(kind plan.Kind, cells []byte, series int) bool {
 	r := decoder{block: &Block{kind: kind, scale: MaxScale, keys: keyList{n: series}}}
 	valid, _ := r.checkCells(cells)
 	return valid
@@ -128,7 +128,7 @@ func ValidSketches(kind plan.Kind, cells []byte, series int) bool {
 // partialCells reads the merged cell of each series at each time, for MergeTables to merge further and read out.
 func (rd *reading) partialCells() {
 	times := rd.out.Times
-	rd.out.Sketches = make([][]byte, len(times))
+	rd.out.Cells = make([][]byte, len(times))
 	inBatches(len(times), len(times)*batchWork/16, func(from, to int) {
 		for i := from; i < to; i++ {
 			needs := Needs(rd.Read, times[i])
@@ -145,7 +145,7 @@ func (rd *reading) partialCells() {
 				merge(rd.source.Pane(times[i]))
 			}
 			if !rd.undecided[i] {
-				rd.out.Sketches[i] = a.pane().cells
+				rd.out.Cells[i] = a.pane().cells
 			}
 		}
 	})
