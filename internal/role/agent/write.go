@@ -20,7 +20,7 @@ import (
 // timePerSample lengthens callTimeout for a large write.
 const timePerSample = 20 * time.Microsecond
 
-// Write stores series, which are distinct and whose samples rise. Without an error, every sample but those refused is
+// Write stores series, which must be distinct, each with its samples in time order. Without an error, all but the refused are
 // durable in the raw store and on the agent's disk. With one, any of them may or may not be stored.
 func (a *Agent) Write(ctx context.Context, sent []series.Series) ([]series.Refusal, error) {
 	began := time.Now()
@@ -76,7 +76,7 @@ func (a *Agent) asStored(sent []series.Series) []series.Series {
 	return stored
 }
 
-// overlongSources refuses the series whose source's name is too long for the lists that have it.
+// overlongSources refuses the series whose source has a name of over plan.MaxSourceBytes.
 func (a *Agent) overlongSources(all []series.Series) (refusals []series.Refusal) {
 	for i, s := range all {
 		if s.Labels.ByteSize() < plan.MaxSourceBytes || isEmpty(s) {
@@ -92,7 +92,7 @@ func (a *Agent) overlongSources(all []series.Series) (refusals []series.Refusal)
 	return refusals
 }
 
-// appended is the logs' answer to a write, with the positions that they were shown.
+// appended is the logs' answer to a write. shown has the newest position that the agent knew of each log, as sent with the write.
 type appended struct {
 	storeapi.Appended
 	shown storeapi.Cut
@@ -119,7 +119,7 @@ func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (
 	return appended{Appended: reply, shown: shown}, err
 }
 
-// confirmReceipt reports whether a receipt is known to lie in one history with the other entries of its log.
+// confirmReceipt reports whether a receipt is known to belong to the same history of its log as the records that the agent holds.
 // The caller holds mu.
 func (a *Agent) confirmReceipt(reply appended, receipt header.Receipt) bool {
 	log := receipt.Position.Log
@@ -130,7 +130,7 @@ func (a *Agent) confirmReceipt(reply appended, receipt header.Receipt) bool {
 	return confirmed
 }
 
-// saveToCopy adds to the copy what the logs took of a write, and returns once that is on the disk.
+// saveToCopy adds the samples that the logs accepted to the agent's copy, and returns once they are on its disk.
 func (a *Agent) saveToCopy(sent []series.Series, reply appended) error {
 	if len(reply.Receipts) == 0 {
 		return nil

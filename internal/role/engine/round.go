@@ -20,7 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// round learns of every write acknowledged before it began, and if it does, advances as_of to that moment.
+// round asks every shard what has changed, and marks those panes as stale. If all answer, as_of becomes the time that it began.
 // It goes by whatever catalog the engine has, since only the store says which shards there are.
 //
 // Invariant 5 of docs/design.md: the time is taken before the heads are read, and becomes as_of only once
@@ -90,7 +90,7 @@ func (c *collector) round(ctx context.Context) error {
 		c.expireLandings()
 		c.confirm()
 		if !c.begun {
-			// What was written before the first cursors is unknown, and may be as new as this.
+			// The first round learns nothing about earlier writes, so assume that their samples reach up to as_of.
 			c.begun, c.written = true, max(c.written, c.asOf)
 		}
 	})
@@ -98,7 +98,7 @@ func (c *collector) round(ctx context.Context) error {
 	return nil
 }
 
-// controllerOffset returns what a controller's clock makes of this engine's, or nothing if none has answered promptly.
+// controllerOffset returns the offset between a controller's clock and this engine's, or nothing if none has answered promptly.
 func (c *collector) controllerOffset() []time.Duration {
 	before := c.clock.now()
 	theirs, ok := c.follower.PromptClock()
@@ -177,7 +177,7 @@ type shardAnswer struct {
 	reply      pull.ShardChangesReply
 }
 
-// apply moves some shards' cursors and marks what their changes touch, in one step.
+// apply moves some shards' cursors and marks the panes that their changes affect as stale, in one step.
 // It takes them all together, since queries wait while it goes through the ledgers.
 func (c *collector) apply(answers []shardAnswer) {
 	var changed pane.Changes
