@@ -248,10 +248,17 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	if cause == "" {
 		s.Labels, cause = d.labelsOnce(recalled)
 	}
+	d.admitSeries(&s, index, cause, invalid)
+	return nil
+}
+
+// admitSeries relabels a decoded series, and then keeps, drops or refuses it. index is its place in the request.
+// cause, if set, says why all of it is refused, and invalid has the histograms of it that are.
+func (d *decoder) admitSeries(s *series.Series, index int, cause string, invalid []problem) {
 	if cause == "" && len(d.limits.relabeling) > 0 {
-		cause = d.relabel(&s)
+		cause = d.relabel(s)
 		if cause == "" && s.Labels.IsEmpty() {
-			return nil
+			return
 		}
 	}
 	if len(invalid) > 0 && len(d.pairs) == 0 {
@@ -265,10 +272,10 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	case cause != "":
 		d.refuse(problem{origin: index, series: describe(d.pairs), times: series.Times(s.Samples), cause: cause})
 	case len(s.Samples) > 0 || !s.Metadata.IsEmpty():
-		d.countMetadata(s)
-		d.series, d.origin = append(d.series, s), append(d.origin, index)
+		d.countMetadata(*s)
+		d.series = append(d.series, *s)
+		d.origin = append(d.origin, index)
 	}
-	return nil
 }
 
 func (d *decoder) countMetadata(s series.Series) {
