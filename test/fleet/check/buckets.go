@@ -67,18 +67,7 @@ func (n *bucketQuantile) eval(t int64, v view) []value {
 			counts[0][0][1+b] = cells[bucket.group]
 		}
 		for _, d := range concerned[i] {
-			var variants [][]cell
-			for _, bucket := range buckets {
-				variants = grown(variants, len(d[bucket.group]))
-			}
-			for variant := range variants {
-				variants[variant] = make([]cell, 1+len(buckets))
-				for b, bucket := range buckets {
-					if cells := d[bucket.group]; cells != nil {
-						variants[variant][1+b] = cells[variant]
-					}
-				}
-			}
+			variants := variantsOf(d, buckets)
 			counts, present = append(counts, variants), possible
 		}
 		for _, variants := range counts {
@@ -92,6 +81,23 @@ func (n *bucketQuantile) eval(t int64, v view) []value {
 		}
 	}
 	return out
+}
+
+// variantsOf returns the counts of one histogram in each variant of a host that is in doubt. Place 0 is an empty bucket.
+func variantsOf(d doubt, buckets []bucket) [][]cell {
+	var variants [][]cell
+	for _, bucket := range buckets {
+		variants = grown(variants, len(d[bucket.group]))
+	}
+	for variant := range variants {
+		variants[variant] = make([]cell, 1+len(buckets))
+		for b, bucket := range buckets {
+			if cells := d[bucket.group]; cells != nil {
+				variants[variant][1+b] = cells[variant]
+			}
+		}
+	}
+	return variants
 }
 
 // bounds follows Prometheus in raising each bucket to the largest before it. So the difference at bucket i

@@ -33,15 +33,8 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 			for i := next.Add(1) - 1; i < int64(len(record.Hosts)) && from <= to; i = next.Add(1) - 1 {
 				h.record = &record.Hosts[i]
 				h.data = newScrapes(record.Model, h.record, from, to)
-				for _, f := range c.fragments {
-					if f.metric != "" && h.data.byName[f.metric] == nil {
-						continue
-					}
-					for _, r := range f.runs {
-						if err := h.fill(running, f, r); err != nil {
-							return fmt.Errorf("evaluating %s on %s: %w", f.text, fleet.HostName(h.record.Host), err)
-						}
-					}
+				if err := c.evaluateHost(running, h); err != nil {
+					return err
 				}
 			}
 			return running.Err()
@@ -62,6 +55,21 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 		p.bind()
 	}
 	return bytes.Load(), err
+}
+
+// evaluateHost evaluates every fragment on the host whose samples h has.
+func (c *compiler) evaluateHost(ctx context.Context, h *hostEvaluator) error {
+	for _, f := range c.fragments {
+		if f.metric != "" && h.data.byName[f.metric] == nil {
+			continue
+		}
+		for _, r := range f.runs {
+			if err := h.fill(ctx, f, r); err != nil {
+				return fmt.Errorf("evaluating %s on %s: %w", f.text, fleet.HostName(h.record.Host), err)
+			}
+		}
+	}
+	return nil
 }
 
 // cuts are the numbers of scrapes that answers may have seen of a host at one time: those up to first, and so on to last.

@@ -67,20 +67,14 @@ func (b *bench) day(ctx context.Context) error {
 	if err := b.graphs(ctx, systems); err != nil {
 		return err
 	}
-	for round := range b.Rounds {
-		for _, s := range systems {
-			if err := b.warmAndTime(ctx, s, round, phase{name: fmt.Sprint(busyRate), rate: busyRate, duration: b.Phase, draw: mix.Draw}); err != nil {
-				return err
-			}
-		}
+	busy := phase{name: fmt.Sprint(busyRate), rate: busyRate, duration: b.Phase, draw: mix.Draw}
+	if err := b.alternate(ctx, systems, busy); err != nil {
+		return err
 	}
 	if !b.NoPeers {
-		for round := range b.Rounds {
-			for _, s := range []*system{terrace, rules, streams} {
-				if err := b.warmAndTime(ctx, s, round, phase{name: hours(b.Streams), rate: streamsRate, duration: b.Phase / 2, draw: short.Draw}); err != nil {
-					return err
-				}
-			}
+		recent := phase{name: hours(b.Streams), rate: streamsRate, duration: b.Phase / 2, draw: short.Draw}
+		if err := b.alternate(ctx, []*system{terrace, rules, streams}, recent); err != nil {
+			return err
 		}
 		if err := errors.Join(b.rivalError(ctx, rules, terrace, mix), b.rivalError(ctx, streams, terrace, short)); err != nil {
 			return err
@@ -102,6 +96,18 @@ func (b *bench) day(ctx context.Context) error {
 		for _, p := range b.troubles(terrace) {
 			p.rate, p.draw = busyRate, mix.Draw
 			if err := b.time(ctx, terrace, round, p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// alternate times one phase on each system in turn, for all rounds.
+func (b *bench) alternate(ctx context.Context, systems []*system, p phase) error {
+	for round := range b.Rounds {
+		for _, s := range systems {
+			if err := b.warmAndTime(ctx, s, round, p); err != nil {
 				return err
 			}
 		}

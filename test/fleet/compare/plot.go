@@ -24,30 +24,10 @@ const (
 
 // Run draws the median of the runs at each rate. A latency beyond the top is drawn at the top.
 func (c plotCommand) Run() error {
-	lines, rates := map[string]map[float64][]float64{}, map[float64]bool{}
-	for _, path := range c.Figures {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		for _, m := range dayFigure.FindAllStringSubmatch(string(text), -1) {
-			for i, name := range []string{m[1] + " p50", m[1] + " p99"} {
-				for round := range strings.SplitSeq(m[3+i], ",") {
-					rate, errRate := strconv.ParseFloat(m[2], 64)
-					latency, errLatency := strconv.ParseFloat(round, 64)
-					if err := errors.Join(errRate, errLatency); err != nil {
-						return fmt.Errorf("%s: %w", path, err)
-					}
-					rates[rate] = true
-					if lines[name] == nil {
-						lines[name] = map[float64][]float64{}
-					}
-					lines[name][rate] = append(lines[name][rate], latency)
-				}
-			}
-		}
+	lines, all, err := c.readFigures()
+	if err != nil {
+		return err
 	}
-	all := slices.Sorted(maps.Keys(rates))
 	if len(all) < 2 {
 		return errors.New("the files need figures of the day row at two rates or more")
 	}
@@ -85,4 +65,32 @@ func (c plotCommand) Run() error {
 	}
 	fmt.Println(`</svg>`)
 	return nil
+}
+
+// readFigures returns the latencies of each line by rate, and all the rates in order.
+func (c plotCommand) readFigures() (map[string]map[float64][]float64, []float64, error) {
+	lines, rates := map[string]map[float64][]float64{}, map[float64]bool{}
+	for _, path := range c.Figures {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, m := range dayFigure.FindAllStringSubmatch(string(text), -1) {
+			for i, name := range []string{m[1] + " p50", m[1] + " p99"} {
+				for round := range strings.SplitSeq(m[3+i], ",") {
+					rate, errRate := strconv.ParseFloat(m[2], 64)
+					latency, errLatency := strconv.ParseFloat(round, 64)
+					if err := errors.Join(errRate, errLatency); err != nil {
+						return nil, nil, fmt.Errorf("%s: %w", path, err)
+					}
+					rates[rate] = true
+					if lines[name] == nil {
+						lines[name] = map[float64][]float64{}
+					}
+					lines[name][rate] = append(lines[name][rate], latency)
+				}
+			}
+		}
+	}
+	return lines, slices.Sorted(maps.Keys(rates)), nil
 }
