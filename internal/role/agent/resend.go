@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/time/rate"
 
@@ -24,6 +25,10 @@ const watchInterval = storeapi.CheckInterval
 
 // watchLog finds out what one log has lost, and sends that again.
 func (a *Agent) watchLog(ctx context.Context, log int) {
+	// If each agent called every log as it started, each raw node would get a connection from the whole fleet.
+	if log != a.firstProbed() && !a.holdsSourceIn(log) {
+		a.waitForNextCheck(ctx, log)
+	}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		err := a.checkLog(ctx, log)
@@ -54,10 +59,19 @@ func (a *Agent) waitForNextCheck(ctx context.Context, log int) {
 			return
 		case <-minute.C:
 		}
-		a.mu.Lock()
-		holds = a.holdings.count(func(h *holding) bool { return h.log == log }) > 0
-		a.mu.Unlock()
+		holds = a.holdsSourceIn(log)
 	}
+}
+
+func (a *Agent) holdsSourceIn(log int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.holdings.count(func(h *holding) bool { return h.log == log }) > 0
+}
+
+// firstProbed returns the log that is tried first to learn whether the store is up. A fleet's choices are spread evenly.
+func (a *Agent) firstProbed() int {
+	return int(xxhash.Sum64String(a.opts.ID) % uint64(len(a.watchers)))
 }
 
 // setLogFailure records how a log answered. While they all fail, each has the next one tried.
@@ -69,8 +83,10 @@ func (a *Agent) setLogFailure(log int, err error) {
 		return
 	}
 	a.logFailures[log] = err
-	if log+1 < len(a.watchers) && len(a.logFailures) == log+1 {
-		a.watchers[log+1].Send()
+	logs := len(a.watchers)
+	probed := (log-a.firstProbed()+logs)%logs + 1
+	if probed < logs && len(a.logFailures) >= probed {
+		a.watchers[(log+1)%logs].Send()
 	}
 }
 

@@ -114,7 +114,7 @@ func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (
 		a.watchers[log].Send()
 	}
 	if err != nil && !mending {
-		a.watchers[0].Send() // The watchers find out for Ready whether the whole store is down.
+		a.watchers[a.firstProbed()].Send() // The watchers find out for Ready whether the whole store is down.
 	}
 	return appended{Appended: reply, shown: shown}, err
 }
