@@ -25,10 +25,7 @@ const watchInterval = storeapi.CheckInterval
 
 // watchLog finds out what one log has lost, and sends that again.
 func (a *Agent) watchLog(ctx context.Context, log int) {
-	// If each agent called every log as it started, each raw node would get a connection from the whole fleet.
-	if log != a.firstProbed() && !a.holdsSourceIn(log) {
-		a.waitForNextCheck(ctx, log)
-	}
+	a.waitUntilNeeded(ctx, log)
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		err := a.checkLog(ctx, log)
@@ -41,9 +38,18 @@ func (a *Agent) watchLog(ctx context.Context, log int) {
 		case err != nil && ctx.Err() == nil:
 			complaints.Do(func() { a.opts.Log.Warn("could not check or mend a log of the raw store", "log", log, "err", err) })
 			await.Sleep(ctx, retryPause)
+			a.waitUntilNeeded(ctx, log)
 		case !busy:
 			a.waitForNextCheck(ctx, log)
 		}
+	}
+}
+
+// waitUntilNeeded holds back the watcher of a log that the agent has no use for. If each agent called every log as it
+// started, or after an outage, each raw node would get a connection from the whole fleet.
+func (a *Agent) waitUntilNeeded(ctx context.Context, log int) {
+	if log != a.firstProbed() && !a.holdsSourceIn(log) {
+		a.waitForNextCheck(ctx, log)
 	}
 }
 
