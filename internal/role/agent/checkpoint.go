@@ -50,8 +50,10 @@ func (a *Agent) load() error {
 	a.mu.Lock()
 	a.holdings.initNewest()
 	a.mu.Unlock()
-	for _, watcher := range a.watchers {
-		watcher.Send()
+	for log, watcher := range a.watchers {
+		if a.holdsSourceIn(log) {
+			watcher.Send()
+		}
 	}
 	a.checkpointer.Send()
 	a.saveState()
