@@ -78,7 +78,8 @@ func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return public, fmt.Errorf("%s answered %s; if the cluster has no certificates leave out --certs, and if the engine wants a password give --http-config", req.URL.Redacted(), resp.Status)
+		return public, fmt.Errorf("%s answered %s; if the cluster has no certificates leave out --certs, and if the engine wants a password give --http-config",
+			req.URL.Redacted(), resp.Status)
 	}
 	address, err := io.ReadAll(io.LimitReader(resp.Body, 1024))
 	client := node.PeerClient(credential)

@@ -51,7 +51,11 @@ func HeldOut() []Question {
 	return []Question{
 		{"median_by_route", `histogram_quantile(0.5, sum by (route, le) (irate(` + bucket + `[1m])))`, 45 * time.Minute},
 		{"slow_share_now", `1 - sum by (service) (increase(` + bucket + `{le="0.5"}[20m])) / sum by (service) (increase(http_request_duration_seconds_count[20m]))`, 0},
-		{"slowest_pods", `topk(5, sum by (pod) (rate(http_request_duration_seconds_sum[3m])) / sum by (pod) (rate(http_request_duration_seconds_count[3m])))`, 20 * time.Minute},
+		{
+			"slowest_pods",
+			`topk(5, sum by (pod) (rate(http_request_duration_seconds_sum[3m])) / sum by (pod) (rate(http_request_duration_seconds_count[3m])))`,
+			20 * time.Minute,
+		},
 		{"not_found_now", `sort_desc(sum by (service, region) (rate(http_requests_total{code=~"4.."}[6m])) > 0)`, 0},
 		{"restarts_now", `count by (service) (resets(http_requests_total[30m]) > 0)`, 0},
 		{"iowait", `avg by (region) (rate(node_cpu_seconds_total{mode="iowait"}[90s]))`, time.Hour},

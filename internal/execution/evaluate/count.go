@@ -16,7 +16,15 @@ import (
 var errFound = errors.New("found")
 
 // Count returns how many samples some sources have in a span, in series that satisfy the matchers. It stops soon after it has counted limit.
-func Count(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span, limit int, matchers ...*labels.Matcher) (count int, err error) {
+func Count(
+	ctx context.Context,
+	q storage.Queryable,
+	sourceLabels plan.SourceLabels,
+	sources []plan.Source,
+	span pane.Span,
+	limit int,
+	matchers ...*labels.Matcher,
+) (count int, err error) {
 	querier, err := q.Querier(span.From, span.To)
 	if err != nil {
 		return 0, err

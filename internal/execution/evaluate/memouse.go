@@ -139,7 +139,12 @@ func (c *call) addRecorder(t *task) *task {
 	windows, core := recorder.windows, recorder.core
 	list := samples.ExcerptWriter{Edge: pane.Span{From: windows.From, To: core.From - 1}, Core: core, Need: t.pipeline.kernel.need &^ samples.NeedSamples}
 	recorder.recording = &recording{
-		memo:       memo{panes: recorder.panes(), past: pane.Span{From: recorder.span.From, To: core.To}, fresh: pane.Span{From: core.To + 1, To: windows.To}, joins: t.joins()},
+		memo: memo{
+			panes: recorder.panes(),
+			past:  pane.Span{From: recorder.span.From, To: core.To},
+			fresh: pane.Span{From: core.To + 1, To: windows.To},
+			joins: t.joins(),
+		},
 		activeList: list, endedList: list, room: min(c.memos.limit.Load(), MemoBytes),
 	}
 	return recorder

@@ -157,7 +157,14 @@ func visitAll(ctx context.Context, sets []storage.SeriesSet, visit func(storage.
 
 // eachSeries visits every series of some sources that satisfies the matchers and has samples in a short span.
 // It visits each replica's copy, and no beats.
-func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *samples.Run)) (err error) {
+func eachSeries(
+	ctx context.Context,
+	q storage.Queryable,
+	sources *sourceSet,
+	span pane.Span,
+	matchers []*labels.Matcher,
+	visit func(labels.Labels, *samples.Run),
+) (err error) {
 	querier, err := q.Querier(span.From, span.To)
 	if err != nil {
 		return err
@@ -186,7 +193,9 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 
 // Progress returns that of each of the sources that sent lately and has not ended. If there are selectors,
 // it goes by their series alone.
-func Progress(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64, selectors ...pane.Selector) ([]pane.Progress, error) {
+func Progress(
+	ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64, selectors ...pane.Selector,
+) ([]pane.Progress, error) {
 	return progress(ctx, q, newSourceSet(sourceLabels, sources), now, selectors)
 }
 

@@ -190,7 +190,9 @@ func (x *Index) bind(expr parser.Expr, steps Steps) Binding {
 	out := Binding{Expr: bound, Leaves: b.leaves, Raw: reason != nil, Target: b.finalTarget(), Named: b.target >= 0}
 	switch {
 	case reason != nil:
-		out.Expr, out.Leaves, out.Reason = expr, nil, reason.Error()
+		out.Expr = expr
+		out.Leaves = nil
+		out.Reason = reason.Error()
 	case len(b.leaves) == 0:
 		out.Reason = "it reads no series"
 	default:
@@ -346,7 +348,11 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 			offGrid = true
 			continue
 		}
-		leaf := Leaf{Read: plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, Offset: need.Offset, Timing: timing}
+		leaf := Leaf{
+			Read:   plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window},
+			Offset: need.Offset,
+			Timing: timing,
+		}
 		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= FreshStep) {
 			return leaf, nil
 		}

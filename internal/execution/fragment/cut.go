@@ -251,7 +251,8 @@ func again(e *parser.AggregateExpr) func([]parser.Expr) parser.Expr {
 	}
 }
 
-// sumWays adds the ways that only a sum of rate or increase has.
+// sumWays returns the ways to serve a sum. A sum of rate or increase has two more than its own summary: that of the
+// other function, rescaled, and for a long window the panes of kind Increase.
 func sumWays(f Fragment) iter.Seq[Way] {
 	direct := shifted(Way{Fragments: []Fragment{f}})
 	call, ok := f.Input.expr.(*parser.Call)
@@ -289,8 +290,9 @@ func sumWays(f Fragment) iter.Seq[Way] {
 			}
 		}
 		// Bounds on single buckets say next to nothing about a quantile.
-		if matrix.Range.Milliseconds() < MinIncreaseWindow || slices.Contains(f.Labels, labels.BucketLabel) && !f.Without ||
-			f.KeepsMetric() || !f.Input.oneName() || anchored(matrix) {
+		byBucket := slices.Contains(f.Labels, labels.BucketLabel) && !f.Without
+		shortWindow := matrix.Range.Milliseconds() < MinIncreaseWindow
+		if shortWindow || byBucket || f.KeepsMetric() || !f.Input.oneName() || anchored(matrix) {
 			return
 		}
 		w := Way{Fragments: []Fragment{acrossTime(plan.Increase, f.Input, matrix, f.Grouping)}}
@@ -319,7 +321,10 @@ func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error
 	for i := 2; i < len(e.Args); i++ {
 		by = append(by, stringArg(e, i))
 	}
-	if !ok || !(q >= 0 && q <= 1) || !isSelector || anchored(matrix) || slices.ContainsFunc(by, plan.NamesMetric) || slices.Contains(by, "") {
+	validRank := ok && q >= 0 && q <= 1
+	plainRange := isSelector && !anchored(matrix)
+	plainLabels := !slices.ContainsFunc(by, plan.NamesMetric) && !slices.Contains(by, "")
+	if !validRank || !plainRange || !plainLabels {
 		return nil, fmt.Errorf("%s is summarised only with a constant rank from 0 to 1, a range selector and plain labels", e.Func.Name)
 	}
 	in, err := analyse(matrix, sources)

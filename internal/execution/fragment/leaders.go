@@ -46,13 +46,20 @@ func rankingOf(expr parser.Expr) ranking {
 	}
 	var rank parser.Expr
 	if inner := aggregation(e.Expr, parser.QUANTILE); inner != nil {
-		r.operand, r.leaders.By, rank = inner, plan.BySketch, inner.Param
+		r.operand = inner
+		r.leaders.By = plan.BySketch
+		rank = inner.Param
 	} else if call, ok := dialect.Unparen(e.Expr).(*parser.Call); ok && call.Func.Name == "histogram_quantile" {
 		if inner := aggregation(call.Args[1], parser.SUM); inner != nil && !groupingOf(inner).KeepsMetric() {
-			r.operand, r.finish, r.leaders.By, rank = inner, call, plan.ByBuckets, call.Args[0]
+			r.operand = inner
+			r.finish = call
+			r.leaders.By = plan.ByBuckets
+			rank = call.Args[0]
 		}
 	} else if ok && call.Func.Name == dialect.PooledQuantile {
-		r.operand, r.leaders.By, rank = call, plan.BySketch, call.Args[0]
+		r.operand = call
+		r.leaders.By = plan.BySketch
+		rank = call.Args[0]
 	}
 	if rank == nil {
 		return ranking{}

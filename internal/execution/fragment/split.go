@@ -49,7 +49,10 @@ func (s Splitter) Split(bound Binding, steps Steps) (Split, error) {
 	if err != nil {
 		return Split{}, err
 	}
-	bound.Expr, bound.Leaves, bound.Raw, bound.Agents = expr, b.leaves, false, false
+	bound.Expr = expr
+	bound.Leaves = b.leaves
+	bound.Raw = false
+	bound.Agents = false
 	split.plan.SetGeneration(0)
 	bundle := plan.Bundle{Number: 1}
 	size := 0
@@ -135,7 +138,11 @@ func (s *splitter) way(expr parser.Expr) (Way, error) {
 // filters reports whether an operator leaves out some of its operand's series.
 func filters(node parser.Node) bool {
 	e, ok := node.(*parser.BinaryExpr)
-	return ok && (e.Op.IsComparisonOperator() && !e.ReturnBool || e.Op == parser.LAND || e.Op == parser.LUNLESS)
+	if !ok {
+		return false
+	}
+	compares := e.Op.IsComparisonOperator() && !e.ReturnBool
+	return compares || e.Op == parser.LAND || e.Op == parser.LUNLESS
 }
 
 func groupingOf(e *parser.AggregateExpr) plan.Grouping {
@@ -243,7 +250,9 @@ func (s *splitter) leaf(need *Fragment, timing Timing, asked Steps) (Leaf, *miss
 	name := fmt.Sprint(Name(made), timing, need.Offset, need.Window)
 	i := slices.Index(s.names, name)
 	if i < 0 {
-		i, s.names, s.plan.Summaries = len(s.names), append(s.names, name), append(s.plan.Summaries, made)
+		i = len(s.names)
+		s.names = append(s.names, name)
+		s.plan.Summaries = append(s.plan.Summaries, made)
 	}
 	read := plan.Read{Summary: s.plan.Summaries[i], Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}
 	return Leaf{Read: read, Offset: need.Offset - made.Shift, Timing: timing}, nil

@@ -48,7 +48,8 @@ func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.admitted) >= maxAdmitted {
-		return nil, wire.Errorf(wire.Busy, "the raw store is overloaded: one of its nodes has %d queries under way. Try again shortly, or add the busiest queries to the plan", maxAdmitted)
+		return nil, wire.Errorf(wire.Busy,
+			"the raw store is overloaded: one of its nodes has %d queries under way. Try again shortly, or add the busiest queries to the plan", maxAdmitted)
 	}
 	n.admitted = append(n.admitted, p)
 	return p, nil

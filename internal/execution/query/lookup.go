@@ -50,13 +50,19 @@ func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]st
 		return nil, nil, r.forbidden(err.Error())
 	}
 	a := &Answer{Origin: FromRaw, EvaluatedAt: r.arrival, AsOf: r.arrival, Reason: err.Error()}
-	values, a.Annotations, err = e.lookUpStrings(ctx, "values of "+name, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
-		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: l.Limit}, matchers...)
-	})
+	values, a.Annotations, err = e.lookUpStrings(ctx, "values of "+name, l,
+		func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+			return q.LabelValues(ctx, name, &storage.LabelHints{Limit: l.Limit}, matchers...)
+		})
 	return values, a, err
 }
 
-func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
+func (e *Answerer) lookUpStrings(
+	ctx context.Context,
+	what string,
+	l Lookup,
+	ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error),
+) (all []string, notes annotations.Annotations, err error) {
 	if len(l.Selectors) == 0 {
 		l.Selectors = [][]*labels.Matcher{nil}
 	}

@@ -34,7 +34,9 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 		return err
 	}
 	if active == nil {
-		return unserved{reason: "no plan is active yet; if `terrace status` shows one being built, wait for it with `terrace wait`, and otherwise install one with `terrace plan install`"}
+		return unserved{
+			reason: "no plan is active yet; if `terrace status` shows one being built, wait for it with `terrace wait`, and otherwise install one with `terrace plan install`",
+		}
 	}
 	r.loadFloor()
 	if r.prepared.Agents {

@@ -32,7 +32,9 @@ func Interrupt(expr parser.Expr, check func() error) {
 func init() {
 	for name := range addsHistograms {
 		plain := promql.FunctionCalls[name]
-		promql.FunctionCalls[name] = func(values []promql.Vector, window promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		promql.FunctionCalls[name] = func(
+			values []promql.Vector, window promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper,
+		) (promql.Vector, annotations.Annotations) {
 			if cap(args) > 1 && len(window) > 0 && len(window[0].Histograms) > 0 {
 				if rider, ok := args[:2][1].(interrupter); ok {
 					if err := rider.check(); err != nil {

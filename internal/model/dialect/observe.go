@@ -22,7 +22,9 @@ func Observe(expr parser.Expr, see func(promql.Vector) error) parser.Expr {
 }
 
 func init() {
-	promql.FunctionCalls[observeName] = func(values []promql.Vector, _ promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	promql.FunctionCalls[observeName] = func(
+		values []promql.Vector, _ promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper,
+	) (promql.Vector, annotations.Annotations) {
 		if err := args[:2][1].(observer).see(values[0]); err != nil {
 			panic(err) // The engine returns an error that is raised like this.
 		}

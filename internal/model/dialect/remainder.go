@@ -159,13 +159,17 @@ func init() {
 		c := rider.(*counter)
 		return c.remainder(c.left.floats[int64(both)/tickets], c.right.floats[int64(both)%tickets])
 	})
-	promql.FunctionCalls[levelName] = func(values []promql.Vector, _ promql.Matrix, _ parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	promql.FunctionCalls[levelName] = func(
+		values []promql.Vector, _ promql.Matrix, _ parser.Expressions, enh *promql.EvalNodeHelper,
+	) (promql.Vector, annotations.Annotations) {
 		out := append(enh.Out, values[0]...)
 		level(len(out), func(i int) *float64 { return &out[i].F })
 		return out, nil
 	}
 	for _, name := range spreads {
-		promql.FunctionCalls[levelName+name] = func(values []promql.Vector, window promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		promql.FunctionCalls[levelName+name] = func(
+			values []promql.Vector, window promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper,
+		) (promql.Vector, annotations.Annotations) {
 			series := window[0]
 			series.Floats = slices.Clone(series.Floats) // The next window shares them.
 			level(len(series.Floats), func(i int) *float64 { return &series.Floats[i].F })

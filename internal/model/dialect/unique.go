@@ -40,7 +40,9 @@ func RequireUnique(expr parser.Expr) {
 }
 
 func init() {
-	promql.FunctionCalls[uniqueName] = func(values []promql.Vector, _ promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	promql.FunctionCalls[uniqueName] = func(
+		values []promql.Vector, _ promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper,
+	) (promql.Vector, annotations.Annotations) {
 		var names []string
 		for _, arg := range args[2:] {
 			names = append(names, arg.(*parser.StringLiteral).Val)

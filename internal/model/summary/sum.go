@@ -94,7 +94,14 @@ type sums struct {
 }
 
 func newSums(m *meter, counting bool, times int) *sums {
-	return &sums{meter: m, counting: counting, times: times, terms: make([]table.Terms, times), shift: uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))), adder: histogramAdder{meter: m}}
+	return &sums{
+		meter:    m,
+		counting: counting,
+		times:    times,
+		terms:    make([]table.Terms, times),
+		shift:    uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))),
+		adder:    histogramAdder{meter: m},
+	}
 }
 
 func (a *sums) row(group int) []total {

@@ -44,7 +44,14 @@ type queried struct {
 }
 
 func (r *reader) newDashboard(title string) *dashboard {
-	return &dashboard{reader: r, title: cmp.Or(title, "dashboard"), vars: variables{}, plugins: map[string]string{}, chosen: map[string]string{}, library: map[string]value{}}
+	return &dashboard{
+		reader:  r,
+		title:   cmp.Or(title, "dashboard"),
+		vars:    variables{},
+		plugins: map[string]string{},
+		chosen:  map[string]string{},
+		library: map[string]value{},
+	}
 }
 
 func (r *reader) readDashboard(root value) {

@@ -58,7 +58,9 @@ func (d *dashboard) readVariable(kind string, spec value) {
 			}
 			option = autoInterval(int(spec.get("auto_count").number()), spec.get("auto_min").text())
 		}
-		if (option != "" || kind == "custom" || kind == "constant" || kind == "switch") && option != "$__all" && len(options) <= maxChoices && !slices.Contains(options, option) {
+		mayBeEmpty := kind == "custom" || kind == "constant" || kind == "switch"
+		isValue := (option != "" || mayBeEmpty) && option != "$__all"
+		if isValue && len(options) <= maxChoices && !slices.Contains(options, option) {
 			options = append(options, option)
 		}
 	}

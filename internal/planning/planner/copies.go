@@ -123,29 +123,13 @@ func holeOf(label, op, value parser.Item) (hole, bool) {
 	return h, h.value != "" && h.label != "" && !plan.NamesMetric(h.label)
 }
 
-// fold makes one query of a family's, or of each part of it that can share summaries.
+// fold marks a family of queries as copies of its first. If they cannot all share summaries, it folds each part that can.
 func fold(queries []plan.Query, family []*template) {
 	if len(family) < 2 {
 		return
 	}
 	first := family[0]
-	var differing, apart []int
-	values := make([][]string, len(first.holes))
-	for i := range first.holes {
-		seen, plain := map[string]bool{}, true
-		for _, t := range family {
-			seen[t.holes[i].value], plain = true, plain && t.holes[i].plain
-		}
-		if len(seen) == 1 {
-			continue
-		}
-		differing = append(differing, i)
-		if !plain && len(seen) <= maxPatterns {
-			apart = append(apart, i)
-		} else if plain && len(seen) <= maxListed {
-			values[i] = slices.Sorted(maps.Keys(seen))
-		}
-	}
+	differing, apart, values := compareHoles(family)
 	by := func(holes []int) [][]*template {
 		return group(family, func(t *template) string {
 			var key []string
@@ -185,6 +169,29 @@ func fold(queries []plan.Query, family []*template) {
 		}
 		q.CopyOf = first.index + 1
 	}
+}
+
+// compareHoles returns the indexes of the holes in which a family's templates differ. apart has those among them with a
+// few patterns, by which the family must be divided. values lists, by hole, the plain values of those that have few enough.
+func compareHoles(family []*template) (differing, apart []int, values [][]string) {
+	values = make([][]string, len(family[0].holes))
+	for i := range family[0].holes {
+		seen, plain := map[string]bool{}, true
+		for _, t := range family {
+			seen[t.holes[i].value] = true
+			plain = plain && t.holes[i].plain
+		}
+		if len(seen) == 1 {
+			continue
+		}
+		differing = append(differing, i)
+		if !plain && len(seen) <= maxPatterns {
+			apart = append(apart, i)
+		} else if plain && len(seen) <= maxListed {
+			values[i] = slices.Sorted(maps.Keys(seen))
+		}
+	}
+	return differing, apart, values
 }
 
 // widened returns the text with the hole's matcher selecting all of some values, or anything if there are none.
@@ -244,7 +251,9 @@ func forEngines(queries []plan.Query, rows []QueryReport) (needed []plan.Query) 
 		if q.Records != "" {
 			needed = append(needed, plan.Query{Records: q.Records})
 		}
-		if fragment.Target(q) != fragment.DefaultTarget || q.CopyOf == 0 && (loose || tight && (rows == nil || rows[i].Bound > 0)) {
+		mayBeApproximate := rows == nil || rows[i].Bound > 0
+		defaultMatters := q.CopyOf == 0 && (loose || tight && mayBeApproximate)
+		if fragment.Target(q) != fragment.DefaultTarget || defaultMatters {
 			if fragment.Target(q) == fragment.DefaultTarget { // Its copies have no forms of their own.
 				q = together(q)
 			}

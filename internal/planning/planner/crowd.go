@@ -83,7 +83,8 @@ func (s *search) whyCrowded() string {
 		return fmt.Sprintf("it is crowded out: all queries together need %s summaries, and a plan has up to %s", count(float64(s.open)), count(maxSummaries))
 	}
 	where := [...]string{"an agent", "an aggregator", "the engines"}[short.tier]
-	return fmt.Sprintf("it is crowded out: all queries together need %s on %s, and %s is free", amount(short.resource, short.needed), where, amount(short.resource, short.free))
+	return fmt.Sprintf("it is crowded out: all queries together need %s on %s, and %s is free",
+		amount(short.resource, short.needed), where, amount(short.resource, short.free))
 }
 
 // leavesRoom reports whether the plan has at most largeShare of each budget that an earlier use was over.

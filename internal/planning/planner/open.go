@@ -16,10 +16,16 @@ func leavesOpen(b fragment.Binding) string {
 			return ok && sketch(b.Leaves[i].Summary.Kind)
 		})
 	}
-	if len(b.Leaves) == 0 || !dialect.Contains(b.Expr, func(node parser.Node) bool {
+	needsExactValues := func(node parser.Node) bool {
 		e, ok := node.(*parser.BinaryExpr)
-		return ok && (e.Op.IsComparisonOperator() && estimated(e) || e.Op == parser.SUB && estimated(e.LHS) && estimated(e.RHS))
-	}) {
+		if !ok {
+			return false
+		}
+		compares := e.Op.IsComparisonOperator() && estimated(e)
+		subtracts := e.Op == parser.SUB && estimated(e.LHS) && estimated(e.RHS)
+		return compares || subtracts
+	}
+	if len(b.Leaves) == 0 || !dialect.Contains(b.Expr, needsExactValues) {
 		return ""
 	}
 	return "it compares or subtracts estimated quantiles, so the groups that their bounds leave open are read from raw"

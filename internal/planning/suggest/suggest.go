@@ -56,7 +56,9 @@ func Write(w io.Writer, fallbacks []query.Fallback, check Check) error {
 		}
 		list.Content = append(list.Content, &node)
 	}
-	comments := append([]string{"An install replaces all that its owner has, so install this together with the files now in use, or with an --owner of its own."}, leftOut...)
+	comments := append([]string{
+		"An install replaces all that its owner has, so install this together with the files now in use, or with an --owner of its own.",
+	}, leftOut...)
 	out := yaml.NewEncoder(w)
 	out.SetIndent(2)
 	return out.Encode(&yaml.Node{
@@ -101,7 +103,9 @@ func (e *entry) narrow() bool {
 	if !e.fallback.Needs.Plain || e.History == 0 && e.Steps == nil {
 		return false
 	}
-	e.History, e.Steps, e.narrowed = 0, nil, true
+	e.History = 0
+	e.Steps = nil
+	e.narrowed = true
 	return e.read()
 }
 
@@ -155,7 +159,9 @@ func total(fallbacks []query.Fallback) []query.Fallback {
 		if other.Last.After(f.Last) {
 			f, other = other, f
 		}
-		f.Count, f.Seconds, f.Samples = f.Count+other.Count, f.Seconds+other.Seconds, f.Samples+other.Samples
+		f.Count += other.Count
+		f.Seconds += other.Seconds
+		f.Samples += other.Samples
 		byQuery[f.Query] = f
 	}
 	return slices.SortedFunc(maps.Values(byQuery), func(a, b query.Fallback) int {

@@ -141,7 +141,8 @@ func (g generator) expr(m Metric, matchers []string) string {
 	var text string
 	switch m.Kind {
 	case Gauge:
-		text = g.pick("sum(SERIES)", "sum by (LABEL) (SERIES)", "max by (LABEL) (SERIES)", "avg(SERIES)", "topk(5, sum by (LABEL) (SERIES))", "max(max_over_time(SERIES[WINDOW]))")
+		text = g.pick("sum(SERIES)", "sum by (LABEL) (SERIES)", "max by (LABEL) (SERIES)", "avg(SERIES)",
+			"topk(5, sum by (LABEL) (SERIES))", "max(max_over_time(SERIES[WINDOW]))")
 	case Histogram:
 		rank := g.pick("0.5", "0.9", "0.99")
 		text = "histogram_quantile(" + rank + ", sum by (" + g.pick("le", "le", "le, LABEL") + ") (rate(SERIES[WINDOW])))"

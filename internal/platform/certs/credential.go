@@ -66,7 +66,8 @@ type version struct {
 func Load(dir string, who wire.Identity) (*Credential, error) {
 	c := &Credential{File: fileOf(dir, who), CAFile: filepath.Join(dir, caFile), holder: who, read: time.Now()}
 	if _, err := c.reread(); err != nil {
-		return nil, fmt.Errorf("no usable certificate for %s: %w; terrace certs makes a folder for each machine and one for the admin, and --certs takes one of those", who, err)
+		return nil, fmt.Errorf("no usable certificate for %s: %w; terrace certs makes a folder for each machine and one for the admin, and --certs takes one of those",
+			who, err)
 	}
 	return c, nil
 }

@@ -46,7 +46,15 @@ func (all SummaryReports) MarshalBinary() ([]byte, error) {
 		if s.Coarse {
 			flags |= isCoarse
 		}
-		for _, n := range [...]uint64{flags, s.Key.Generation, uint64(s.Key.Summary), uint64(s.Key.Partition), math.Float64bits(1 - s.Progress), uint64(s.Bytes), uint64(s.Disk)} {
+		for _, n := range [...]uint64{
+			flags,
+			s.Key.Generation,
+			uint64(s.Key.Summary),
+			uint64(s.Key.Partition),
+			math.Float64bits(1 - s.Progress),
+			uint64(s.Bytes),
+			uint64(s.Disk),
+		} {
 			data = binary.AppendUvarint(data, n)
 		}
 	}

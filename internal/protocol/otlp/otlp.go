@@ -130,7 +130,15 @@ type appender struct {
 	err error
 }
 
-func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions) (storage.SeriesRef, error) {
+func (a *appender) Append(
+	_ storage.SeriesRef,
+	set labels.Labels,
+	_, t int64,
+	v float64,
+	h *histogram.Histogram,
+	fh *histogram.FloatHistogram,
+	options storage.AOptions,
+) (storage.SeriesRef, error) {
 	var invalid error
 	if h != nil {
 		invalid = h.Validate() // Only the integer form has a count that must agree with the buckets.

@@ -59,7 +59,8 @@ func Decode(body []byte) ([]series.Series, error) {
 		return nil, err
 	}
 	const none = math.MaxInt32
-	b, err := decode(message, v1, Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1, verbatim: true}, func(int) bool { return true })
+	limits := Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1, verbatim: true}
+	b, err := decode(message, v1, limits, func(int) bool { return true })
 	if err != nil {
 		return nil, err
 	}

@@ -277,7 +277,8 @@ func negotiate(header http.Header) (*version, *encoding, error) {
 	delete(parameters, "charset") // Some HTTP libraries add it to every type.
 	// Senders of version 1.0 have always been allowed other parameters.
 	if err != nil || media != protobufType || v == nil || v == v2 && len(parameters) > 0 {
-		return nil, nil, failf(http.StatusUnsupportedMediaType, "Content-Type %.200q is not supported: use %s with proto=%s or proto=%s", contentType, protobufType, v1.name, v2.name)
+		return nil, nil, failf(http.StatusUnsupportedMediaType, "Content-Type %.200q is not supported: use %s with proto=%s or proto=%s",
+			contentType, protobufType, v1.name, v2.name)
 	}
 	return v, compression, nil
 }

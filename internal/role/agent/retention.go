@@ -211,7 +211,8 @@ func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 	})
 	if err == nil && bytes > a.opts.DiskBudget {
 		return wire.Errorf(wire.OverBudget, "the plan needs about %s of disk for %.0f days of the metrics that its long queries read, on an agent whose budget is %s; "+
-			"shorten those queries' windows or history, or raise the agent's --disk", formatBytes(bytes), math.Ceil(float64(k.Longest)/float64(24*hour)), formatBytes(a.opts.DiskBudget))
+			"shorten those queries' windows or history, or raise the agent's --disk", formatBytes(bytes),
+			math.Ceil(float64(k.Longest)/float64(24*hour)), formatBytes(a.opts.DiskBudget))
 	}
 	return err
 }

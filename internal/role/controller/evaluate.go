@@ -14,7 +14,8 @@ func checkGroups(s *rules.State, name string, r admin.PlanRequest) error {
 	owner := s.Catalog().Owner(name)
 	running := s.Wanted(cmp.Or(owner.Lost.ID, owner.Install.ID)).Groups
 	if len(running) > 0 && len(r.Groups) == 0 && !r.StopRules {
-		return wire.Errorf(wire.Invalid, "the engines evaluate rules of the owner %q, and this install would end them; give --evaluate with its rule files, or --no-evaluate", name)
+		return wire.Errorf(wire.Invalid,
+			"the engines evaluate rules of the owner %q, and this install would end them; give --evaluate with its rule files, or --no-evaluate", name)
 	}
 	for _, group := range r.Groups {
 		err := importer.CheckGroup(group)

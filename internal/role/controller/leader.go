@@ -164,7 +164,8 @@ func onLeader[Request, Reply any](c *controller, m wire.Method[Request, Reply], 
 		}()
 		reply, err := forward.Call(calling, c.node.Transport, wire.Peer{ID: leader.ID, URL: leader.URL}, request)
 		_, answered := errors.AsType[*wire.Error](err)
-		if err != nil && (!answered || wire.Is(err, notLeader) || wire.Is(err, wire.OtherStore) || wire.Is(err, wire.Unavailable)) {
+		cannotLead := wire.Is(err, notLeader) || wire.Is(err, wire.OtherStore) || wire.Is(err, wire.Unavailable)
+		if err != nil && (!answered || cannotLead) {
 			return none, leaderError{wire.Errorf(wire.NotReady, "the leading controller, %s, does not answer: %v", leader.ID, err)}
 		}
 		return reply, err

@@ -23,7 +23,8 @@ func describeOffenders(status *admin.Status, logs []admin.Log) {
 		case o.Kind == cardinality.Writer:
 			subject = fmt.Sprintf("new sources of the agent %q", o.Name)
 		}
-		problem(status, "series_limit", "Find the label that grows on the console's Series page, and drop it at the sender or the agent. This notice ends 5 minutes after the last refusal.",
+		problem(status, "series_limit",
+			"Find the label that grows on the console's Series page, and drop it at the sender or the agent. This notice ends 5 minutes after the last refusal.",
 			"%s are refused (%d times), such as %s: %s", subject, o.Refusals, o.Example, o.Cause)
 	}
 }

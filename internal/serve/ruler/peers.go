@@ -132,7 +132,8 @@ func (r *Ruler) survey(now time.Time) view {
 		r.noWorse = now
 	}
 	// An engine stays willing while the store is down for all, since nobody else could read the state of its alerts.
-	own.Willing = own.ReachesStore && ready || own.Willing && !own.ReachesStore && now.Sub(r.noWorse) < yieldAfter
+	staysWilling := own.Willing && !own.ReachesStore && now.Sub(r.noWorse) < yieldAfter
+	own.Willing = own.ReachesStore && ready || staysWilling
 	if v.storeDown && !reached {
 		v.storeErr = r.storeErr
 	}

@@ -104,9 +104,11 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 		metrics: metrics{
 			evaluations: with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_evaluations_total", Help: "Evaluations of rules."}),
 			failures:    with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_failures_total", Help: "Times that a rule could not be evaluated, or its result not stored."}),
-			missed:      with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_group_missed_total", Help: "Evaluations of groups that were left out because the last had not ended."}),
-			queries:     with.NewCounterVec(prometheus.CounterOpts{Name: "terrace_rule_queries_total", Help: "Answers to rules, by their source."}, []string{"source"}),
-			groups:      with.NewGauge(prometheus.GaugeOpts{Name: "terrace_rule_groups", Help: "Groups that this engine runs."}),
+			missed: with.NewCounter(prometheus.CounterOpts{
+				Name: "terrace_rule_group_missed_total", Help: "Evaluations of groups that were left out because the last had not ended.",
+			}),
+			queries: with.NewCounterVec(prometheus.CounterOpts{Name: "terrace_rule_queries_total", Help: "Answers to rules, by their source."}, []string{"source"}),
+			groups:  with.NewGauge(prometheus.GaugeOpts{Name: "terrace_rule_groups", Help: "Groups that this engine runs."}),
 		},
 	}
 	healthMethod.Handle(env.Server, r.tellHealth)

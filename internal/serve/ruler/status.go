@@ -138,7 +138,9 @@ func (r *rule) status() RuleStatus {
 		status.LastError = err.Error()
 	}
 	if r.alerting != nil {
-		status.Type, status.Labels, status.AlertingStatus = "alerting", r.alerting.labels.Map(), r.alerting.status()
+		status.Type = "alerting"
+		status.Labels = r.alerting.labels.Map()
+		status.AlertingStatus = r.alerting.status()
 	}
 	return status
 }

@@ -110,7 +110,9 @@ func (s *Snapshot) LabelNames(ctx context.Context, hints *storage.LabelHints, ma
 	return s.distinct(ctx, hints, matchers, func(l labels.Label) (string, bool) { return l.Name, true })
 }
 
-func (s *Snapshot) distinct(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, pick func(labels.Label) (string, bool)) ([]string, annotations.Annotations, error) {
+func (s *Snapshot) distinct(
+	ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, pick func(labels.Label) (string, bool),
+) ([]string, annotations.Annotations, error) {
 	seen := map[string]struct{}{}
 	err := s.matching(ctx, s.span, matchers, func(ls labels.Labels, _ *Series) error {
 		ls.Range(func(l labels.Label) {

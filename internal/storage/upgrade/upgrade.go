@@ -124,7 +124,8 @@ func (u Upgrade) refuse(flaws []flaw) error {
 	for _, f := range flaws {
 		fmt.Fprintf(&list, "  - %s; %s\n", f.problem, f.remedy)
 	}
-	return fmt.Errorf("%w:\n%sIf that cannot be done, terrace upgrade --salvage takes what there is, and answers warn of any samples that may be missing", ErrNotWhole, &list)
+	return fmt.Errorf("%w:\n%sIf that cannot be done, terrace upgrade --salvage takes what there is, and answers warn of any samples that may be missing",
+		ErrNotWhole, &list)
 }
 
 func (u Upgrade) prepare(ctx context.Context, catalog oldCatalog) (*blockimport.Plan, []flaw, error) {

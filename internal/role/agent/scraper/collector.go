@@ -118,7 +118,15 @@ func (a *appender) find(ref storage.SeriesRef, given labels.Labels) (*name, *see
 	return n, entry, known
 }
 
-func (a *appender) Append(ref storage.SeriesRef, given labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
+func (a *appender) Append(
+	ref storage.SeriesRef,
+	given labels.Labels,
+	_, t int64,
+	v float64,
+	h *histogram.Histogram,
+	fh *histogram.FloatHistogram,
+	opts storage.AppendV2Options,
+) (storage.SeriesRef, error) {
 	name, entry, known := a.find(ref, given)
 	all, ref := name.sent, storage.SeriesRef(name.key)
 	if t < known.newest {
