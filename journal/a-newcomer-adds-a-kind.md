@@ -61,4 +61,4 @@ first cell. `go test ./internal/model/summary` failed for each.
 One table of kinds was considered and not built. It would gather those five switches, but would rewrite the decoder's and
 the planner's paths for every kind, and would not have found the empty answer. The test does.
 
-Two names still mislead a little: `Table.Sketches` and `ValidSketches` now stand for the cells of any kind.
+Two names misled a little: `Table.Sketches` and `ValidSketches` stood for the cells of any kind. They are now `Cells` and `ValidCells`.

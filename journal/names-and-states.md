@@ -91,3 +91,38 @@ These counts are for the five roles, the controller's rules, model/summary, exec
 - A search for repeats of six lines found one literal repeat between files, the joining of spans. It is now `pane.Spans.Coarsen`.
   Reading found two more: `Answer.release` was `releaseFrom`, and the result cache checked one limit twice.
 - `deadcode` found two functions that nothing called. Both are deleted.
+
+## A second pass: the hardest functions
+
+The first pass chose functions by eye. This one ranked them with golangci-lint's `gocognit` and `funlen`.
+The counts are for `cmd/` and `internal/`, without tests.
+
+| | Before | After |
+|---|---|---|
+| Highest cognitive complexity | 39 | 30 |
+| Functions over 30 | 15 | 0 |
+| Functions over 25 | 38 | 25 |
+| Functions over 20 | 88 | 76 |
+| Functions of over 70 lines, without comments | 6 | 0 |
+| Lines of over 170 characters | 93 | 35, of which 20 are flags' help in struct tags |
+
+`loadAs` got the type that it needed. `estimate` holds the sizes that pass between six steps, and says which step sets each.
+`Local.Processes` and `replanWhenNeeded` were cured the same way: their closures and loop variables became `localCluster` and
+`replanner`. `Table.Sketches` is now `Cells`, and a CBOR tag keeps the old name on the wire.
+
+The linter now refuses a complexity over 30 outside `_test.go` files, with no `nolint`. That took five more splits in
+`test/fleet`. A limit of 25 was not tried: about ten of the 25 functions above it are loops over samples or cells, and each would need
+its own benchmark on a quiet machine. The score is only a guide. Naming the parts of a long condition can raise it, as it did for
+`readVariable` (25 to 27).
+
+How we know that nothing changed:
+
+- `terrace plan check --json` gave the same bytes before and after for 96 cases: 20 public dashboards and rule files and 12 single
+  queries of declared sizes, each on three topologies. Eleven are refusals, and six move sketches up to aggregators or engines.
+- `BenchmarkPlan` allocates the same. It took 24 to 32 core-seconds before and 20 to 31 after, in five alternate runs on an
+  overloaded machine, which can show only a large loss.
+- Remote Write's decoder gained one call for each series. With the new binary always second, the median ratios of 100 pairs of
+  `BenchmarkReceive` were 1.02 and 1.07, for versions 1.0 and 2.0. In random order, 150 pairs gave 0.99 and 1.02.
+
+One test panicked along the way: `TestHeavyGraphsFromSummariesHoldUpNoPlannedQuery`. It did so on the old code too, in 17 of 40
+runs alone, and in 26 of 40 on the new. Its fake summaries ignored the error of a cancelled evaluation. They now return it, and 400 runs pass.
