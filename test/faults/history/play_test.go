@@ -71,9 +71,10 @@ func (w *world) play(e episode) {
 		install()
 	}
 
-	var installed uint64
+	var before uint64
+	installs := 0
 	if h.keepsPlan {
-		installed = w.newestGeneration(well)
+		before = w.newestGeneration(well)
 	}
 	began := time.Now()
 	w.faultBegan, w.down = began, h.down
@@ -82,7 +83,7 @@ func (w *world) play(e episode) {
 	h.begin()
 	if e.rollout && !installFirst {
 		install()
-		installed++
+		installs++
 	}
 	call(h.during)
 	// A fault lasts at least one round and one scrape, and sometimes outlasts max_lag.
@@ -107,7 +108,8 @@ func (w *world) play(e episode) {
 	// The next fault waits until an agent that was down has taken a new write.
 	w.awaitWrites(mended, using(h.down...))
 	if h.keepsPlan {
-		assert.LessOrEqual(w.T, w.newestGeneration(w.Nodes), installed, "%s made a generation", e)
+		made := w.GenerationsBesideAuto(before, w.newestGeneration(w.Nodes))
+		assert.LessOrEqual(w.T, made, installs, "%s made a generation", e)
 	}
 }
 

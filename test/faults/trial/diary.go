@@ -32,6 +32,8 @@ type restore struct {
 
 type generation struct {
 	aborted bool
+	// auto says that it is of the plan for queries that are drawn again and again.
+	auto bool
 	// stagedUntil is a moment at which the controller still called the generation staged.
 	stagedUntil time.Time
 }
@@ -85,6 +87,18 @@ func (d *Diary) generationAt(number uint64, at int64) *generation {
 	return d.generations[number]
 }
 
+// GenerationsBesideAuto counts the numbers after one generation and up to another, but for those that a status gave to the plan auto.
+func (d *Diary) GenerationsBesideAuto(after, through uint64) (count int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for number := after + 1; number <= through; number++ {
+		if g := d.generations[number]; g == nil || !g.auto {
+			count++
+		}
+	}
+	return count
+}
+
 // Calm notes that every planned query must from now on be served from summaries.
 func (d *Diary) Calm() {
 	d.mu.Lock()
@@ -127,6 +141,7 @@ func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 		}
 		noted := d.generations[g.Number]
 		noted.aborted = noted.aborted || g.State == plan.Aborted
+		noted.auto = g.Track == plan.Auto
 		if g.State == plan.Staged && asked.After(noted.stagedUntil) {
 			noted.stagedUntil = asked
 		}
