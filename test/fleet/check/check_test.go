@@ -109,6 +109,7 @@ func TestVerdicts(t *testing.T) {
 		request load.Request
 		change  func(*exchange)
 		target  float64
+		old     bool
 		want    Verdict
 		detail  string
 	}{
@@ -145,6 +146,10 @@ func TestVerdicts(t *testing.T) {
 			earlier(time.Minute)(x)
 			x.Data.Result[0].Value.T -= 60_000
 		}},
+		{name: "timestamp of the pane in an old release", request: instant(total), old: true, want: Right, change: func(x *exchange) {
+			earlier(time.Minute)(x)
+			x.Data.Result[0].Value.T -= 60_000
+		}},
 		{name: "instant beyond max_lag", request: instant(total), want: Stale, change: earlier(75 * time.Second)},
 		{name: "old step left out", request: graph(total), want: Stale, change: earlier(15 * time.Second)},
 		{name: "outdated graph", request: graph(total), want: Refused, detail: "with a warning", change: outdated},
@@ -177,7 +182,7 @@ func TestVerdicts(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			x := ask(t, p.db, c.request)
 			c.change(x)
-			report := checkAll(t, record, Options{Target: cmp.Or(c.target, 0.01), Share: 1}, x)
+			report := checkAll(t, record, Options{Target: cmp.Or(c.target, 0.01), Share: 1, Old: c.old}, x)
 			require.Equal(t, c.want, report.Results[0].Verdict, report)
 			require.Contains(t, report.Results[0].Detail, c.detail)
 			require.Equal(t, c.want == Right && c.detail == "", report.AllRight())

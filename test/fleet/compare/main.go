@@ -40,6 +40,7 @@ type options struct {
 	NoFaults    bool          `help:"Leave the faults, heavy raw queries and rollout out of the day row."`
 	Terrace     string        `type:"existingfile" help:"The terrace binary. The default is to build it."`
 	Against     string        `type:"existingfile" help:"Another terrace binary, which the links, cost and scrape rows measure beside the first."`
+	Old         []string      `enum:"terrace,against" help:"Which of those two binaries are of release 0.3.0 or earlier: terrace or against."`
 	Loads       []string      `default:"10g,faults,uncached,500,silent" enum:"uncached,faults,500,silent,10g,calm,steady,rollout,moves" help:"Loads of the links row."`
 	EngineFlags []string      `placeholder:"NAME: VALUE" help:"Flags for the first binary's engines in the links row."`
 	Full        bool          `help:"Give the links row full hosts, and not thin ones."`

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -94,7 +95,9 @@ func (b *bench) addTerrace(s *system, clusters ...*rig.Cluster) (*system, error)
 		return pids
 	}
 	s.check = func(ctx context.Context, logs []*load.Log) (*check.Report, error) {
-		return check.Check(ctx, s.writer.Record(), logs, check.DefaultOptions())
+		rules := check.DefaultOptions()
+		rules.Old = slices.Contains(b.Old, s.name)
+		return check.Check(ctx, s.writer.Record(), logs, rules)
 	}
 	return b.add(s)
 }
