@@ -226,6 +226,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Breaking the switch](breaking-the-switch.md)
 - [Trying to break the last mechanisms](breaking-the-last-mechanisms.md)
 - [Old bugs, tried on the log](old-bugs-on-the-log.md)
+- [Old cases, run again](old-cases-run-again.md)
 - [The known issues, tried again](known-issues-tried-again.md)
 - [The history checker on the log store](history-checker-on-the-log.md)
 - [A review of the fault tests that changed since 8b12857](changed-fault-tests.md)
