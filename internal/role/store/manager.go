@@ -22,6 +22,8 @@ const (
 	// A log's status is read again once it is statusLife old, and a read of it may take statusTimeout.
 	statusLife    = 200 * time.Millisecond
 	statusTimeout = 5 * time.Second
+	// listEvery is how often such a read lists the claims even so, in case the bucket has lost one.
+	listEvery = time.Minute
 	// The pause after a failure to take a log doubles from the first to the longest. Each attempt leaves a claim for good.
 	firstRetake, longestRetake = 500 * time.Millisecond, 30 * time.Second
 )
@@ -69,6 +71,8 @@ type slot struct {
 	// status is what a read that began at statusAt found.
 	status   objectlog.Status
 	statusAt time.Time
+	// listedAt is when a read last listed the log's claims.
+	listedAt time.Time
 	// asked is when someone last wanted the log, and watched is set while its owner's silence is being timed.
 	asked   time.Time
 	watched bool
@@ -289,6 +293,19 @@ func (k *logManager) recentStatus(ctx context.Context, log int) (objectlog.Statu
 	}
 }
 
+// recentEpoch returns the epoch that a log last had, or 0 if its claims are due to be listed. When a bucket is slow, all
+// agents ask all nodes for their logs' owners, and a listing for each question would keep it slow.
+func (k *logManager) recentEpoch(log int) uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.slots[log]
+	if time.Since(s.listedAt) < listEvery {
+		return s.status.Epoch
+	}
+	s.listedAt = time.Now()
+	return 0
+}
+
 // readStatus reads a log's status from the bucket.
 func (k *logManager) readStatus(log int) (status objectlog.Status, _ error) {
 	began := time.Now()
@@ -296,7 +313,7 @@ func (k *logManager) readStatus(log int) (status objectlog.Status, _ error) {
 	defer cancel()
 	var reads errgroup.Group
 	reads.Go(func() (err error) {
-		status, err = k.store.Peek(ctx, log)
+		status, err = k.store.PeekAgain(ctx, log, k.recentEpoch(log))
 		return err
 	})
 	changed := k.store.CheckUnchanged(ctx)

@@ -88,14 +88,34 @@ func newestEpoch(ctx context.Context, objects bucket.Bucket) (newest uint64, err
 	return newest, err
 }
 
+// isNewest reports whether an epoch has a claim, and the next has none.
+func isNewest(ctx context.Context, objects bucket.Bucket, epoch uint64) bool {
+	if epoch < firstEpoch {
+		return false
+	}
+	_, err := read(ctx, objects, claimKey(epoch+1))
+	if !errors.Is(err, bucket.ErrNotFound) {
+		return false
+	}
+	_, err = read(ctx, objects, claimKey(epoch))
+	return err == nil
+}
+
 // Peek returns a log's status. It costs one listing and two reads.
-func (s *Store) Peek(ctx context.Context, log int) (Status, error) {
+func (s *Store) Peek(ctx context.Context, log int) (Status, error) { return s.PeekAgain(ctx, log, 0) }
+
+// PeekAgain is Peek for a caller that has lately seen an epoch. While that is still the newest, two reads replace the listing,
+// which costs a bucket far more.
+func (s *Store) PeekAgain(ctx context.Context, log int, seen uint64) (Status, error) {
 	err := s.checkLogNumber(log)
 	if err != nil {
 		return Status{}, err
 	}
 	objects := s.logBucket(log)
-	epoch, err := newestEpoch(ctx, objects)
+	epoch := seen
+	if !isNewest(ctx, objects, seen) {
+		epoch, err = newestEpoch(ctx, objects)
+	}
 	if err != nil {
 		return Status{}, err
 	}
