@@ -45,6 +45,9 @@ func (p Priority) String() string { return names[p] }
 // Newest reports whether p is for the last few minutes of panes, which are small and are asked for again and again.
 func (p Priority) Newest() bool { return p == Live || p == Staged }
 
+// Unhurried reports whether p is for history that no query needs yet.
+func (p Priority) Unhurried() bool { return p == History || p == Background }
+
 // Client is whom some work is for. Turns are shared evenly among origins, and each origin's among its users.
 // So a caller that makes up users takes nothing from other origins.
 type Client struct {

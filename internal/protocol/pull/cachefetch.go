@@ -4,14 +4,24 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 const (
 	// linger is how long a shared fetch goes on with nobody waiting. A caller whose connection broke comes back within it.
 	linger = 5 * time.Second
-	// sharedTimeout bounds a shared fetch, which no one caller's deadline does.
-	sharedTimeout = 3 * time.Minute
+	// A batch of a rollout shares the fleet with those of all other engines, and ends with the slowest shard, so it gets longer.
+	usualTimeout, rolloutTimeout = 3 * time.Minute, 10 * time.Minute
 )
+
+// Timeout returns the time limit of a pull, and of a shared fetch, which no one caller's deadline bounds.
+func Timeout(priority schedule.Priority) time.Duration {
+	if priority.Unhurried() {
+		return rolloutTimeout
+	}
+	return usualTimeout
+}
 
 // cacheFetch is one fetch of a cache.
 type cacheFetch struct {
@@ -29,7 +39,7 @@ func newCacheFetch(ctx context.Context) *cacheFetch {
 }
 
 func newSharedFetch(ctx context.Context) (_ *cacheFetch, end func()) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Timeout(schedule.PriorityOf(ctx)))
 	f := newCacheFetch(ctx)
 	f.shared = &waiters{cancel: cancel}
 	return f, cancel
