@@ -130,3 +130,25 @@ func TestBadSettingsMakeNoStore(t *testing.T) {
 	}
 	assert.Empty(t, memory.Keys(""))
 }
+
+func TestPeekAgainListsOnlyOnceTheEpochHasChanged(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		seen := w.take().Epoch()
+		counted := buckettest.NewFaulty(w, nil)
+		store, err := objectlog.Open(t.Context(), counted)
+		require.NoError(t, err)
+		epochAfter := func(seen uint64) uint64 {
+			status, err := store.PeekAgain(t.Context(), 0, seen)
+			require.NoError(t, err)
+			return status.Epoch
+		}
+		listings := counted.Count(buckettest.List)
+		assert.Equal(t, seen, epochAfter(seen))
+		assert.Equal(t, listings, counted.Count(buckettest.List))
+
+		w.take()
+		newest := w.take().Epoch()
+		assert.Equal(t, newest, epochAfter(seen))
+		assert.Equal(t, newest, epochAfter(newest+3), "as after the bucket went back to a snapshot")
+	})
+}
