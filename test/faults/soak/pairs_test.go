@@ -37,7 +37,8 @@ const (
 )
 
 // pairAgents has the agents of each pair's replicas. One pair shares an agent, and the other is split over two.
-var pairAgents = [][2]int{{1, 1}, {0, 5}}
+// An agent with replicas keeps no sheets, so agent-0, which is spared, gets no replica.
+var pairAgents = [][2]int{{1, 1}, {4, 5}}
 
 // pairQueries are planned, and have one value for each pair. A change of leader can add or drop a sample, and shifts the
 // counters by secondDelay. A window has at most three changes.
