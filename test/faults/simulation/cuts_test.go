@@ -128,6 +128,7 @@ func (s *story) status() admin.Status {
 }
 
 func TestAHalfCutOffAggregatorCostsNoMoreThanADeadOne(t *testing.T) {
+	skipUnlessLong(t)
 	for name, fault := range map[string]func(c *cutStory, victim []*machine){
 		"dead":                func(c *cutStory, victim []*machine) { c.pause(true, victim...) },
 		"no agents, no store": func(c *cutStory, victim []*machine) { c.block(victim, c.ofRoles("agent", "raw")) },
@@ -251,6 +252,7 @@ func TestACutOffMergerLeavesTheRegionToTheNext(t *testing.T) {
 
 // One node of each role loses its calls to all nodes of another role, or theirs to it.
 func TestNoOneWayCutOfOneNodeTakesSummariesAway(t *testing.T) {
+	skipUnlessLong(t)
 	calls := map[string][]string{
 		"agent":      {"raw"},
 		"aggregator": {"agent", "aggregator", "raw", "controller"},

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -26,9 +25,7 @@ var lulls = []time.Duration{time.Minute, 17 * time.Minute, 17 * time.Minute, 70 
 // TestDaysPass has bursts of writes between lulls, in which agents run, stop, hang, or move with or without their disks.
 // After each burst the summaries must be right at the times of all bursts so far.
 func TestDaysPass(t *testing.T) {
-	if os.Getenv("TERRACE_TEST_LONG") == "" {
-		t.Skip("takes about a minute; set TERRACE_TEST_LONG=1")
-	}
+	skipUnlessLong(t)
 	for seed := *first; seed < *first+uint64(*daySeeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -115,6 +115,7 @@ func TestAMergerWhoseCatalogLagsMergesANewShard(t *testing.T) {
 }
 
 func TestLosingAMergerCostsLittleLagAndNoRefusal(t *testing.T) {
+	skipUnlessLong(t)
 	for name, lose := range map[string]func(*story, *machine){
 		"crash": func(s *story, m *machine) { s.crash(m, s.rng) },
 		"pause": func(s *story, m *machine) { s.net.change(func() { s.net.paused[m.id] = true }) },

@@ -51,6 +51,7 @@ func (s *story) late(host, number int) sample {
 
 // In each story the store loses a sample of which one agent has the only copy.
 func TestAnAgentMendsWhatOnlyItHas(t *testing.T) {
+	skipUnlessLong(t)
 	for name, lose := range map[string]func(s *story, agent *machine, goBack func(storeCopy)){
 		"a late sample": func(s *story, agent *machine, goBack func(storeCopy)) {
 			s.writeNow(0, 0)
@@ -348,6 +349,7 @@ func TestAnAgentPoursNothingIntoAnotherStore(t *testing.T) {
 
 // Some nodes hold a generation that the catalog loses, and are away while another plan takes its number.
 func TestAGenerationsNumberIsUsedTwice(t *testing.T) {
+	skipUnlessLong(t)
 	for _, away := range []string{"agent", "aggregator", "engine"} {
 		t.Run("an "+away+" is away", func(t *testing.T) {
 			tell(t, func(s *story) {

@@ -174,6 +174,7 @@ func (s *ruled) stored(expr string) map[string]float64 {
 }
 
 func TestAGroupMovesWithItsAlerts(t *testing.T) {
+	skipUnlessLong(t)
 	for name, fault := range map[string]func(s *ruled, m *machine) (mend func()){
 		"crash": func(s *ruled, m *machine) func() {
 			s.crash(m, s.rng)

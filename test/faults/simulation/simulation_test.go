@@ -36,7 +36,7 @@ import (
 )
 
 var (
-	seeds    = flag.Int("seeds", 30, "how many seeds to run")
+	seeds    = flag.Int("seeds", defaultSeeds(), "how many seeds to run")
 	first    = flag.Uint64("first", 1, "the first seed")
 	restores = flag.Bool("restores", false, "take the store back in every seed, and not in one of three")
 	calls    = flag.Bool("calls", false, "with -v, log every call")

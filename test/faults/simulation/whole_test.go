@@ -20,6 +20,7 @@ import (
 // One write after another raises two counters to the same value, each time with an old timestamp. Their
 // summaries have windows of different classes, so without a bundle different lanes would repair them.
 func TestNoAnswerShowsHalfAWrite(t *testing.T) {
+	skipUnlessLong(t)
 	const (
 		started, finished = `sum(max_over_time(started[5m]))`, `sum(max_over_time(finished[1h]))`
 		difference        = started + " - " + finished

@@ -188,7 +188,7 @@ func (o options) plant(dir string) error {
 func steadily(ctx context.Context, binary string, args ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, binary, append(args, "-steady", "-test.timeout=5m")...)
 	// A seed makes up to 1 GiB of garbage, and one with a planted bug far more, on every core at once. Past the limit it may not replay exactly.
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=asyncpreemptoff=1")
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=asyncpreemptoff=1", "TERRACE_TEST_LONG=1")
 	output, err := cmd.CombinedOutput()
 	return string(output), err
 }
