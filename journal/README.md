@@ -169,6 +169,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 
 - [A newcomer adds a kind of summary](a-newcomer-adds-a-kind.md)
 - [Names that say what they do, and a request in stages](names-and-states.md)
+- [Layers, headers and the tests' folders](layers-and-headers.md)
 
 ### Replaced: markers, claims, leases, etcd, Cortex and the embedded store
 

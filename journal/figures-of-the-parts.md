@@ -246,6 +246,22 @@ and the aggregators' archives were cut to 1 GiB.
 The one agent's plan takes 0.43 cores. The report predicts 0.37, and the plan is admitted at 0.47 with its room to grow. That agent builds a day in over an hour (extrapolated).
 Over 16 agents the p99s have only four partitions, so a day of one pair's may take over 300 ms.
 
+### With a day
+
+That guess was wrong. The same test then ran with `-pairs.history 24h`, once for each layout, on the same machine.
+
+| | On one agent, at fc34bdb3 | Over 16 agents, at 8b7e3a44 |
+|---|---|---|
+| The machine's load | 15 to 220 | 50 to 340 in the build, and less afterwards |
+| The build | 82% after 21 minutes. **It was stopped there,** to free the machine. | 12 min 38 s, with 87% done in the first 4 |
+| Requests; refused; checks that differed | | 585; 0; 0 |
+| An instant: median of the slowest panel, and slowest | | 1.0 ms, 7.9 ms |
+| A day's graph | | 26 ms, 49 ms |
+| One pair's rate or count | | 4.9 ms, 27 ms |
+| One pair's p99 | | 15 ms, 136 ms |
+| Longest lag of an instant | | 37 s |
+| Memory: agent; aggregator; engine | 140 MiB; 1.8 GiB; 2.3 GiB, when stopped | 86 MiB; 1.9 GiB; 3.3 GiB, at most |
+
 ## A dashboard with three variables
 
 A dashboard of 36 queries that filter on 500 services, 4 regions and 10 routes fits the default fleet. Summaries serve 34, and two that show each pod [ask agents](rules-of-the-planner.md#storing-or-asking).

@@ -34,14 +34,14 @@ kind is on record. A smaller run is given where there is one. *To come* marks th
 | The merge is finished, with its tests as strict, and exports, partial merges and the archive charged | [Done](charges-for-tiles-and-partitions.md) | met |
 | Checks compare with `source=store`; upgrade tests stop, upgrade and start | [Done](upgrades-by-one-stop.md) | met |
 | An unplanned query gets no lagged answer that says `raw` | [Only queries that the plan lists may lag](unplanned-queries-stay-on-the-store.md#which-requests-may-lag) | met |
-| 250,000 groups on default nodes, with a day of history: each request under 300 ms, and no budget passed | [11 ms at worst on one agent with 30 minutes of panes, and 265 ms on 16 with 6 hours](figures-of-the-parts.md#a-quarter-of-a-million-groups), within the budgets. A day of one pair's p99 may pass 300 ms. | not measured |
+| 250,000 groups on default nodes, with a day of history: each request under 300 ms, and no budget passed | [136 ms at worst with a day, over 16 agents](figures-of-the-parts.md#with-a-day), within the budgets. On one agent, 11 ms with 30 minutes of panes; its day was stopped at 82%. | met when spread; not measured for one agent's day |
 | What is admitted keeps up | [Instants lagged 58 s of the 60 allowed](figures-of-the-parts.md#a-quarter-of-a-million-groups) | met, barely |
 | What cannot fit is rejected at install | `TestCascadeIsRejectedWithoutRoom`. [Guessed sizes](bug-sizes-are-guessed.md) can still overflow. | met, for known sizes |
 | A dashboard with three variables fits the default fleet, split by `service`, with no request left to the store | [34 queries from summaries and 2 by agents; all 1,050 answers matched](figures-of-the-parts.md#a-dashboard-with-three-variables), on 600 hosts | met |
 | The merge's cost is recorded | [7 to 8% of p99, and 26% of a run's processor time](cost-of-split-summaries.md) | met |
 | No planned answer comes from raw in a rollout | [Three causes are mended](raw-answers-during-a-rollout.md). The fault was seen at 250 hosts, and did not recur at 100 even before them. | not measured |
 | The history checker has partitions and moving copies | [It has](../test/faults/history/README.md) | met |
-| The reproducers of this code's known bugs pass | The entries above give tests of those bugs. No run of the whole set is on record. | not measured |
+| The reproducers of this code's known bugs pass | [All 18 that were run for this code, outages and teams hold](old-cases-run-again.md), some as adapted copies | met |
 
 ## The raw store
 
@@ -82,7 +82,7 @@ kind is on record. A smaller run is given where there is one. *To come* marks th
 | Each of the 16 sequences that break simpler designs is a scenario with a planted bug | [All 16](../test/faults/simulation/README.md#stories-and-planted-bugs) | met |
 | The simulation and the history checker keep their faults, and gain the bucket's | [Done](simulation-on-the-log-store.md), and [reviewed](review-of-the-switched-tests.md) | met |
 | The upgrade loses nothing, even if it is killed | [Three releases, each killed 14 to 16 times, and a real Cortex with two rings](upgrade-to-the-log-store.md) | met |
-| The 147 reproducers of old bugs run again | [108 hold, 26 cannot happen or lost their promise, 3 failed and 10 were not run](old-bugs-on-the-log.md) | missed |
+| The 147 reproducers of old bugs run again | [108 hold, 26 cannot happen or lost their promise, 3 failed and 10 were not run](old-bugs-on-the-log.md). [A later run](old-cases-run-again.md) of 183 cases found no wrong answer, and one ceiling passed. | missed |
 | No known wrong answer or loss beyond the five limits | [Two wrong answers of slow HA pairs](known-issues-tried-again.md#still-open), and [a removed rule's alerts that nothing resolves](breaking-the-last-mechanisms.md#what-broke) | missed |
 | An independent record of clients' requests keeps every promise | [175 faults and 23,121 answers](breaking-the-switch.md). That check found five bugs, which are fixed. | met |
 | The whole history checker passes on a folder and a bucket, with seed 60173 and a new one | | to come |
@@ -184,7 +184,7 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | An hour's soak, in which memory stays level | | to come |
 | The independent check of promises is repeated after the last fix, on a folder and a bucket | | to come |
 | Each known issue is fixed, or has a record of what was tried | [Five were fixed](known-issues-tried-again.md), and each of the others has one. Three were not run again. | met |
-| The README's two commands run in a fresh clone | | to come |
+| The README's two commands run in a fresh clone | The demo answered from summaries. On two cores `go test ./...` took 29 minutes, and [only the simulation failed, by its time limit](layers-and-headers.md#two-cores). That package was cut to 163 s, and run again by itself. | met, after a fix |
 | Each figure in the README and the manual is true of this release | | to come |
 
 ## Format versions
