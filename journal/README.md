@@ -204,6 +204,8 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 
 ### Speed and cost
 
+- [The last comparison of 0.4.0](last-comparison.md)
+- [Figures of earlier comparisons](figures-of-earlier-comparisons.md)
 - [Figures of the features](figures-of-the-features.md)
 - [Figures of the parts](figures-of-the-parts.md)
 - [What was left in a dashboard's p99](dashboard-p99.md)

@@ -161,4 +161,4 @@ On a busy, shared 32-core AMD EPYC machine.
 | A day of `quantile_over_time` with a window of a day, for 60 series | 0.64 s of a core; 1.3 ms for a live pane | The same, with `Windows`, which times every range function at 5m and 24h |
 
 `go test -run - -bench Write ./internal/role/agent` times writes.
-[Performance](../docs/performance.md#an-agent-against-vmagent) has a whole agent's cores and memory.
+[An earlier comparison](figures-of-earlier-comparisons.md#an-agent-against-vmagent) has a whole agent's cores and memory.

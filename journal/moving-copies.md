@@ -54,7 +54,7 @@ So the times chose the pace, and caution chose to have one. 5caacbe copies at fo
 The release did drain one of three here, since this plan is small. `TestAFullPlanSurvivesOneOfThreeEngines` has the full one.
 Its empty disk was quick, with little work for agents, most likely because a fleet this small fits the aggregators' caches.
 
-[Performance](../docs/performance.md#moving-copies) has 250 hosts, where a day is 1.6 GB. There the empty engine took 50 s, of which 32 are the bytes at that pace.
+[An earlier comparison](figures-of-earlier-comparisons.md#moving-copies) has 250 hosts, where a day is 1.6 GB. There the empty engine took 50 s, of which 32 are the bytes at that pace.
 The rest has not been broken down. It includes the restart, a round before the copy and one after, and four engines that share four busy cores.
 
 ## What went wrong

@@ -3,7 +3,7 @@
 ## Problem
 
 The aims were half of a forwarding vmagent's time in 12 MiB, no more than vmagent for scraping 15,000 series, and 1.5 core-seconds for a host's day in a rollout.
-**All three were missed.** [Performance](../docs/performance.md#an-agent-against-vmagent) has the figures. Here is what moved, and what did not.
+**All three were missed.** [An earlier comparison](figures-of-earlier-comparisons.md#an-agent-against-vmagent) has the figures. Here is what moved, and what did not.
 
 Unless it says otherwise, a figure is from one run on a shared 32-core Xeon, with the two builds side by side. Evaluation was 47% of an agent, and its profile was flat:
 no step was dear, but every round took each of 8,300 windows through all of them.

@@ -140,7 +140,7 @@ A source that is [short of memory](../docs/reference/limits.md#memory) refuses, 
 
 The last three minutes of panes are pulled from the aggregators, which have them cached. Copies yield the processor to queries, and
 between machines they come in at four fifths of the slower `--link-mbits`. Unless both engines state that, the rate is twice [`--history-rate`](../docs/concepts/cluster.md#aggregators-and-regions): 48 MiB a second.
-`terrace_engine_copied_bytes_total` counts them. [Performance](../docs/performance.md#moving-copies) has the times.
+`terrace_engine_copied_bytes_total` counts them. [An earlier comparison](figures-of-earlier-comparisons.md#moving-copies) has the times.
 
 ## Which holder answers
 

@@ -26,7 +26,7 @@ The last three overlap. The floor was thought to be the link's 53 ms, for 3.2 MB
 
 ## What each change gains
 
-Between machines, as in [Performance](../docs/performance.md#between-machines), at 100 queries a second for 20 s. One run each, with the same
+Between machines, as in [an earlier comparison](figures-of-earlier-comparisons.md#between-machines), at 100 queries a second for 20 s. One run each, with the same
 requests, and one thing switched off in a scratch build. Runs of one build differ by about 10 ms.
 
 | | p99 |
