@@ -1,7 +1,7 @@
 # A day of history at 4,000 agents
 
 Partitions, tiles on disk, the merge in the region, copies between engines and queries on the agents had each been measured on one machine.
-This was their first run together between machines. [docs/scale.md](../docs/scale.md#4000-agents-with-a-day-of-history) has the figures and the layout.
+This was their first run together between machines. [Another entry](earlier-fleet-figures.md#4000-agents-with-a-day-of-history) has the figures and the layout.
 
 ## Loading the day
 

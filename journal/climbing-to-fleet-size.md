@@ -1,7 +1,7 @@
 # What broke on the way to fleet size
 
 The aim was 1,000 agents on one machine, then 4,000 on several, then 40,000. The second step failed four times, was mended, and then
-showed one more fault. The third ran once, for 35 minutes, and showed three. [docs/scale.md](../docs/scale.md) has the figures.
+showed one more fault. The third ran once, for 35 minutes, and showed three. [Another entry](earlier-fleet-figures.md) has the figures.
 
 ## Found by arithmetic and profile, at 1,000 agents
 

@@ -124,7 +124,7 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | An unplanned query runs where it is cheapest, or is refused at once with its cost | [Built](queries-on-raw-nodes.md). [With over 200 real agents, engines chose them for 34 queries](breaking-the-last-mechanisms.md#what-held). | met |
 | Held-out queries run at twice VictoriaMetrics's speed | [1.4 to 1.6 times](figures-of-the-parts.md#unplanned-queries-beside-victoriametrics) | missed |
 | None that takes it over 100 ms is slower | [One is, by up to 11%](figures-of-the-parts.md#unplanned-queries-beside-victoriametrics) | missed |
-| Unplanned over 40,000 hosts, p99: an instant in 1 s, an hour in 3 s, a day in 15 s, one host in 300 ms | | to come |
+| Unplanned over 40,000 hosts, p99: an instant in 1 s, an hour in 3 s, a day in 15 s, one host in 300 ms | No time was left | not measured |
 | With one query in twenty unplanned, and the rate tripled in a rollout, none times out and planned p99 is within twice its usual | [None of 19,586 timed out](unplanned-queries-stay-on-the-store.md#what-was-measured), on the earlier store | not measured |
 | Dashboard p99 under faults is back at 8b12857's | [80 to 83 ms for 69 to 79 on one set of queries, and 63 to 66 for 65 to 73 on the other](dashboard-p99.md#the-whole-row) | missed |
 | It is a fifth of VictoriaMetrics's on recording rules: 51 to 60 ms | The same figures | missed |
@@ -168,17 +168,17 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | Target | Result | Verdict |
 |---|---|---|
 | The fleet's script passes unattended on one machine | [With 8 hosts, in 10 minutes](rehearsing-the-fleet-run.md#the-script) | met |
-| And on a small cluster | | to come |
+| And on a small cluster | [With a day on 1,000 agents](fleet-run-of-a-day.md#the-rehearsal-1000-agents), step by step, without the teams or the cut of a region | partly |
 | A power cut of Ceph and the raw nodes loses nothing | [Two cuts](rehearsing-the-fleet-run.md#power-cuts): all 67 million samples of one were read back, and 433 million, from 750 of 1,000 hosts, of the other | met |
-| One commit runs with 40,000 agents, 5 million samples a second and 24 hours of history | | to come |
-| One shard of full hosts with a full day is measured beside it | [125 hosts on 4 cores](rehearsing-the-fleet-run.md#between-machines), at an earlier commit: day graphs in 107 s, and every step in 376 | to come |
-| The 50 panels give day graphs in 2 minutes, and every step in 5 | | to come |
-| At 3,000 queries a minute under faults, p99 is under 100 ms, with none of 15,000 wrong, refused or 30 s behind | | to come |
-| All servers take 25 cores and 150 GiB | | to come |
-| Acknowledgements take under 1 s at p99 | | to come |
-| With 500 teams, 250,000 groups, edits and unplanned queries, planned p99 is under 300 ms and no ceiling is passed | | to come |
-| A raw node is killed, an engine emptied, all aggregators restarted and a region cut off: nothing is lost, wrong or refused | | to come |
-| The highest rate that holds 300 ms is reported | | to come |
+| One commit runs with 40,000 agents, 5 million samples a second and 24 hours of history | [That fleet ran](fleet-run-of-a-day.md#what-ran), but was restarted with three fixes after the load | partly |
+| One shard of full hosts with a full day is measured beside it | [125 hosts on 8 cores](fleet-run-of-a-day.md#targets): day graphs in 26 s, every step in 94, and a p99 of 20 ms | met |
+| The 50 panels give day graphs in 2 minutes, and every step in 5 | [13 minutes, and 52% after 33](fleet-run-of-a-day.md#targets) | missed |
+| At 3,000 queries a minute under faults, p99 is under 100 ms, with none of 15,000 wrong, refused or 30 s behind | [With a day, the cluster collapsed twice](fleet-run-of-a-day.md#targets). With 65 minutes, p99 was 37 ms and none of 15,402 was refused, at most 33 s behind. | missed |
+| All servers take 25 cores and 150 GiB | [38 cores and 306 GiB](fleet-run-of-a-day.md#targets) | missed |
+| Acknowledgements take under 1 s at p99 | [1.7 s](fleet-run-of-a-day.md#targets) | missed |
+| With 500 teams, 250,000 groups, edits and unplanned queries, planned p99 is under 300 ms and no ceiling is passed | No time was left | not measured |
+| A raw node is killed, an engine emptied, all aggregators restarted and a region cut off: nothing is lost, wrong or refused | [None of 9,060 was refused, and nothing was lost](fleet-run-of-a-day.md#targets), with 65 minutes of history and outages of under 25 s. 45 of 872 totals could not be judged. | partly |
+| The highest rate that holds 300 ms is reported | [5,000 a second](fleet-run-of-a-day.md#targets), with 65 minutes of history | met |
 | Nothing grows with the square of the fleet, up to 200,000 hosts | [Five times the hosts cost controllers 16 times the processor time while they enrol](rehearsing-the-fleet-run.md#200000-hosts), and 19 times the bytes | missed |
 | The last commit is compared with 8b12857, d78376a and the peers, alternately and three times | | to come |
 | An hour's soak, in which memory stays level | | to come |
