@@ -219,6 +219,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 
 - [Rehearsing the fleet's run](rehearsing-the-fleet-run.md)
 - [The whole fleet, with a day of history](fleet-run-of-a-day.md)
+- [Figures of the earlier fleet runs](earlier-fleet-figures.md)
 
 ### Checks of promises
 
