@@ -161,6 +161,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Checking every answer while writes are in flight](answer-checker.md)
 - [Checking at fleet size](checking-at-fleet-size.md)
 - [Telling a leak from an hour's noise](soak.md)
+- [Three hours of soak on the log store](soak-on-the-log-store.md)
 - [Making the comparison fair, and its figures mean something](comparing-fairly.md)
 - [Limits are tried under a memory cap](limits-under-a-cap.md)
 - [Input just within a limit](limits-at-the-edge.md)

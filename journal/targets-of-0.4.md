@@ -181,7 +181,7 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | The highest rate that holds 300 ms is reported | [5,000 a second](fleet-run-of-a-day.md#targets), with 65 minutes of history | met |
 | Nothing grows with the square of the fleet, up to 200,000 hosts | [Five times the hosts cost controllers 16 times the processor time while they enrol](rehearsing-the-fleet-run.md#200000-hosts), and 19 times the bytes | missed |
 | The last commit is compared with 8b12857, d78376a and the peers, alternately and three times | | to come |
-| An hour's soak, in which memory stays level | | to come |
+| An hour's soak, in which memory stays level | [Memory was level, with a small cache on the raw node, and none of 40 million samples was lost.](soak-on-the-log-store.md) But one rate of an HA pair was 2.2% low, and aggregators' files of panes and one's open files were not level. | missed |
 | The independent check of promises is repeated after the last fix, on a folder and a bucket | | to come |
 | Each known issue is fixed, or has a record of what was tried | [Five were fixed](known-issues-tried-again.md), and each of the others has one. Three were not run again. | met |
 | The README's two commands run in a fresh clone | The demo answered from summaries. On two cores `go test ./...` took 29 minutes, and [only the simulation failed, by its time limit](layers-and-headers.md#two-cores). That package was cut to 163 s, and run again by itself. | met, after a fix |
