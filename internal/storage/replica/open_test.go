@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,4 +26,25 @@ func TestTheDeathOfASlowLeaderCostsNoRound(t *testing.T) {
 		}
 		require.InDelta(t, 36, strings.Count(s.shows("x0", span), "1@"), 1, "seed %d", seed)
 	}
+}
+
+func TestAnHeirWithTwoRecentOutagesClosesTheHole(t *testing.T) { requireNoHoleAfterOutages(t, 2) }
+
+func TestAnHeirWithThreeRecentOutagesClosesTheHole(t *testing.T) {
+	xfail.Always(t, "three breaks in an hour pass for a slow schedule, so the heir does not lead from its leader's death")
+	requireNoHoleAfterOutages(t, 3)
+}
+
+// requireNoHoleAfterOutages has a leader die for a minute, after its partner has had some outages of that length.
+func requireNoHoleAfterOutages(t *testing.T, outages int64) {
+	const interval, phase, death = 5000, 1000, 50 * minute
+	s := newTestStore(t)
+	s.write(`x{instance="i",__replica__="a"}`, slices.Concat(rounds(0, death+1, interval, 1), rounds(death+minute, hour, interval, 1))...)
+	var heir samples
+	for i := range outages {
+		heir = append(heir, rounds(i*10*minute+phase, (i*10+9)*minute, interval, 1)...)
+	}
+	heir = append(heir, rounds(outages*10*minute+phase, hour, interval, 1)...)
+	s.write(`x{instance="i",__replica__="b"}`, heir...)
+	require.Contains(t, s.shows("x", pane.Span{From: death - minute, To: death + minute}), fmt.Sprint("@", (death+interval+phase)/1000))
 }
