@@ -53,7 +53,7 @@ Each Terrace gave 28,343 answers, all right. In the third run the machine's core
 
 ## Over links, with the first version
 
-d78376a listens only on loopback, so the `links` row cannot start it. A scratch patch started it with `terrace up` and one engine, with a TCP relay on the switch.
+d78376a listens only on loopback, so the `links` row cannot start it. [A patch](last-comparison.patch) started it with `terrace up` and one engine, with a TCP relay on the switch.
 Its answers cross the client's link of 500 Mbit/s. It has no TLS and no forwarding between engines, which favours it. It took the row's whole size.
 The two versions ran alone and alternately, for 32 s at 50 a second, with seeds 842101 to 842103.
 

@@ -2,7 +2,9 @@
 
 This lists all that was asked of the work from 8b12857 to 0.4.0, with the latest result of each. Most figures are single runs on a
 busy 32-core machine, and were taken at the commit that their entry names. *Not measured* means that no run of the stated size or
-kind is on record. A smaller run is given where there is one. *To come* marks the last runs of the release.
+kind is on record. A smaller run is given where there is one.
+
+**The main target, a day's dashboard on 40,000 hosts, was missed,** and so was that of no known wrong answer. Because of the second, no more speed work was done after [its first round](targets-of-teams-speed-and-paging.md).
 
 ## HA pairs, and answers that misled
 
@@ -25,7 +27,7 @@ kind is on record. A smaller run is given where there is one. *To come* marks th
 | 40,000 silent hosts are bounded and charged | [89 MiB for 399, and 0 of 1,134 queries refused](silent-sources.md) | met |
 | A cut-off region counts in `sources_silent`, with a warning | [Built and tested](silent-sources.md) | met |
 | An independent attempt to break HA pairs | [Done](breaking-ha-pairs.md), and [again](breaking-teams-and-speed.md). The last two fixes for slow pairs came after it. | met |
-| No known wrong answer of HA pairs is left | [Two of 15 are](slow-pairs-by-series.md), both at slow intervals | missed |
+| No known wrong answer of HA pairs is left | [Two of 15 are](slow-pairs-by-series.md), both at slow intervals, and [the soak found a third](soak-on-the-log-store.md#the-answer-about-a-pair) | missed |
 
 ## Split summaries
 
@@ -52,8 +54,8 @@ kind is on record. A smaller run is given where there is one. *To come* marks th
 | Tests on MinIO and Ceph; a check of conditional PUTs; the client read against S3's documents | [Done](s3-client.md) | met |
 | A simulation with planted bugs, a model of the fence, checksums, and a comparison with Prometheus's TSDB | [Built](object-log.md). [All 31 planted bugs are caught](names-and-states.md#method). | met |
 | An independent attempt to lose a sample | [None was lost in 204 faults](store-promises.md) | met |
-| 40,000 hosts on 12 cores, with TLS, blocks and merging | [16.4 to 16.9](log-store-against-its-targets.md). [A later change](values-alone.md#the-whole) halved the cost, to 0.90 to 1.03 for 5,000 hosts in 8 s with no cut. | missed; not measured since |
-| The same in 64 GiB | [One of 16 logs needed 4 GiB](log-store-against-its-targets.md), refused some writes, and left no room for a takeover | missed |
+| 40,000 hosts on 12 cores, with TLS, blocks and merging | [16.4 to 16.9](log-store-against-its-targets.md) before [a change that halved the cost](values-alone.md#the-whole). [In the fleet's run](../docs/scale.md#sizing), about 12 for 39,091 hosts over five minutes. | about met |
+| The same in 64 GiB | [109 GiB in the fleet's run](../docs/scale.md#sizing), under ceilings of 300 | missed |
 | Under half of VictoriaMetrics's processor time | [0.71 at 2,500 hosts](log-store-against-its-targets.md), before that change | missed; not measured since |
 | Acknowledgement on a bucket: p99 of 300 ms | [227 to 234 ms at 5,000 hosts](values-alone.md#the-whole), with no cut. It was 340 ms at 15,000 on a shared machine. | met at 5,000 hosts |
 | On a folder: a median of 10 ms | [6.3 ms](figures-of-the-parts.md#with-a-folder) | met |
@@ -83,7 +85,7 @@ kind is on record. A smaller run is given where there is one. *To come* marks th
 | The simulation and the history checker keep their faults, and gain the bucket's | [Done](simulation-on-the-log-store.md), and [reviewed](review-of-the-switched-tests.md) | met |
 | The upgrade loses nothing, even if it is killed | [Three releases, each killed 14 to 16 times, and a real Cortex with two rings](upgrade-to-the-log-store.md) | met |
 | The 147 reproducers of old bugs run again | [108 hold, 26 cannot happen or lost their promise, 3 failed and 10 were not run](old-bugs-on-the-log.md). [A later run](old-cases-run-again.md) of 183 cases found no wrong answer, and one ceiling passed. | missed |
-| No known wrong answer or loss beyond the five limits | [Two wrong answers of slow HA pairs](known-issues-tried-again.md#still-open), and [a removed rule's alerts that nothing resolves](breaking-the-last-mechanisms.md#what-broke) | missed |
+| No known wrong answer or loss beyond the five limits | [Three wrong answers of HA pairs](../docs/known-issues.md#wrong-answers), and [a removed rule's alerts that nothing resolves](breaking-the-last-mechanisms.md#what-broke) | missed |
 | An independent record of clients' requests keeps every promise | [175 faults and 23,121 answers](breaking-the-switch.md). That check found five bugs, which are fixed. | met |
 | The whole history checker passes on a folder and a bucket, with seed 60173 and a new one | | to come |
 
@@ -112,24 +114,24 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 
 | Target | Result | Verdict |
 |---|---|---|
-| An agent takes half of vmagent's time | [1.06 times, and 1.44 with a day of history](targets-of-teams-speed-and-paging.md#speed) | missed |
-| In 12 MiB | [17 to 27 MiB](targets-of-teams-speed-and-paging.md#speed) | missed |
-| Scraping 15,000 series takes no more than vmagent | [1.79 times](targets-of-teams-speed-and-paging.md#speed) | missed |
-| 25 kB a minute to the store | [19.6 on average](values-alone.md#the-whole), from 15.6 to 26.5 | met |
-| An aggregator takes 10 ms for a host's minute | [17 and 22](what-a-rollout-costs-an-aggregator.md#changes) | missed |
-| The fleet's 160 aggregators take 48 GiB | [One with 250 agents took 1.9 GiB](targets-of-teams-speed-and-paging.md#speed) | missed |
-| Store, aggregator and engine take no more than VictoriaMetrics | [The raw node's time halved](values-alone.md#the-whole). The sum was not taken on an idle machine. | not measured |
-| A host's day in a rollout takes its agent 1.5 core-seconds | [6.6](targets-of-teams-speed-and-paging.md#speed) | missed |
-| And its aggregator 0.4 | [About 1.7](what-a-rollout-costs-an-aggregator.md#changes) | missed |
+| An agent takes half of vmagent's time | [52 to 73 ms for 58 to 74, and with a day of history 67 to 85 for 64 to 75](last-comparison.md#what-a-host-costs) | missed |
+| In 12 MiB | [14 to 24 MiB](last-comparison.md#what-a-host-costs) | missed |
+| Scraping 15,000 series takes no more than vmagent | [248 to 328 ms for 184 to 221](last-comparison.md#what-a-host-costs) | missed |
+| 25 kB a minute to the store | [18 to 23](last-comparison.md#what-a-host-costs) | met |
+| An aggregator takes 10 ms for a host's minute | [23 to 30](last-comparison.md#what-a-host-costs) | missed |
+| The fleet's 160 aggregators take 48 GiB | [185 GiB](../docs/scale.md#sizing) | missed |
+| Store, aggregator and engine take no more than VictoriaMetrics | [57 to 65 ms for 33 to 36](last-comparison.md#what-a-host-costs) | missed |
+| A host's day in a rollout takes its agent 1.5 core-seconds | [4.5 to 5.8](last-comparison.md#what-a-host-costs) | missed |
+| And its aggregator 0.4 | [3.0 to 3.3 with four hosts](last-comparison.md#what-a-host-costs), and [about 1.7 with 24 to a shard](what-a-rollout-costs-an-aggregator.md#changes) | missed |
 | An unplanned query runs where it is cheapest, or is refused at once with its cost | [Built](queries-on-raw-nodes.md). [With over 200 real agents, engines chose them for 34 queries](breaking-the-last-mechanisms.md#what-held). | met |
-| Held-out queries run at twice VictoriaMetrics's speed | [1.4 to 1.6 times](figures-of-the-parts.md#unplanned-queries-beside-victoriametrics) | missed |
-| None that takes it over 100 ms is slower | [One is, by up to 11%](figures-of-the-parts.md#unplanned-queries-beside-victoriametrics) | missed |
+| Held-out queries run at twice VictoriaMetrics's speed | [1.84, 1.85 and 2.00 times](last-comparison.md#unplanned-queries) | missed |
+| None that takes it over 100 ms is slower | [One is, by 8 to 9%](last-comparison.md#unplanned-queries) | missed |
 | Unplanned over 40,000 hosts, p99: an instant in 1 s, an hour in 3 s, a day in 15 s, one host in 300 ms | No time was left | not measured |
 | With one query in twenty unplanned, and the rate tripled in a rollout, none times out and planned p99 is within twice its usual | [None of 19,586 timed out](unplanned-queries-stay-on-the-store.md#what-was-measured), on the earlier store | not measured |
-| Dashboard p99 under faults is back at 8b12857's | [80 to 83 ms for 69 to 79 on one set of queries, and 63 to 66 for 65 to 73 on the other](dashboard-p99.md#the-whole-row) | missed |
-| It is a fifth of VictoriaMetrics's on recording rules: 51 to 60 ms | The same figures | missed |
-| In a rollout or a takeover it is within 1.5 times its usual | | not measured |
-| Each of these is measured against 8b12857, alternately and three times | Only the dashboard's p99 was | missed |
+| Dashboard p99 under faults is back at 8b12857's | [63 to 78 ms for 70 to 74](last-comparison.md#the-final-commit). The first round of queries is 4 to 7% slower. | missed, narrowly |
+| It is a fifth of VictoriaMetrics's on recording rules: 51 to 60 ms | [0.23 to 0.30](last-comparison.md#over-links-with-030-and-victoriametrics) | missed |
+| In a rollout or a takeover it is within 1.5 times its usual | [0.97, 1.42 and 1.13 times in a rollout](../docs/performance.md#rollouts) of 250 hosts. [31 ms for 37 with a raw node down](fleet-run-of-a-day.md#targets) under 40,000, whose first rollout collapsed. | met at 250 hosts; missed at 40,000 |
+| Each of these is measured against 8b12857, alternately and three times | [The costs, the unplanned queries and the dashboard's p99 were](last-comparison.md) | met, but for the fleet's |
 
 ## Paging, the console, and ways in and out
 
@@ -180,12 +182,12 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | A raw node is killed, an engine emptied, all aggregators restarted and a region cut off: nothing is lost, wrong or refused | [None of 9,060 was refused, and nothing was lost](fleet-run-of-a-day.md#targets), with 65 minutes of history and outages of under 25 s. 45 of 872 totals could not be judged. | partly |
 | The highest rate that holds 300 ms is reported | [5,000 a second](fleet-run-of-a-day.md#targets), with 65 minutes of history | met |
 | Nothing grows with the square of the fleet, up to 200,000 hosts | [Five times the hosts cost controllers 16 times the processor time while they enrol](rehearsing-the-fleet-run.md#200000-hosts), and 19 times the bytes | missed |
-| The last commit is compared with 8b12857, d78376a and the peers, alternately and three times | | to come |
+| The last commit is compared with 8b12857, d78376a and the peers, alternately and three times | [abb9db08 with 8b12857](last-comparison.md). The peers and d78376a were compared with commits of one or two hours before: d78376a's p99 was 466 to 702 ms, for 62 to 94. | partly |
 | An hour's soak, in which memory stays level | [Memory was level, with a small cache on the raw node, and none of 40 million samples was lost.](soak-on-the-log-store.md) But one rate of an HA pair was 2.2% low, and aggregators' files of panes and one's open files were not level. | missed |
 | The independent check of promises is repeated after the last fix, on a folder and a bucket | | to come |
 | Each known issue is fixed, or has a record of what was tried | [Five were fixed](known-issues-tried-again.md), and each of the others has one. Three were not run again. | met |
 | The README's two commands run in a fresh clone | The demo answered from summaries. On two cores `go test ./...` took 29 minutes, and [only the simulation failed, by its time limit](layers-and-headers.md#two-cores). That package was cut to 163 s, and run again by itself. | met, after a fix |
-| Each figure in the README and the manual is true of this release | | to come |
+| Each figure in the README and the manual is true of this release | Performance and scale were written again from these runs. Limits and defaults were read against the code. | met |
 
 ## Format versions
 
