@@ -62,7 +62,7 @@ It now counts the numbers that no status gave to those, and catches a planted ex
 ### Overload, or the bucket?
 
 An earlier run had failed in 15 clusters on a bucket, and left that open. Its examples fall in a few minutes, in clusters with unrelated faults.
-Here, 16 of 16 such clusters passed 119 faults at a load average of 30 to 60. Then the load reached 340 for two minutes, partly by the checker's own doing.
+Here, 16 of 16 such clusters passed 119 faults at a load average of 27 to 156. Then the load reached 340 for two minutes, partly by the checker's own doing.
 Five clusters in two processes, on a folder and on a bucket, had refusals in the same 25 s, and at no other time. So overload alone gives that picture.
 A sixth had one refusal half a minute later, 2 s after its engine's link was mended. That engine's other raw queries then took about 2 s, which is all that a silent store is given.
 
