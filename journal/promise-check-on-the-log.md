@@ -5,7 +5,41 @@ Others made the fixes. The checker [had never passed whole](history-checker-on-t
 
 ## The last run
 
-It has not been made yet.
+    TERRACE_TEST_LONG=1 go test ./test/faults/history -v -timeout 60m -seed 586618 -clusters 21 -until 38m
+
+It ran once, at abb9db08, with a seed drawn at random, for 36 minutes on a 32-core virtual machine beside the soak and other small work.
+**It was whole, and it failed on the bucket.** All 632 faults were made, and each suite printed `left out: []`.
+
+| | Folder | Partitioned | Bucket |
+|---|---|---|---|
+| Faults | 228 | 118 | 286 |
+| Clusters that passed | 33 of 33 | 20 of 20 | **40 of 43** |
+| Right answers | 229,300 | 108,253 | 339,962 |
+| Wrong, with no warning of a gap | 0 | 0 | 0 |
+| Not right, but warned of a gap that was not mended yet | 3,429 | 0 | 11,618 |
+| Refused, each with a fault to excuse it | 12,768 | 265 | 17,921 |
+| No reply, from an engine that was down | 197 | 439 | 509 |
+| No reply, with no excuse | 0 | 0 | **3** |
+| Answered where the checker wants a refusal | 0 | 0 | **1** |
+| Acknowledged samples read back | 21,018,239 | 11,491,804 | 26,731,306 |
+| Lost or changed | 0 | 0 | 0 |
+| Restores, and the longest to be mended | 30, 43 s | | 42, 73 s |
+| The longest takeover | | | 37 s |
+
+### What failed
+
+**Three graphs had no reply in 30 s,** in two clusters: under `restore a backup under a paused agent` and `... under a killed agent`, both in a rollout.
+A restore voids the plan, so every graph is raw until it is built again. In those 45 s, over half of each cluster's requests took 5 s or more.
+The load average was 470 to 500 then. That was the checker's own misjudgement: 21 clusters fit while some are on folders, but the bucket's suite is the longest, and ended with all 21 places.
+The host also took up to 31% of the processors' time. Overload is the likely cause, and no run on an idle machine has proved it.
+The weakness is real either way, and [was seen before](history-checker-on-the-log.md#overload): an overloaded engine holds a query past its client's patience, where it should refuse.
+
+**One instant query was answered 65 s into a gap,** where the checker wants a refusal for 2 minutes. Its values were right, and it warned of the gap.
+The admin had just cleared that gap: a raw query sent 0.4 s before it had the warning, and one sent 2 ms after it did not. Its panes were 5 s older than that, and 23 s newer than the audit that found the store whole.
+`checkGaps` warns of such panes and does not refuse them, on purpose. The checker's rule does not know when a gap was cleared, so it is probably the rule that is wrong.
+It was left as it is, and the run was not repeated. A rule as strict would note when `clear-gap` begins, and require the refusal of every answer that ends before then.
+
+The next run should cap the clusters on buckets at about 14 on such a machine, and start them first.
 
 ## The promises, and how each was judged
 
