@@ -234,6 +234,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Old cases, run again](old-cases-run-again.md)
 - [The known issues, tried again](known-issues-tried-again.md)
 - [The history checker on the log store](history-checker-on-the-log.md)
+- [The promise check on the log store](promise-check-on-the-log.md)
 - [A review of the fault tests that changed since 8b12857](changed-fault-tests.md)
 - [Review of the tests that moved to the log store](review-of-the-switched-tests.md)
 

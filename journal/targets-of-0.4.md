@@ -87,7 +87,7 @@ kind is on record. A smaller run is given where there is one.
 | The 147 reproducers of old bugs run again | [108 hold, 26 cannot happen or lost their promise, 3 failed and 10 were not run](old-bugs-on-the-log.md). [A later run](old-cases-run-again.md) of 183 cases found no wrong answer, and one ceiling passed. | missed |
 | No known wrong answer or loss beyond the five limits | [Three wrong answers of HA pairs](../docs/known-issues.md#wrong-answers), and [a removed rule's alerts that nothing resolves](breaking-the-last-mechanisms.md#what-broke) | missed |
 | An independent record of clients' requests keeps every promise | [175 faults and 23,121 answers](breaking-the-switch.md). That check found five bugs, which are fixed. | met |
-| The whole history checker passes on a folder and a bucket, with seed 60173 and a new one | | to come |
+| The whole history checker passes on a folder and a bucket, with seed 60173 and a new one | [With a new seed it passed on a folder, and 3 of 43 clusters failed on a bucket](promise-check-on-the-log.md). Seed 60173 was not run whole again. | missed |
 
 ## 500 teams
 
@@ -159,8 +159,8 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | A batch and a request have states, and one loop for retries | [The batch is gone, and the request has 13 fields for 24](names-and-states.md#the-request). Two reasons to start again are outside the loop. | met for states; missed for the loop |
 | No side effect in the header of an `if` or a `switch`, with a check | None, by `TestHeadersOfIfAndSwitchOnlyDeclare`. There were 532. | met |
 | About four folders of tests | Four, for 21 | met |
-| A README of about 600 words; known issues on their own page, with how likely each is and what has never run | [About 600](../README.md), and [the page](../docs/known-issues.md) | met |
-| A manual of about 20,000 words, with the usual tasks | By `wc -w`, [its start, design, concepts, tasks and reference](../docs/README.md) have about 20,000. The pages on guarantees, known issues, testing and measurements add about 10,000, and the formats 15,000. | met for those five parts |
+| A README of about 600 words; known issues on their own page, with how likely each is and what has never run | [About 670](../README.md), and [the page](../docs/known-issues.md) | met |
+| A manual of about 20,000 words, with the usual tasks | By `wc -w`, [its start, design, concepts, tasks and reference](../docs/README.md) have about 20,000. The pages on guarantees, known issues, testing and measurements add about 6,000, and the formats 15,000. | met for those five parts |
 | Releases have numbers, which `--version` prints | [0.1.0 to 0.4.0](../CHANGELOG.md) | met |
 | The journal has an index, with decisions apart from bugs | [It has](README.md) | met |
 | A newcomer can explain failover and add a kind of summary | [A model did both](a-newcomer-adds-a-kind.md), and what misled it is mended. No fresh reader has tried since. | met |
@@ -184,7 +184,7 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | Nothing grows with the square of the fleet, up to 200,000 hosts | [Five times the hosts cost controllers 16 times the processor time while they enrol](rehearsing-the-fleet-run.md#200000-hosts), and 19 times the bytes | missed |
 | The last commit is compared with 8b12857, d78376a and the peers, alternately and three times | [abb9db08 with 8b12857](last-comparison.md). The peers and d78376a were compared with commits of one or two hours before: d78376a's p99 was 466 to 702 ms, for 62 to 94. | partly |
 | An hour's soak, in which memory stays level | [Memory was level, with a small cache on the raw node, and none of 40 million samples was lost.](soak-on-the-log-store.md) But one rate of an HA pair was 2.2% low, and aggregators' files of panes and one's open files were not level. | missed |
-| The independent check of promises is repeated after the last fix, on a folder and a bucket | | to come |
+| The independent check of promises is repeated after the last fix, on a folder and a bucket | [632 faults at abb9db08](promise-check-on-the-log.md): no wrong answer, and none of 59 million samples lost. On the bucket, three graphs got no reply in 30 s at a load of 490, and one right answer came where the checker wants a refusal. | run, and failed |
 | Each known issue is fixed, or has a record of what was tried | [Five were fixed](known-issues-tried-again.md), and each of the others has one. Three were not run again. | met |
 | The README's two commands run in a fresh clone | The demo answered from summaries. On two cores `go test ./...` took 29 minutes, and [only the simulation failed, by its time limit](layers-and-headers.md#two-cores). That package was cut to 163 s, and run again by itself. | met, after a fix |
 | Each figure in the README and the manual is true of this release | Performance and scale were written again from these runs. Limits and defaults were read against the code. | met |
