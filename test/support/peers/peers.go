@@ -32,6 +32,7 @@ const (
 	FirstRelease  Program = "github.com/pellucid-freight/terrace/cmd/terrace"
 	SecondRelease Program = FirstRelease + "@3e0808c"
 	ThirdRelease  Program = FirstRelease + "@8b12857"
+	FourthRelease Program = FirstRelease + "@3b452cf"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the
