@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,29 +13,70 @@ import (
 const clockSlack = time.Second
 
 // clock is the time in which the engine states as_of, which clients hold against their own.
-// It starts at the wall clock and then runs on the monotonic one, so a step of the wall clock does not move it.
-// Only a vote does, in which the wall clock is one voice beside those of other nodes.
+//
+// Its base starts at the wall clock and then runs on the monotonic one. Only a vote moves the base, and in that the wall
+// clock is one voice beside those of other nodes. The clock shows the wall clock while that is within clockSlack of the base,
+// so it follows the small steps by which a machine's time is corrected, and ignores large ones.
 type clock struct {
 	wall func() time.Time
-	// origin has a monotonic reading, and atOrigin is this clock's time then, in Unix nanoseconds.
+	// origin has a monotonic reading, and atOrigin is the base then, in Unix nanoseconds.
 	origin   time.Time
 	atOrigin atomic.Int64
 	// confirmed is set once another node has agreed with this clock. Until then it may be anything.
 	confirmed atomic.Bool
+
+	mu sync.Mutex
+	// shown is what now last returned.
+	shown time.Time
 }
 
 func newClock(wall func() time.Time) *clock {
 	c := &clock{wall: wall, origin: time.Now()}
 	c.atOrigin.Store(wall().UnixNano())
-	c.atOrigin.Add(int64(c.wallOffset()))
+	c.atOrigin.Add(int64(c.read().wallOffset))
 	return c
 }
 
-func (c *clock) now() time.Time { return c.at(time.Now()) }
+// reading is the base and the wall clock at one moment.
+type reading struct {
+	base time.Time
+	// wallOffset is the least correction of the base that agrees with the wall clock.
+	wallOffset time.Duration
+}
 
-// at returns what this clock, as it is set now, makes of a moment that time.Now gave.
+// read takes a reading. The goroutine may be held up meanwhile, and that must not pass for a difference of the clocks.
+func (c *clock) read() reading {
+	atOrigin := time.Unix(0, c.atOrigin.Load())
+	before := atOrigin.Add(time.Since(c.origin))
+	wall := c.wall()
+	after := atOrigin.Add(time.Since(c.origin))
+	return reading{base: after, wallOffset: min(max(wall.Sub(after), 0), wall.Sub(before))}
+}
+
+// followed returns as much of the wall clock's offset as needs no vote.
+func (r reading) followed() time.Duration {
+	if r.wallOffset.Abs() > clockSlack {
+		return 0
+	}
+	return r.wallOffset
+}
+
+// now stands still after a small step back. Otherwise a request could seem older than a round that began before it.
+func (c *clock) now() time.Time {
+	r := c.read()
+	now := r.base.Add(r.followed())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.After(c.shown) || c.shown.Sub(now) > clockSlack {
+		c.shown = now
+	}
+	return c.shown
+}
+
+// at returns what this clock, as it is set now, makes of a moment that time.Now gave. It errs towards later.
 func (c *clock) at(moment time.Time) time.Time {
-	return time.Unix(0, c.atOrigin.Load()).Add(moment.Sub(c.origin))
+	ahead := max(c.read().followed(), 0)
+	return time.Unix(0, c.atOrigin.Load()).Add(moment.Sub(c.origin) + ahead)
 }
 
 // peerOffset returns the least correction that agrees with a peer's clock, read between sent and now.
@@ -46,42 +88,35 @@ func (c *clock) peerOffset(sent time.Time, peer int64) time.Duration {
 	return min(max(least, 0), most)
 }
 
-// wallOffset is peerOffset for the wall clock, with no slack. The goroutine may be held up between two readings,
-// and that must not pass for a difference of the clocks.
-func (c *clock) wallOffset() time.Duration {
-	before := c.now()
-	wall := c.wall()
-	return min(max(wall.Sub(c.now()), 0), wall.Sub(before))
-}
-
 // isPrompt reports whether a reply came soon enough to tell the time by. A slow one agrees with too many clocks.
 func (c *clock) isPrompt(sent time.Time) bool { return c.now().Sub(sent) <= clockSlack }
 
-// vote moves the clock to the median of the peers' offsets and the wall clock's, and returns by how much.
-// A tie leaves it where it is. One goroutine votes.
+// vote moves the clock to the median of the peers' offsets and the wall clock's. A tie leaves it where it is.
+// It returns what to add to a time that now gave before, and errs towards earlier. One goroutine votes.
 func (c *clock) vote(offsets []time.Duration) time.Duration {
-	shift, agreed := c.medianOffset(offsets)
-	c.atOrigin.Add(int64(shift))
+	r := c.read()
+	shift, agreed := r.medianOffset(offsets)
+	c.atOrigin.Add(int64(r.followed() + shift))
 	if agreed {
 		c.confirmed.Store(true)
 	}
-	return shift
+	return shift + min(r.followed(), 0)
 }
 
 // confirmEarly confirms the clock if a vote would confirm it as it is. It never moves it, so any goroutine may call it.
 func (c *clock) confirmEarly(offsets []time.Duration) {
-	shift, agreed := c.medianOffset(offsets)
+	shift, agreed := c.read().medianOffset(offsets)
 	if agreed && shift.Abs() < time.Millisecond {
 		c.confirmed.Store(true)
 	}
 }
 
 // medianOffset returns how far a vote would move the clock, and whether some peer would then agree with it.
-func (c *clock) medianOffset(offsets []time.Duration) (shift time.Duration, agreed bool) {
+func (r reading) medianOffset(offsets []time.Duration) (shift time.Duration, agreed bool) {
 	if len(offsets) == 0 {
 		return 0, false
 	}
-	own := c.wallOffset()
+	own := r.wallOffset - r.followed()
 	all := append(slices.Clone(offsets), own)
 	slices.Sort(all)
 	low, high := all[(len(all)-1)/2], all[len(all)/2]

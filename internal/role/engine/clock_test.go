@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,4 +73,29 @@ func TestADelayBetweenReadingsDoesNotMoveTheClock(t *testing.T) {
 		require.Zero(t, clock.vote([]time.Duration{0, 0}))
 		require.Zero(t, time.Until(clock.now()))
 	})
+}
+
+// A client on the engine's machine holds as_of against the wall clock, to the millisecond.
+func TestTheClockFollowsSmallStepsAtOnceAndNeverGoesBackForThem(t *testing.T) {
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var skew time.Duration
+			wall := func() time.Time { return time.Now().Add(skew) }
+			clock := newClock(wall)
+			furthest := clock.now()
+			for range 200 {
+				time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+				skew += time.Duration(random.IntN(21)-8) * time.Millisecond
+				if wall().After(furthest) {
+					furthest = wall()
+				}
+				require.Zero(t, clock.now().Sub(furthest), "seed %d", seed)
+				if random.IntN(10) == 0 {
+					shift := clock.vote([]time.Duration{clock.peerOffset(clock.now(), wall().UnixMilli())})
+					require.LessOrEqual(t, shift, time.Duration(0), "seed %d: a round would claim writes from after it began", seed)
+				}
+			}
+		})
+	}
 }
