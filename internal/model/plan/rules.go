@@ -2,8 +2,20 @@ package plan
 
 // RuleGroup is a group of recording and alerting rules that the engines evaluate.
 type RuleGroup struct {
-	// File is where it was read.
+	// File is where it was read. For a text within another file, it ends in a colon and that text's line.
 	File string `json:"file"`
+	// Object names the Kubernetes object in File that has the group, if any, and the key of a ConfigMap's entry.
+	Object string `json:"object,omitempty"`
 	// Text is a Prometheus rule file that has only this group.
 	Text string `json:"text"`
+	// ID is set by the controller. Installs of 0.4.0 have none.
+	ID RuleGroupID `json:"id,omitzero"`
+}
+
+// RuleGroupID tells apart an owner's groups of one name. A group gets it at its first install, and keeps it.
+type RuleGroupID struct {
+	// File is the last element of RuleGroup.File at that install.
+	File string `json:"file"`
+	// Number counts from 1.
+	Number int `json:"number"`
 }

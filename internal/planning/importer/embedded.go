@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"regexp"
 	"strings"
 )
@@ -23,25 +24,27 @@ func (r *reader) readOperatorDashboard(d value) error {
 	if !spec.has("json") && !spec.has("gzipJson") {
 		r.note(d, "skipped GrafanaDashboard %q: its queries are not in this file", d.get("metadata", "name").text())
 	}
-	return r.readEmbedded(spec.get("json").list(), spec.get("gzipJson").list())
+	return r.readEmbedded([]entry{{value: spec.get("json")}}, []entry{{value: spec.get("gzipJson")}})
 }
 
 // readEmbedded reads files that are strings in a Kubernetes object, as they are or in base64.
 // Most such strings are other programs' settings, and are passed over.
-func (r *reader) readEmbedded(plain, encoded []value) error {
-	result, outer := errUnrelated, r.file
-	defer func() { r.file = outer }()
-	for i, file := range append(plain, encoded...) {
+func (r *reader) readEmbedded(plain, encoded []entry) error {
+	result, outer, object := errUnrelated, r.file, r.object
+	defer func() { r.file, r.object = outer, object }()
+	for i, named := range append(plain, encoded...) {
+		file := named.value
 		text, err := file.text(), error(nil)
 		if i >= len(plain) {
 			text, err = r.unpack(text)
 		}
-		hasQueries := exprKey.MatchString(text) && listKey.MatchString(text)
+		hasQueries := exprKey.MatchString(text) && (listKey.MatchString(text) || ruleKey.MatchString(text))
 		if err == nil {
 			if !hasQueries && !strings.Contains(text, "datasources") && !strings.Contains(strings.ToLower(text), "librarypanel") {
 				continue
 			}
 			r.file = fmt.Sprintf("%s:%d", outer, file.line())
+			r.object = path.Join(object, named.key.text())
 			err = r.readDocuments(text)
 			if err != nil && !hasQueries {
 				continue

@@ -8,11 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
@@ -64,6 +67,10 @@ type reader struct {
 	// file is the one being read, and files counts those that were understood.
 	file  string
 	files int
+	// object names the Kubernetes object that is being read, if any.
+	object string
+	// rulesRead has the rules of that file which were read.
+	rulesRead map[*yaml.Node]bool
 }
 
 func newReader() *reader {
@@ -155,12 +162,14 @@ func (r *reader) readFile(path string) error {
 
 func (r *reader) readContents(name string, contents io.Reader) error {
 	r.file = name
+	r.rulesRead = map[*yaml.Node]bool{}
 	text, err := readText(contents)
 	if err == nil {
 		err = r.readDocuments(text)
 	}
 	// A broken file that may hold queries must not be dropped from a plan with only a note.
-	if _, broken := errors.AsType[syntaxError](err); broken && !exprKey.MatchString(text) {
+	// UTF-16 with no byte order mark has a zero beside each letter.
+	if _, broken := errors.AsType[syntaxError](err); broken && !exprKey.MatchString(strings.ReplaceAll(text, "\x00", "")) {
 		return fmt.Errorf("%w: %w", errUnrelated, err)
 	}
 	if len(r.Queries) > maxQueries {
@@ -174,7 +183,19 @@ func (r *reader) readDocuments(text string) error {
 	if err != nil {
 		return err
 	}
-	return r.readEach(documents)
+	notes := len(r.Notes)
+	outcome := r.readEach(documents)
+	if outcome != nil && !errors.Is(outcome, errUnrelated) {
+		return outcome
+	}
+	stray, found := r.findUnreadRule(documents)
+	switch {
+	case found && r.options.Evaluate:
+		return stray.errorf("a rule cannot be evaluated: %s", unreadRuleAdvice)
+	case found && len(r.Notes) == notes:
+		r.note(stray, "skipped a rule: %s", unreadRuleAdvice)
+	}
+	return outcome
 }
 
 // readEach fails with errUnrelated only if all of the documents are.
@@ -191,6 +212,17 @@ func (r *reader) readEach(documents []value) error {
 }
 
 func (r *reader) readDocument(d value) error {
+	outer, groups := r.object, len(r.Groups)
+	defer func() { r.object = outer }()
+	r.object = path.Join(outer, d.get("namespace").text(), d.get("metadata", "namespace").text(), d.get("metadata", "name").text())
+	err := r.readByKind(d)
+	if err != nil || len(r.Groups) == groups {
+		return err
+	}
+	return checkTopKeys(d)
+}
+
+func (r *reader) readByKind(d value) error {
 	switch kind := d.get("kind").text(); {
 	case d.has("queries"):
 		return r.readQueryFile(d)
@@ -223,7 +255,7 @@ func (r *reader) readDocument(d value) error {
 	case d.get("dashboard").isMap():
 		return r.readDocument(d.get("dashboard"))
 	case kind == "ConfigMap":
-		return r.readEmbedded(d.get("data").values(), d.get("binaryData").values())
+		return r.readEmbedded(d.get("data").entries(), d.get("binaryData").entries())
 	case kind == "GrafanaDashboard":
 		return r.readOperatorDashboard(d)
 	case strings.HasSuffix(kind, "List"):

@@ -26,6 +26,7 @@ func (r *reader) readRules(file value) error {
 			r.note(group, `skipped group %q: its rules must be a list under "rules", each starting with "- record:" or "- alert:"`, group.get("name").text())
 		}
 		for _, rule := range group.get("rules").items() {
+			r.rulesRead[rule.node] = true
 			q := plan.Query{
 				Name:    cmp.Or(rule.get("record").text(), rule.get("alert").text(), group.get("name").text(), "rule"),
 				Expr:    strings.TrimSpace(rule.get("expr").text()),
@@ -66,7 +67,7 @@ func (r *reader) keepGroups(groups []value) error {
 		if err != nil {
 			return group.errorf("group %q: %v", name, err)
 		}
-		kept := plan.RuleGroup{File: r.file, Text: string(text)}
+		kept := plan.RuleGroup{File: r.file, Object: r.object, Text: string(text)}
 		err = CheckGroup(kept)
 		if err != nil {
 			return group.errorf("group %q cannot be evaluated: %s", name, withoutPlaces(err))

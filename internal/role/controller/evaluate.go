@@ -3,17 +3,22 @@ package controller
 import (
 	"cmp"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
+// runningGroups returns the groups of an owner that the engines evaluate.
+func runningGroups(s *rules.State, name string) []plan.RuleGroup {
+	owner := s.Catalog().Owner(name)
+	return s.Wanted(cmp.Or(owner.Lost.ID, owner.Install.ID)).Groups
+}
+
 // checkGroups refuses groups that engines could not evaluate, and an install that would end an owner's alerts by omission.
 func checkGroups(s *rules.State, name string, r admin.PlanRequest) error {
-	owner := s.Catalog().Owner(name)
-	running := s.Wanted(cmp.Or(owner.Lost.ID, owner.Install.ID)).Groups
-	if len(running) > 0 && len(r.Groups) == 0 && !r.StopRules {
+	if len(runningGroups(s, name)) > 0 && len(r.Groups) == 0 && !r.StopRules {
 		return wire.Errorf(wire.Invalid,
 			"the engines evaluate rules of the owner %q, and this install would end them; give --evaluate with its rule files, or --no-evaluate", name)
 	}

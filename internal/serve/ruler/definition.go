@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
 const (
@@ -41,19 +41,16 @@ type definition struct {
 
 // define parses one owner's groups. It leaves out those that are invalid, and says why.
 func define(owner string, groups []plan.RuleGroup, settings Settings, sealDelay time.Duration) (defined []*definition, err error) {
-	seen := map[string]int{}
-	for _, installed := range groups {
+	for _, installed := range rulegroup.WithIDs(groups) {
 		parsed, errs := rulefmt.Parse([]byte(installed.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
 		if len(errs) > 0 {
 			err = errors.Join(err, fmt.Errorf("%s: %w", installed.File, errs[0]))
 			continue
 		}
-		// The folder is left out, since it depends on where the file was installed from.
-		file := fmt.Sprintf("%q %q", owner, path.Base(installed.File))
+		file := fmt.Sprintf("%q %q", owner, installed.ID.File)
 		for _, group := range parsed.Groups {
-			name := fmt.Sprintf("%s %q", file, group.Name)
-			seen[name]++
-			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: fmt.Sprint(name, seen[name])}
+			key := fmt.Sprintf("%s %q%d", file, group.Name, installed.ID.Number)
+			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: key}
 			d.interval = cmp.Or(time.Duration(group.Interval), settings.Interval)
 			d.settle = sealDelay + settings.QueryOffset
 			if group.QueryOffset != nil {
