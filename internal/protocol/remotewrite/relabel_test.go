@@ -2,11 +2,14 @@ package remotewrite
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/config"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -50,5 +53,22 @@ func TestRelabeledSeriesAreCheckedAndMergedAsIfSentSo(t *testing.T) {
 		require.Len(t, stored, 1)
 		require.Equal(t, `{__name__="clicks"}`, stored[0].Labels.String())
 		require.Equal(t, []series.Sample{{T: now - 1, F: 2}, {T: now, F: 1}}, stored[0].Samples)
+	}
+}
+
+func TestBlankValuesOfARuleMeanWhatTheyDoInPrometheus(t *testing.T) {
+	for _, key := range []string{"regex", "replacement", "separator", "source_labels", "modulus"} {
+		for _, blank := range []string{"", "null", "~", `""`} {
+			rules := fmt.Sprintf("  write_relabel_configs:\n  - target_label: x\n    %s: %s\n", key, blank)
+			theirs, refusal := config.Load("remote_write:\n- url: http://localhost\n"+rules, slog.New(slog.DiscardHandler))
+			receiver := Handler(nil, Limits{})
+			err := receiver.LoadRelabeling(strings.NewReader(rules))
+			if refusal != nil {
+				require.Error(t, err, rules)
+				continue
+			}
+			require.NoError(t, err, rules)
+			require.Equal(t, fmt.Sprint(*theirs.RemoteWriteConfigs[0].WriteRelabelConfigs[0]), fmt.Sprint(*(*receiver.relabeling.Load())[0]), rules)
+		}
 	}
 }
