@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 type backupCommand struct {
@@ -62,7 +63,9 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	}
 	defer to.Close()
 
-	info, err := objectlog.Restore(ctx, from, to, objectlog.RestoreOptions{Drill: c.Drill, Replace: c.Replace, Progress: copyProgress()})
+	info, err := objectlog.Restore(ctx, from, to, objectlog.RestoreOptions{
+		Drill: c.Drill, Replace: c.Replace, Inherit: samplelog.KeepSettings, Progress: copyProgress(),
+	})
 	if errors.Is(err, objectlog.ErrStoreExists) {
 		return fmt.Errorf("%w: give --replace to put the backup in its place", err)
 	}
@@ -71,6 +74,12 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Restored as store %s: %s.\n", info.Store, describeBackup(info.Backup))
 	fmt.Println("Each log now has a gap for what came later. Before you clear them, repeat any import that was made since the backup.")
+	if info.Inherited {
+		fmt.Println("The limits are those of the replaced store. The retention is the longer of its own and the backup's.")
+	} else {
+		fmt.Println("The retention and the limits may be the backup's. If you have changed them since, repeat terrace store retention and")
+		fmt.Println("terrace store limits now. Nothing is deleted for its age until the gaps are cleared.")
+	}
 	for _, prefix := range info.Unused {
 		fmt.Printf("%s holds a former store, or an unfinished restore. Delete it once you no longer need it.\n", prefix)
 	}

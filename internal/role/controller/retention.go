@@ -19,7 +19,7 @@ func beyondRetention(p *plan.Plan, retention int64) string {
 	for _, s := range p.Summaries {
 		if reach := s.History + s.Reach; retention != 0 && reach > retention {
 			return fmt.Sprintf("the summary of %.120s reaches back %v (a window of %v, and %v of history), but the raw store keeps %v; "+
-				"shorten the query or its history, or raise the store's --retention",
+				"shorten the query or its history, or raise terrace store retention",
 				s.Input, long(reach), long(s.Reach), long(s.History), long(retention))
 		}
 	}

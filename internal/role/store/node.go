@@ -235,7 +235,7 @@ func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim object
 	if err != nil {
 		return nil, err
 	}
-	err = n.applyRetention(ctx, samples)
+	err = n.applyRetention(ctx, claim.Log, samples)
 	if err != nil {
 		n.env.Logger.Warn("Cannot set the retention", "log", claim.Log, "err", err)
 	}
@@ -243,21 +243,6 @@ func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim object
 		objects: samples.Objects(), samples: samples, releasing: await.NewGate(1),
 		neededAtFirst: samples.Stats().NeededBytes, takenAt: time.Now(),
 	}, nil
-}
-
-// applyRetention sets a new log's retention. After that the flag counts only in a folder: in a bucket, one node with a
-// wrong flag would delete the history of each log that it took.
-func (n *Node) applyRetention(ctx context.Context, log *samplelog.Log) error {
-	present, wanted := log.Retention(), n.config.Retention
-	switch {
-	case present == 0:
-		return log.SetRetention(ctx, cmp.Or(wanted, defaultRetention))
-	case wanted == 0 || wanted == present:
-		return nil
-	case n.isFolder():
-		return log.SetRetention(ctx, wanted)
-	}
-	return fmt.Errorf("--retention is %v, but the log keeps %v; change that with terrace store retention", wanted, present)
 }
 
 // currentManager fails with wire.NotReady while no store is open.

@@ -27,6 +27,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -39,9 +40,10 @@ type world struct {
 	t      *testing.T
 	net    *memnet.Network
 	bucket *buckettest.Memory
-	// config and ceiling are for the nodes that start from now on.
+	// config, ceiling and isFolder are for the nodes that start from now on.
 	config    Config
 	ceiling   int64
+	isFolder  bool
 	nodes     map[string]*rawNode
 	addresses []string
 }
@@ -80,9 +82,13 @@ func (w *world) start(name string) *rawNode {
 	if w.ceiling > 0 {
 		account = memory.New(w.ceiling)
 	}
+	var objects bucket.Bucket = n.path
+	if w.isFolder {
+		objects = lockedFolder{objects}
+	}
 	var err error
 	n.Node, err = Start(Env{
-		Self: objectlog.Owner{ID: name, Address: "http://" + name}, Dir: n.dir, Bucket: n.path, Account: account,
+		Self: objectlog.Owner{ID: name, Address: "http://" + name}, Dir: n.dir, Bucket: objects, Account: account,
 		HTTP:   w.net.Client(wire.Identity{Role: wire.Raw, ID: name}),
 		Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)).With("node", name),
 	}, w.config)

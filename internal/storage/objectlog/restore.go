@@ -19,7 +19,9 @@ type RestoreOptions struct {
 	// Drill gives the copy a new id, so that no node of the original takes it for its own store.
 	Drill bool
 	// Replace lets the backup take the place of a store. Any owners of that stop, and its objects are left as they are.
-	Replace  bool
+	Replace bool
+	// Inherit may be nil.
+	Inherit  Inherit
 	Progress Progress
 }
 
@@ -30,6 +32,8 @@ type RestoreInfo struct {
 	Store StoreID
 	// Unused is the prefixes of former stores, and of unfinished restores of other backups. Nothing reads or deletes them.
 	Unused []string
+	// Inherited says that every log of samples has inherited from the one that it replaced.
+	Inherited bool
 }
 
 // restoreMark is the content of the object `restoring`, which keeps a node that finds no store from making an empty one.
@@ -71,6 +75,7 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 	if err != nil {
 		return RestoreInfo{}, fmt.Errorf("%w; what was copied stays under %s for a second try", err, d.Prefix)
 	}
+	inherited := options.Inherit != nil && mark.inheritFrom(ctx, to, options.Inherit)
 	if options.Replace {
 		// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
 		err := retry(ctx, func(ctx context.Context) error { return to.Delete(ctx, storeKey) })
@@ -87,7 +92,7 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 		return RestoreInfo{}, err
 	}
 	_ = to.Delete(ctx, restoringKey) // It means nothing beside a store.
-	return RestoreInfo{Backup: mark.info(), Store: d.ID, Unused: unused}, nil
+	return RestoreInfo{Backup: mark.info(), Store: d.ID, Unused: unused, Inherited: inherited}, nil
 }
 
 // markRestoring returns the prefix to restore under. That of an earlier try serves if the try got no further than

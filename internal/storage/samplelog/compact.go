@@ -33,11 +33,13 @@ func (l *Log) Retention() time.Duration {
 
 // Compact deletes the blocks that are past retention, and merges the rest as far as is worth it.
 func (l *Log) Compact(ctx context.Context) error {
-	err := l.expire(ctx)
-	if err != nil {
-		return fmt.Errorf("deleting old blocks of log %d: %w", l.number, err)
+	if !l.isBeingRestored() {
+		err := l.expire(ctx)
+		if err != nil {
+			return fmt.Errorf("deleting old blocks of log %d: %w", l.number, err)
+		}
 	}
-	err = l.merging.Enter(ctx)
+	err := l.merging.Enter(ctx)
 	if err != nil {
 		return err
 	}

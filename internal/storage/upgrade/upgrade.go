@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -44,7 +43,7 @@ type Upgrade struct {
 	From Folders
 	// To is where the store is, or will be. No node may be serving it.
 	To bucket.Bucket
-	// Logs counts only if there is no store yet. So do SourceLabels, which are by default the earlier cluster's.
+	// Logs counts only if there is no store yet. SourceLabels are by default the earlier cluster's.
 	Logs         int
 	SourceLabels plan.SourceLabels
 	// Salvage goes on with input that may not be whole.
@@ -169,7 +168,10 @@ func (u Upgrade) write(ctx context.Context, catalog oldCatalog, input *blockimpo
 
 // begin takes the logs of the store, and marks it as unfinished. A store that nodes are serving is left as it is.
 func (u Upgrade) begin(ctx context.Context, catalog oldCatalog) (*blockimport.Stopped, error) {
-	_, err := objectlog.Open(ctx, u.To)
+	present, err := objectlog.Open(ctx, u.To)
+	if err == nil {
+		err = u.checkSourceLabels(catalog, present.Settings().SourceLabels)
+	}
 	if errors.Is(err, objectlog.ErrNoStore) {
 		err = u.createStore(ctx, catalog)
 	}
@@ -187,11 +189,26 @@ func (u Upgrade) begin(ctx context.Context, catalog oldCatalog) (*blockimport.St
 	return stopped, nil
 }
 
-func (u Upgrade) createStore(ctx context.Context, catalog oldCatalog) error {
-	settings := objectlog.Settings{Logs: u.Logs, SourceLabels: u.SourceLabels}
-	if len(settings.SourceLabels) == 0 {
-		settings.SourceLabels = catalog.Catalog.SourceLabels
+// wantedSourceLabels returns those that the operator gave, or else those of the earlier cluster, if it recorded any.
+func (u Upgrade) wantedSourceLabels(catalog oldCatalog) plan.SourceLabels {
+	if len(u.SourceLabels) > 0 {
+		return u.SourceLabels
 	}
+	return catalog.Catalog.SourceLabels
+}
+
+// checkSourceLabels refuses a store that was made with other source labels, as by a raw node that started too early.
+func (u Upgrade) checkSourceLabels(catalog oldCatalog, present plan.SourceLabels) error {
+	wanted := u.wantedSourceLabels(catalog)
+	if len(wanted) == 0 || slices.Equal(wanted, present) {
+		return nil
+	}
+	return fmt.Errorf("the source labels should be %s, but the store was made with %s, and that cannot change; "+
+		"upgrade into an empty place, or give --source-labels %[2]s", strings.Join(wanted, ","), strings.Join(present, ","))
+}
+
+func (u Upgrade) createStore(ctx context.Context, catalog oldCatalog) error {
+	settings := objectlog.Settings{Logs: u.Logs, SourceLabels: u.wantedSourceLabels(catalog)}
 	if len(settings.SourceLabels) == 0 {
 		settings.SourceLabels = plan.DefaultSourceLabels()
 	}
@@ -218,10 +235,14 @@ func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog
 		}
 	}
 	for _, log := range stopped.Logs {
-		err := carrySettings(ctx, log, catalog, gaps)
+		err := carryGaps(ctx, log, gaps)
 		if err != nil {
 			return err
 		}
+	}
+	err = u.carryRetention(ctx, stopped.Logs, u.earlierRetention(catalog, historyOf(input)))
+	if err != nil {
+		return err
 	}
 	if len(gaps) > 0 {
 		u.Say(fmt.Sprintf("Answers warn of %s. terrace store status has the details.\n", english.Plural(len(gaps), "loss", "losses")))
@@ -234,8 +255,8 @@ func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog
 	return u.CarryQueries(ctx, stopped.Store, catalog.queries, catalog.LastGeneration)
 }
 
-// carrySettings gives a log the earlier retention, unless it has one, and the gaps that it lacks.
-func carrySettings(ctx context.Context, log *samplelog.Log, catalog oldCatalog, gaps []gap) error {
+// carryGaps gives a log the gaps that it lacks.
+func carryGaps(ctx context.Context, log *samplelog.Log, gaps []gap) error {
 	written := log.Objects().Applied().Gaps
 	for _, g := range gaps {
 		if slices.ContainsFunc(written, func(w objectlog.Gap) bool { return w.Detail == g.detail }) {
@@ -246,8 +267,5 @@ func carrySettings(ctx context.Context, log *samplelog.Log, catalog oldCatalog, 
 			return err
 		}
 	}
-	if log.Retention() != 0 || catalog.Catalog.Retention == 0 {
-		return nil
-	}
-	return log.SetRetention(ctx, time.Duration(catalog.Catalog.Retention)*time.Millisecond)
+	return nil
 }

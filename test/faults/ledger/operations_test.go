@@ -108,13 +108,12 @@ func TestRetentionDeletesOnlyWhatIsPastIt(t *testing.T) {
 	require.NoError(t, err)
 	l.answered(history, func(int, int64) outcome { return accepted })
 
-	n.flags = []string{"--retention", "60h"}
+	require.NoError(t, c.client().SetRetention(t.Context(), 60*time.Hour))
 	c.restart(n)
 	require.Eventually(t, func() bool {
 		head, err := c.client().Head(t.Context(), 0)
 		return err == nil && head.ForgottenBefore > now-70*hour
 	}, time.Minute, 100*time.Millisecond)
-	n.flags = nil
 	for i := range 3 {
 		l.mustWrite(n, []series.Series{floats(named("m", i%2), now+int64(i), 1, 1)})
 		time.Sleep(5 * time.Second) // for a cut, which removes the source that has no samples left
