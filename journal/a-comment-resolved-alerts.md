@@ -23,3 +23,13 @@ An install of 0.4.0 has no ids. Its groups get those that 0.4.0's keys imply, so
 **Test.** `TestAGroupKeepsItsIDWhateverElseChanges`, `TestAGroupOfAnInstallWithNoIDsKeepsTheOneThatItsAlertsHave`.
 
 **Left.** Rules of one group with the same name and labels are still told apart by their order, as in Prometheus.
+
+## A recording rule's label
+
+**Cause.** The old series ended at the install, and the new one began at the next evaluation.
+
+**Fix.** A removed recording rule gets an heir: the added rule that is most like it. The heir ends the old series in the write that begins its own.
+An heir in another group begins after its predecessor's last time, which also ends the doubled point of a renamed file (4.8).
+Ending them with the group's next evaluation, as Prometheus does, would have left the hole for a rule that moves.
+
+**Test.** `TestAnEditOfARecordingRuleLeavesItsReadersNoHoleAndNoDouble`.

@@ -72,7 +72,7 @@ The first test passed with or without the wait, because its senders returned wit
 
 ## What is left
 
-- A rule that is removed while its engine is down is not resolved, and expires.
+- Much of this was later rebuilt: see [the order of groups](groups-missed-each-others-points.md), [the hold](one-ended-series-held-back-pages.md) and [the mirror](dead-mans-switch-outlived-the-engines.md).
 - During a region's outage, rules record sums that lack it, and those points stay.
 
 ## An engine that dies with the store

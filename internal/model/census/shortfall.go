@@ -2,6 +2,7 @@ package census
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
@@ -45,7 +46,48 @@ func (c *Census) Shortfalls(t int64, selector pane.Selector) (all []Shortfall) {
 		for _, outage := range r.largest(c.outagesOf(r, metrics), metrics, t) {
 			silent = max(silent, outage.Sources)
 		}
-		all = append(all, Shortfall{Region: r.name, Behind: behind[r.name], Silent: silent - overlap[r.name], Of: r.Live + silent})
+		gone := max(0, silent-r.silentButLive(metrics))
+		all = append(all, Shortfall{Region: r.name, Behind: behind[r.name], Silent: silent - overlap[r.name], Of: r.Live + gone})
 	}
 	return all
+}
+
+// silentButLive counts the sources that are silent for one of the metrics and still have others written, as by a rule.
+func (r region) silentButLive(metrics pane.Metrics) int {
+	r.Groups = slices.DeleteFunc(slices.Clone(r.Groups), func(g SilentGroup) bool { return !g.Kind.Live })
+	return r.silent(metrics, math.MaxInt64)
+}
+
+// BehindIn names the listed sources that a region's Shortfall counts as behind.
+func (c *Census) BehindIn(region string, t int64, selector pane.Selector) (names []string) {
+	found := c.behind(t, []pane.Selector{selector})
+	for _, list := range c.overdue {
+		for row, name := range list.Sources {
+			if list.region == region && found.has(list.first+row) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// LastStop returns a time by which all the sources of a region's outages had stopped, given its Shortfall at t.
+// There is none while those that have stopped lately are enough for an outage.
+func (c *Census) LastStop(s Shortfall, t int64, selector pane.Selector) (stopped int64, found bool) {
+	metrics := selector.Metrics()
+	for _, r := range c.regions {
+		if r.name != s.Region {
+			continue
+		}
+		lately := Shortfall{Behind: s.Behind, Silent: r.silent(metrics, math.MaxInt64) - r.silent(metrics, t-together)}
+		lately.Of = r.Live + lately.Silent
+		if lately.IsOutage() {
+			return 0, false
+		}
+		for _, outage := range c.outagesOf(r, metrics) {
+			// A report that is short of room rounds its times down to a minute.
+			stopped, found = max(stopped, outage.Since.To-BehindFor+minute), true
+		}
+	}
+	return stopped, found
 }

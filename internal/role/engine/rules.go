@@ -1,18 +1,22 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/pellucid-freight/terrace/internal/model/census"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -22,18 +26,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/ruler"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
 const (
-	// A host is missing once its `up` series are overdue by overdueGrace. Rules write its other series too, so those say nothing.
-	overdueGrace = 10 * time.Second
-	// quietFor is a little less than the time for which a census names a missing host.
-	quietFor = 4 * time.Minute
+	// sampledHosts is how many hosts stand for a large fleet.
+	sampledHosts = 512
 	// An engine that has heard from no controller for staleRulesAfter may lack new rules, so it leaves the groups to any that has.
 	staleRulesAfter = 20 * time.Second
 )
-
-var upSeries = pane.Selector{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")}
 
 // NewRuler returns the engine's ruler, which has no rules yet.
 func (e *Engine) NewRuler(n *node.Node, settings ruler.Settings, notifier ruler.Notifier) *ruler.Ruler {
@@ -41,7 +42,7 @@ func (e *Engine) NewRuler(n *node.Node, settings ruler.Settings, notifier ruler.
 		ID:        e.id,
 		Query:     e.Queries.Query,
 		Store:     rulerStore{e.reader(), e.raw},
-		Fleet:     rulerFleet{e.collector, overdueGrace + settings.QueryOffset},
+		Fleet:     rulerFleet{e.collector},
 		Peers:     e.peerEngines,
 		Transport: e.unwatched,
 		Server:    n.Peers,
@@ -52,6 +53,14 @@ func (e *Engine) NewRuler(n *node.Node, settings ruler.Settings, notifier ruler.
 		Metrics:   n.Metrics,
 		Log:       n.Log,
 	}, settings, notifier)
+}
+
+// rulerDisk returns the ruler's files in an engine's data directory.
+func rulerDisk(dir string) *ruler.Disk {
+	return &ruler.Disk{
+		Alerts:   statefile.File[[]ruler.SentAlert](filepath.Join(dir, "alerts")),
+		RanUntil: statefile.File[int64](filepath.Join(dir, "rules-ran")),
+	}
 }
 
 // followRules gives a ruler each owner's groups as they change, until ctx ends.
@@ -68,11 +77,11 @@ func (e *Engine) followRules(ctx context.Context, rules *ruler.Ruler) {
 				e.log.Error("an install cannot be read, so its owner's rules stay as they were", "owner", owner, "err", err)
 				continue
 			}
-			rules.Install(owner, owned.Groups)
+			rules.Install(owner, owned.Groups, time.UnixMilli(kept.Install.Time))
 		}
 		for owner := range given {
 			if _, listed := installs[owner]; !listed {
-				rules.Install(owner, nil)
+				rules.Install(owner, nil, time.Time{})
 			}
 		}
 		given = installs
@@ -100,90 +109,127 @@ func (s rulerStore) Write(ctx context.Context, all []series.Series) ([]series.Re
 	return appended.Refusals, err
 }
 
-func (s rulerStore) Check(ctx context.Context) error {
-	_, err := s.client.Heads(ctx)
-	return err
+func (s rulerStore) Check(ctx context.Context) (gap string, _ error) {
+	heads, err := s.client.Heads(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, head := range heads {
+		for _, gap := range head.Gaps {
+			if time.Since(time.UnixMilli(gap.Written)).Abs() < query.NewGapFor {
+				return fmt.Sprintf("the raw store may lack samples %s (%s). See terrace status.", gap.Times(), gap.Cause), nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // rulerFleet implements ruler.Fleet.
-type rulerFleet struct {
-	*collector
-	grace time.Duration
-}
+type rulerFleet struct{ *collector }
 
-func (f rulerFleet) Shortfalls() (_ []census.Shortfall, age time.Duration) {
+func (f rulerFleet) Census() ruler.Census {
 	last := f.censusAt(math.MaxInt64)
-	return last.Shortfalls(last.through-f.grace.Milliseconds(), upSeries), f.clock.now().Sub(time.UnixMilli(last.asOf))
+	if last.asOf == 0 {
+		return ruler.Census{Census: last.Census}
+	}
+	return ruler.Census{Census: last.Census, Taken: time.UnixMilli(last.asOf), Through: time.UnixMilli(last.through)}
 }
 
-func (f rulerFleet) Presence(ctx context.Context, at time.Time, regions []string, alerts []labels.Labels) ([]ruler.Presence, error) {
+func (f rulerFleet) HostsOf(ctx context.Context, alerts []labels.Labels) ([]ruler.Host, error) {
 	layout, err := f.raw.Layout(ctx)
 	if err != nil {
 		return nil, err
 	}
-	byLog := map[int][]plan.Source{}
+	known, byLog := map[plan.Source]ruler.Host{plan.Unlabelled: {}}, map[int][]plan.Source{}
 	for _, alert := range alerts {
 		source := layout.SourceLabels.Of(alert)
-		if source != plan.Unlabelled {
+		if _, listed := known[source]; !listed {
+			known[source] = ruler.Host{}
 			byLog[layout.LogOf(source)] = append(byLog[layout.LogOf(source)], source)
 		}
 	}
-	known := map[plan.Source]ruler.Presence{}
-	var suspects []plan.Source
-	for log, sources := range byLog {
-		table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources})
-		if err != nil {
-			return nil, err
-		}
-		for _, row := range table.Sources {
-			switch {
-			case !row.Metrics.Meets(upSeries.Metrics()):
-			case f.isIn(row.Shard, regions):
-				known[row.Source] = ruler.Missing
-				suspects = append(suspects, row.Source)
-			default:
-				known[row.Source] = ruler.Present
+	for _, log := range slices.Sorted(maps.Keys(byLog)) {
+		for sources := range slices.Chunk(byLog[log], storeapi.MaxListed) {
+			hosts, err := f.listHosts(ctx, log, sources, math.MinInt64)
+			if err != nil {
+				return nil, err
+			}
+			for _, host := range hosts {
+				known[host.Source] = host
 			}
 		}
 	}
-	reporting, err := f.reporting(ctx, at, layout.SourceLabels, suspects)
-	for source := range reporting {
-		known[source] = ruler.Present
-	}
-	presences := make([]ruler.Presence, len(alerts))
+	hosts := make([]ruler.Host, len(alerts))
 	for i, alert := range alerts {
-		presences[i] = known[layout.SourceLabels.Of(alert)]
+		hosts[i] = known[layout.SourceLabels.Of(alert)]
 	}
-	return presences, err
+	return hosts, nil
 }
 
-func (f rulerFleet) isIn(shard int, regions []string) bool {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	return f.shards[shard] != nil && slices.Contains(regions, f.shards[shard].region)
-}
-
-// reporting returns those of some sources that are neither behind nor silent.
-func (f rulerFleet) reporting(ctx context.Context, at time.Time, sourceLabels plan.SourceLabels, sources []plan.Source) (map[plan.Source]bool, error) {
-	found := map[plan.Source]bool{}
-	if len(sources) == 0 {
-		return found, nil
-	}
-	from := at.Add(-quietFor).UnixMilli()
-	querier, err := replica.View(f.raw.Queryable(storeapi.ReadOptions{Sources: sources})).Querier(from, at.UnixMilli())
+// SomeHosts takes them from the first logs, to which a hash has dealt them.
+func (f rulerFleet) SomeHosts(ctx context.Context, since time.Time) (hosts []ruler.Host, _ error) {
+	layout, err := f.raw.Layout(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer querier.Close()
-	set := querier.Select(ctx, false, nil, upSeries...)
-	for set.Next() {
-		if set.At().Iterator(nil).Seek(from) != chunkenc.ValNone {
-			found[sourceLabels.Of(set.At().Labels())] = true
+	for _, log := range layout.SampleLogs() {
+		listed, err := f.listHosts(ctx, log, nil, since.UnixMilli())
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, listed...)
+		if len(hosts) >= sampledHosts {
+			hash := func(h ruler.Host) uint32 { return crc32.ChecksumIEEE([]byte(h.Source)) }
+			slices.SortFunc(hosts, func(a, b ruler.Host) int { return cmp.Compare(hash(a), hash(b)) })
+			return hosts[:sampledHosts], nil
 		}
 	}
-	last := f.censusAt(math.MaxInt64)
-	for _, behind := range last.Behind(last.through-f.grace.Milliseconds(), upSeries) {
-		delete(found, plan.Source(behind.Source))
+	return hosts, nil
+}
+
+// listHosts returns those of some sources of a log, or of all, that have had an `up` series, and any sample since a time.
+func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Source, since int64) (hosts []ruler.Host, _ error) {
+	table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources})
+	if err != nil {
+		return nil, err
 	}
-	return found, set.Err()
+	head, err := f.raw.Head(ctx, log)
+	if err != nil {
+		return nil, err
+	}
+	regions := map[int]string{}
+	for _, shard := range head.Shards {
+		regions[shard.ID] = shard.Region
+	}
+	for _, row := range table.Sources {
+		isRecent := len(row.Spans) > 0 && row.Spans.Hull().To >= since
+		if isRecent && row.Source != plan.Unlabelled && row.Metrics.Meets(ruler.UpSeries.Metrics()) {
+			hosts = append(hosts, ruler.Host{Source: row.Source, Region: regions[row.Shard]})
+		}
+	}
+	return hosts, nil
+}
+
+func (f rulerFleet) ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, chunkenc.Iterator)) error {
+	layout, err := f.raw.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	for sources := range slices.Chunk(hosts, storeapi.MaxListed) {
+		querier, err := replica.View(f.raw.Queryable(storeapi.ReadOptions{Sources: sources})).Querier(from.UnixMilli(), to.UnixMilli())
+		if err != nil {
+			return err
+		}
+		set := querier.Select(ctx, false, nil, ruler.UpSeries...)
+		for err == nil && set.Next() {
+			samples := set.At().Iterator(nil)
+			visit(layout.SourceLabels.Of(set.At().Labels()), samples)
+			err = samples.Err()
+		}
+		err = errors.Join(err, set.Err(), querier.Close())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

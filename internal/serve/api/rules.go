@@ -17,11 +17,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/ruler"
 )
 
-func (s *server) groups(ctx context.Context) []ruler.GroupStatus {
+func (s *server) groups(ctx context.Context) ([]ruler.GroupStatus, error) {
 	if s.ruler == nil {
-		return nil
+		return nil, nil
 	}
-	return s.ruler.Groups(ctx)
+	groups, err := s.ruler.Groups(ctx)
+	if err != nil {
+		return nil, unavailable{err}
+	}
+	return groups, nil
 }
 
 // rules has Prometheus's filters. It gives all groups in one page.
@@ -42,8 +46,12 @@ func (s *server) rules(w http.ResponseWriter, r *http.Request) error {
 	allows := func(parameter, value string) bool {
 		return len(r.Form[parameter]) == 0 || slices.Contains(r.Form[parameter], value)
 	}
+	all, err := s.groups(r.Context())
+	if err != nil {
+		return err
+	}
 	groups := []ruler.GroupStatus{}
-	for _, group := range s.groups(r.Context()) {
+	for _, group := range all {
 		group.Rules = slices.DeleteFunc(group.Rules, func(rule ruler.RuleStatus) bool {
 			return kind != "" && kind != rule.Type || !allows("rule_name[]", rule.Name) || !matchesAny(selectors, rule.Labels)
 		})
@@ -66,8 +74,12 @@ func matchesAny(selectors [][]*labels.Matcher, values map[string]string) bool {
 }
 
 func (s *server) alerts(w http.ResponseWriter, r *http.Request) error {
+	all, err := s.groups(r.Context())
+	if err != nil {
+		return err
+	}
 	alerts := []ruler.AlertStatus{}
-	for _, group := range s.groups(r.Context()) {
+	for _, group := range all {
 		for _, rule := range group.Rules {
 			if rule.AlertingStatus != nil {
 				alerts = append(alerts, rule.Alerts...)

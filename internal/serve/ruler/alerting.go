@@ -2,16 +2,15 @@ package ruler
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
+	"fmt"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/util/strutil"
 )
 
 const (
@@ -20,149 +19,208 @@ const (
 	ruleLabel = "terrace_rule"
 
 	resendEvery = 30 * time.Second
-	// Alertmanager resolves an alert that is not sent again within validFor. While the store is down no other engine
-	// could take the alert over, so it is then valid for longer.
-	validFor, validWithoutStore = 4 * time.Minute, time.Hour
+	// Alertmanager resolves an alert that is not sent again within validFor. It keeps the latest end that it has been
+	// given, so one longer period would keep a dead man's switch from telling that all engines have died.
+	validFor = 4 * time.Minute
+
+	// sampleAlerts are enough to tell the size of all that a rule gives.
+	sampleAlerts = 32
+	// templateSampleBytes is about what a template makes of one sample of a query.
+	templateSampleBytes = 1 << 10
+	// shortAnnotations are so few bytes that a full queue of them does no harm.
+	shortAnnotations = 512
 )
 
-// alerting is an alerting rule in two halves, both of them Prometheus's. One turns a result into labels and annotations,
-// and keeps nothing. The other tracks `for` and `keep_firing_for`. Between the two, alerts can be restored and held.
+// alerting is an alerting rule.
 type alerting struct {
-	labels, annotations labels.Labels
-	ruler               *Ruler
-	// mu keeps alerts from being sent while they are half updated, or out of order.
-	mu      sync.Mutex
-	tracker *rules.AlertingRule
-	// tracked is the last time at which the tracker's alerts were known to hold.
-	tracked time.Time
+	// text is never evaluated, and has no alerts.
+	text  *rules.AlertingRule
+	id    string
+	ruler *Ruler
+	*tracker
 }
 
-func (r *Ruler) newAlerting(text rulefmt.Rule, expr parser.Expr, own labels.Labels) *alerting {
-	none := labels.EmptyLabels()
-	tracker := rules.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), none, none, none, "", true, r.env.Log)
-	return &alerting{labels: own, annotations: labels.FromMap(text.Annotations), ruler: r, tracker: tracker}
+func (r *Ruler) newAlerting(s *spec) *alerting {
+	text := rules.NewAlertingRule(s.Alert, s.expr, time.Duration(s.For), time.Duration(s.KeepFiringFor),
+		s.labels, labels.FromMap(s.Annotations), labels.EmptyLabels(), "", true, r.env.Log)
+	return &alerting{text: text, id: s.id, ruler: r, tracker: &tracker{alerts: alertSet{}, share: share{room: &r.room}}}
 }
 
-// expand returns an alert for each series of the rule's result, with some labels added.
-func (a *alerting) expand(ctx context.Context, at time.Time, ask rules.QueryFunc, added labels.Labels, limit int) ([]*rules.Alert, error) {
-	settings := a.ruler.settings
-	expander := rules.NewAlertingRule(a.tracker.Name(), a.tracker.Query(), 0, 0, added, a.annotations,
-		settings.ExternalLabels, settings.ExternalURL.String(), false, a.ruler.env.Log)
-	_, err := expander.Eval(ctx, 0, at, ask, &settings.ExternalURL, limit)
-	return expander.ActiveAlerts(), err
-}
+func (a *alerting) periods() periods { return periods{a.text.HoldDuration(), a.text.KeepFiringFor()} }
 
-// withoutRuleLabel gives alerts on series of stateMetric the labels that they have in Prometheus, and merges those that are then alike.
-// Their own state has another value of ruleLabel, so they could not be restored with it.
-func withoutRuleLabel(alerts []*rules.Alert) []*rules.Alert {
-	for _, alert := range alerts {
-		alert.Labels = labels.NewBuilder(alert.Labels).Del(ruleLabel).Labels()
+// expand returns an alert for each series of the rule's result. If they are over the group's limit, or do not fit,
+// it returns only those that were active, so that these can still end, and excess says why.
+func (a *alerting) expand(ctx context.Context, at time.Time, result promql.Vector, ask rules.QueryFunc, limit int) (found alertSet, excess, err error) {
+	before := map[uint64]labels.Labels{}
+	a.each(func(old *alert) { before[old.Labels.Hash()] = old.Annotations })
+	if limit > 0 && len(result) > limit {
+		excess = fmt.Errorf("exceeded limit of %d with %d alerts", limit, len(result))
 	}
-	return slices.Collect(maps.Values(byLabels(alerts)))
-}
-
-// track takes the alerts whose condition holds at a time, and returns the samples that describe the rule's state.
-func (a *alerting) track(ctx context.Context, at time.Time, found []*rules.Alert) (promql.Vector, error) {
-	return a.feed(ctx, at, found, func(tracked, given *rules.Alert) { tracked.Annotations = given.Annotations })
-}
-
-// discount keeps some time from counting towards the `for` of pending alerts.
-func (a *alerting) discount(unwatched time.Duration) {
-	a.tracker.ForEachActiveAlert(func(alert *rules.Alert) {
-		if alert.State == rules.StatePending {
-			alert.ActiveAt = alert.ActiveAt.Add(unwatched)
-		}
-	})
-}
-
-// seed makes the tracker's alerts those that were active at some time.
-func (a *alerting) seed(ctx context.Context, at time.Time, active []*rules.Alert) error {
-	_, err := a.feed(ctx, at, active, func(tracked, given *rules.Alert) { *tracked = *given })
-	return err
-}
-
-// feed evaluates the tracker on some alerts, and then calls update with its own record of each.
-func (a *alerting) feed(ctx context.Context, at time.Time, alerts []*rules.Alert, update func(tracked, given *rules.Alert)) (promql.Vector, error) {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	samples, err := a.tracker.Eval(ctx, 0, at, answering(alerts), nil, 0)
+	needed := a.alerts.bytes()
+	a.mu.Unlock()
+
+	found, ask = alertSet{}, rememberLast(ask)
+	distinct := map[uint64]bool{}
+	var expanded int64
+	for i, sample := range result {
+		if excess != nil && len(before) == 0 {
+			break
+		}
+		fresh, err := a.expandOne(ctx, at, sample, a.text.Labels(), ask)
+		if err != nil {
+			return nil, nil, err
+		}
+		if distinct[fresh.Labels.Hash()] {
+			return nil, nil, rules.ErrDuplicateAlertLabelSet
+		}
+		distinct[fresh.Labels.Hash()] = true
+		// Alerts on series of stateMetric get the labels that they have in Prometheus, and merge if they are then alike.
+		fresh.Labels = labels.NewBuilder(fresh.Labels).Del(ruleLabel).Labels()
+		annotations, wasActive := before[fresh.Labels.Hash()]
+		old := &alert{Alert: fresh.Alert}
+		old.Annotations = annotations
+		expanded += fresh.bytes()
+		needed += fresh.bytes()
+		if wasActive {
+			needed -= old.bytes()
+		}
+		if excess == nil {
+			excess = a.share.cover(needed)
+		}
+		if excess == nil && i+1 == sampleAlerts { // Rules that grew side by side would all run out together.
+			excess = a.share.cover(expanded / sampleAlerts * int64(len(result)))
+		}
+		if excess == nil {
+			found[fresh.Labels.Hash()] = fresh
+		} else if wasActive {
+			found[fresh.Labels.Hash()] = old
+		}
+	}
+	for key := range found {
+		if _, wasActive := before[key]; excess != nil && !wasActive {
+			delete(found, key)
+		}
+	}
+	return found, excess, nil
+}
+
+// expandOne has Prometheus make the alert for one sample, with some labels added.
+func (a *alerting) expandOne(ctx context.Context, at time.Time, sample promql.Sample, added labels.Labels, ask rules.QueryFunc) (*alert, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	settings := a.ruler.settings
+	expander := rules.NewAlertingRule(a.text.Name(), a.text.Query(), 0, 0, added, a.text.Annotations(),
+		settings.ExternalLabels, settings.ExternalURL.String(), false, a.ruler.env.Log)
+	// The first query is the rule's own, and the rest are its templates'.
+	var given int64
+	answer := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+		given++
+		if given == 1 {
+			return promql.Vector{sample}, nil
+		}
+		result, err := ask(ctx, text, at)
+		given += int64(len(result))
+		if given > a.ruler.room.limit/templateSampleBytes {
+			return nil, fmt.Errorf("the queries of one alert's templates give %d samples, which is too many for the engine's memory", given)
+		}
+		return result, err
+	}
+	_, err := expander.Eval(ctx, 0, at, answer, &settings.ExternalURL, 0)
 	if err != nil {
 		return nil, err
 	}
-	a.tracked = at
-	given := byLabels(alerts)
-	a.tracker.ForEachActiveAlert(func(tracked *rules.Alert) {
-		alert := given[tracked.Labels.Hash()]
-		if alert != nil {
-			update(tracked, alert)
+	return &alert{Alert: *expander.ActiveAlerts()[0]}, nil
+}
+
+// rememberLast spares the engine a query that the template of every alert asks.
+func rememberLast(ask rules.QueryFunc) rules.QueryFunc {
+	var last string
+	var result promql.Vector
+	var err error
+	return func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+		if text != last || text == "" {
+			last = text
+			result, err = ask(ctx, text, at)
 		}
+		return result, err
+	}
+}
+
+// samples returns those that describe the rule's state.
+func (a *alerting) samples() (all promql.Vector) {
+	a.each(func(active *alert) {
+		state := labels.NewBuilder(active.Labels).Set(model.MetricNameLabel, stateMetric).Set(ruleLabel, a.id).Labels()
+		all = append(all, promql.Sample{Metric: alertsSeries(active), F: 1}, promql.Sample{Metric: state, F: float64(active.ActiveAt.Unix())})
 	})
-	return samples, nil
+	return all
 }
 
-// answering returns a query function whose result is always the labels and values of some alerts.
-func answering(alerts []*rules.Alert) rules.QueryFunc {
-	vector := make(promql.Vector, len(alerts))
-	for i, alert := range alerts {
-		vector[i] = promql.Sample{Metric: alert.Labels, F: alert.Value}
-	}
-	return func(context.Context, string, time.Time) (promql.Vector, error) { return vector, nil }
-}
-
-// byLabels indexes alerts as Prometheus does.
-func byLabels(alerts []*rules.Alert) map[uint64]*rules.Alert {
-	index := make(map[uint64]*rules.Alert, len(alerts))
-	for _, alert := range alerts {
-		index[alert.Labels.Hash()] = alert
-	}
-	return index
-}
-
-func (a *alerting) firing() []*rules.Alert {
-	return slices.DeleteFunc(a.tracker.ActiveAlerts(), func(alert *rules.Alert) bool { return alert.State != rules.StateFiring })
+func alertsSeries(of *alert) labels.Labels {
+	return labels.NewBuilder(of.Labels).Set(model.MetricNameLabel, alertsMetric).Set("alertstate", of.State.String()).Labels()
 }
 
 // sendNew sends the alerts that have begun to fire.
-func (a *alerting) sendNew(ctx context.Context) {
-	a.send(ctx, validFor, func(alert *rules.Alert) bool { return alert.State == rules.StateFiring && alert.LastSentAt.IsZero() })
+func (a *alerting) sendNew() {
+	a.send(func(alert *alert) bool {
+		return a.evaluated && alert.State == rules.StateFiring && alert.LastSentAt.IsZero()
+	})
 }
 
 // sendResolved sends the alerts that are resolved. As in Prometheus, they are repeated for a while.
 // Only an evaluation does that, since the alert may be firing again on another engine if this one is cut off.
-func (a *alerting) sendResolved(ctx context.Context) {
+func (a *alerting) sendResolved() {
 	now := a.ruler.env.Now()
-	a.send(ctx, validFor, func(alert *rules.Alert) bool {
-		due := alert.ResolvedAt.Equal(a.tracked) || now.Sub(alert.LastSentAt) >= resendEvery
-		return alert.State == rules.StateInactive && due
+	a.send(func(alert *alert) bool {
+		return alert.State == rules.StateInactive && now.Sub(alert.LastSentAt) >= resendEvery
 	})
 }
 
 // sendFiring keeps Alertmanager from resolving the firing alerts for some time.
-func (a *alerting) sendFiring(ctx context.Context, valid time.Duration) {
-	a.send(ctx, valid, func(alert *rules.Alert) bool { return alert.State == rules.StateFiring })
+func (a *alerting) sendFiring() {
+	a.send(func(alert *alert) bool { return alert.State == rules.StateFiring })
 }
 
 // resolveAll ends the alerts of a rule that was removed.
-func (a *alerting) resolveAll(ctx context.Context) {
+func (a *alerting) resolveAll() {
 	now := a.ruler.env.Now()
-	a.tracker.ForEachActiveAlert(func(alert *rules.Alert) {
+	a.each(func(alert *alert) {
 		if alert.State == rules.StateFiring {
-			alert.State, alert.ResolvedAt = rules.StateInactive, now
+			alert.resolve(now)
 		}
 	})
-	a.send(ctx, 0, func(alert *rules.Alert) bool { return alert.ResolvedAt.Equal(now) })
+	a.sendResolved()
 }
 
-func (a *alerting) send(ctx context.Context, valid time.Duration, wanted func(*rules.Alert) bool) {
+// send notifies Alertmanager, and notes that in the mirror.
+func (a *alerting) send(wanted func(*alert) bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now := a.ruler.env.Now()
-	var alerts []*rules.Alert
-	a.tracker.ForEachActiveAlert(func(alert *rules.Alert) {
-		if wanted(alert) {
-			alert.LastSentAt, alert.ValidUntil = now, now.Add(valid)
-			alerts = append(alerts, new(*alert))
+	var due []*alert
+	for _, alert := range a.alerts {
+		if wanted(alert) && (!alert.doubtful || alert.State == rules.StateInactive) {
+			due = append(due, alert)
 		}
-	})
-	rules.SendAlerts(sender{a.ruler}, a.ruler.settings.ExternalURL.String())(ctx, a.tracker.Query().String(), alerts...)
+	}
+	if len(due) == 0 {
+		return
+	}
+	now := a.ruler.env.Now()
+	link := a.ruler.settings.ExternalURL.String() + strutil.TableLinkForExpression(a.text.Query().String())
+	isQueued := a.ruler.notifier.Delivery().Slow
+	notices := make([]*notifier.Alert, len(due))
+	for i, alert := range due {
+		alert.LastSentAt, alert.ValidUntil = now, now.Add(validFor)
+		if alert.State == rules.StateInactive {
+			alert.ValidUntil = alert.ResolvedAt
+		}
+		sent := alert.Alert
+		if isQueued && sent.Annotations.ByteSize() > shortAnnotations {
+			sent.Annotations = a.ruler.mirror.lastAnnotations(a.id, sent)
+		}
+		a.ruler.mirror.noteSent(a.id, sent)
+		notices[i] = &notifier.Alert{Labels: sent.Labels, Annotations: sent.Annotations, StartsAt: sent.FiredAt, EndsAt: sent.ValidUntil, GeneratorURL: link}
+	}
+	a.ruler.notifier.Send(notices...)
 }

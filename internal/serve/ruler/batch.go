@@ -1,7 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -18,6 +20,8 @@ const (
 	// writeBytes keeps a write well under the store's limit for one request.
 	writeBytes   = 2 << 20
 	storeTimeout = 30 * time.Second
+	// takeoverClashes is how many evaluations in a row two engines may both store while a group moves.
+	takeoverClashes = 2
 )
 
 // seriesSet has label sets by their bytes.
@@ -36,20 +40,26 @@ type batch struct {
 	pending map[string]series.Series
 	// given has the series that each rule has given since the last flush.
 	given map[*rule]seriesSet
+	// problems are those of rules whose results are stored in part.
+	problems map[*rule]error
 	// err is set once a write has failed.
 	err error
 }
 
 func newBatch(r *Ruler, at time.Time) *batch {
-	return &batch{ruler: r, at: at, pending: map[string]series.Series{}, given: map[*rule]seriesSet{}}
+	return &batch{ruler: r, at: at, pending: map[string]series.Series{}, given: map[*rule]seriesSet{}, problems: map[*rule]error{}}
 }
 
-// add takes a rule's result, and ends the series that it no longer gives.
-func (b *batch) add(r *rule, samples promql.Vector) {
+// add takes a rule's result, and ends the series that it no longer gives. The rule fails if it has a problem.
+func (b *batch) add(r *rule, samples promql.Vector, problem error) {
 	given := make(seriesSet, len(samples))
 	for _, sample := range samples {
-		b.put(given.add(sample.Metric), sample)
+		isKept := b.put(given.add(sample.Metric), sample)
+		if !isKept && problem == nil {
+			problem = clash(sample.Metric)
+		}
 	}
+	b.problems[r] = problem
 	for key, old := range r.written {
 		if _, kept := given[key]; !kept {
 			b.put(key, promql.Sample{Metric: old, F: math.Float64frombits(value.StaleNaN)})
@@ -60,11 +70,20 @@ func (b *batch) add(r *rule, samples promql.Vector) {
 }
 
 // put keeps the first value of a series. A value replaces a staleness marker, since a series may pass from one rule to another.
-func (b *batch) put(key string, sample promql.Sample) {
+func (b *batch) put(key string, sample promql.Sample) (kept bool) {
+	point := series.Sample{T: b.at.UnixMilli(), F: sample.F, H: sample.H}
 	old, taken := b.pending[key]
-	if !taken || value.IsStaleNaN(old.Samples[0].F) {
-		b.pending[key] = series.Series{Labels: sample.Metric, Samples: []series.Sample{{T: b.at.UnixMilli(), F: sample.F, H: sample.H}}}
+	if taken && !value.IsStaleNaN(old.Samples[0].F) {
+		return old.Samples[0].Same(point)
 	}
+	b.pending[key] = series.Series{Labels: sample.Metric, Samples: []series.Sample{point}}
+	return true
+}
+
+var errClash = errors.New("another rule or sender has stored a different value for the same time")
+
+func clash(of labels.Labels) error {
+	return fmt.Errorf("%w in %.1000s; give each a label of its own", errClash, of)
 }
 
 // flush stores what is pending, and sets the outcome of the rules that gave it.
@@ -77,20 +96,33 @@ func (b *batch) flush(ctx context.Context) {
 		outcome := b.err
 		if b.err == nil {
 			r.written = given
-			outcome = anyOf(refused, given)
+			outcome = cmp.Or(b.problems[r], r.judge(refused))
 		}
 		b.ruler.setOutcome(r, outcome)
 	}
 	clear(b.given)
 }
 
-func anyOf(refused map[string]error, given seriesSet) error {
+// judge returns why the store refused one of the rule's series. A clash counts only if it lasts.
+func (r *rule) judge(refused map[string]error) error {
+	var clashed error
 	for key, err := range refused {
-		if _, ok := given[key]; ok {
+		_, isOwn := r.written[key]
+		if isOwn && !errors.Is(err, errClash) {
 			return err
 		}
+		if isOwn && r.alerting == nil {
+			clashed = err
+		}
 	}
-	return nil
+	r.clashes++
+	if clashed == nil {
+		r.clashes = 0
+	}
+	if r.clashes <= takeoverClashes {
+		return nil
+	}
+	return clashed
 }
 
 // writeSome takes one write's worth out of what is pending, and notes the series that the store refuses.
@@ -113,8 +145,11 @@ func (b *batch) writeSome(ctx context.Context, refused map[string]error) error {
 		return fmt.Errorf("the results were not stored: %w", err)
 	}
 	for _, refusal := range refusals {
-		if refusal.Kind != series.KindConflict { // Another engine came first.
-			refused[keys[refusal.Series]] = fmt.Errorf("the raw store refused %.1000s: %s", write[refusal.Series].Labels, refusal.Cause)
+		name := write[refusal.Series].Labels
+		if refusal.Kind == series.KindConflict {
+			refused[keys[refusal.Series]] = clash(name)
+		} else {
+			refused[keys[refusal.Series]] = fmt.Errorf("the raw store refused %.1000s: %s", name, refusal.Cause)
 		}
 	}
 	return nil

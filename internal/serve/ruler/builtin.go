@@ -1,7 +1,7 @@
 package ruler
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,7 +13,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-const storeDownAlert, dataMissingAlert, rulesFailingAlert = "TerraceRawStoreDown", "TerraceDataMissing", "TerraceRulesFailing"
+const (
+	builtInKey = "built-in"
+
+	storeDownAlert    = "TerraceRawStoreDown"
+	storeGapAlert     = "TerraceRawStoreUnmended"
+	dataMissingAlert  = "TerraceDataMissing"
+	rulesFailingAlert = "TerraceRulesFailing"
+)
 
 // builtIn is the group that says why other alerts are blind. The engine supplies its results, so it needs no store,
 // and its expressions are never evaluated.
@@ -21,71 +28,110 @@ func builtIn() *definition {
 	alert := func(name string, wait time.Duration, severity string) rulefmt.Rule {
 		return rulefmt.Rule{Alert: name, Expr: "vector(1)", For: model.Duration(wait), Labels: map[string]string{"severity": severity}}
 	}
+	failing := alert(rulesFailingAlert, 5*time.Minute, "warning")
+	failing.KeepFiringFor = model.Duration(2 * goneAfter) // No engine reports a group while it moves.
 	group := rulefmt.RuleGroup{Name: "terrace", Rules: []rulefmt.Rule{
 		alert(storeDownAlert, 45*time.Second, "critical"),
+		alert(storeGapAlert, 0, "critical"),
 		alert(dataMissingAlert, 45*time.Second, "critical"),
-		alert(rulesFailingAlert, 5*time.Minute, "warning"),
+		failing,
 	}}
-	return &definition{RuleGroup: group, installed: plan.RuleGroup{File: builtInKey}, key: builtInKey, interval: 5 * time.Second}
+	return &definition{RuleGroup: group, installed: plan.RuleGroup{File: builtInKey}, key: builtInKey, interval: 5 * time.Second, specs: specsOf(builtInKey, group)}
 }
 
-const builtInKey = "built-in"
-
-// finding is an alert of the built-in group.
-type finding struct{ alert, region, summary string }
-
-// findings names only the cause: while the store is down, every host is behind and every rule fails.
-func findings(v view, o *outages) (found []finding) {
-	if v.storeErr != nil {
-		return []finding{{alert: storeDownAlert, summary: fmt.Sprintf("No rule is evaluated, and firing alerts are held: %v", v.storeErr)}}
-	}
-	if o.waiting {
-		return nil
-	}
-	for _, s := range o.open {
-		summary := fmt.Sprintf("%d of %d hosts have stopped sending, or are far behind. Their alerts are held as they were. See terrace status.", s.Missing(), s.Of)
-		found = append(found, finding{dataMissingAlert, s.Region, summary})
-	}
-	if v.failing > 0 {
-		found = append(found, finding{alert: rulesFailingAlert, summary: fmt.Sprintf("Rules that fail: %d. See /api/v1/rules. One is %s", v.failing, v.failure)})
-	}
-	return found
+// finding is an alert of the built-in group. An urgent one does not wait for its `for`.
+type finding struct {
+	region, summary string
+	urgent          bool
 }
 
-// report evaluates the built-in group. While rules wait for the store, nothing is known of other troubles, so their alerts stay.
-func (g *group) report(ctx context.Context, at time.Time, found []finding, waiting bool) {
-	for _, r := range g.rules {
-		var alerts []*rules.Alert
-		if waiting && r.Name() != storeDownAlert {
-			alerts = r.alerting.firing()
+// findings returns those of one built-in rule. Unless they are complete, its other alerts stay as they are.
+// They name only the cause: while the store is down, every host is behind and every rule fails.
+func (r *Ruler) findings(name string, v view) (found []finding, complete bool) {
+	switch {
+	case name == storeDownAlert && v.storeErr != nil:
+		return []finding{{summary: fmt.Sprintf("No rule is evaluated, and firing alerts are held: %v", v.storeErr)}}, true
+	case name == storeDownAlert && r.catchUp.storeFlaps() && !v.othersRun:
+		return []finding{{summary: "No rule is evaluated, and firing alerts are held: the raw store keeps failing before senders have caught up."}}, true
+	case name == storeGapAlert && v.gap != "":
+		return []finding{{summary: "Rules that read the gap record nothing, and their alerts are held as they were: " + v.gap}}, true
+	case name == storeDownAlert, name == storeGapAlert:
+		return nil, v.reachesStore
+	case v.waiting:
+		return nil, false
+	case name == dataMissingAlert:
+		open := r.outages.current()
+		for region, o := range open {
+			summary := fmt.Sprintf("%d of %d hosts have stopped sending, or are far behind. Their alerts are held as they were. See terrace status.", o.Missing(), o.Of)
+			found = append(found, finding{region: region, summary: summary})
 		}
-		for _, f := range found {
-			if f.alert == r.Name() {
-				own := labels.NewBuilder(r.alerting.labels).Set(labels.AlertName, f.alert).Set("region", f.region).Labels()
-				alerts = append(alerts, &rules.Alert{Labels: own, Annotations: labels.FromStrings("summary", f.summary), Value: 1})
+		return found, open != nil
+	case v.Failing > 0:
+		return []finding{{summary: fmt.Sprintf("Rules that fail: %d. See /api/v1/rules. One is %s", v.Failing, v.Failure), urgent: v.Overflowing}}, true
+	}
+	return nil, !v.Untried
+}
+
+// report evaluates the built-in group.
+func (g *group) report(at time.Time, v view) {
+	for _, r := range g.rules {
+		a, found := r.alerting, alertSet{}
+		a.takeMirrored()
+		findings, complete := g.ruler.findings(r.Name(), v)
+		for _, f := range findings {
+			own := labels.NewBuilder(r.Labels()).Set(labels.AlertName, r.Name()).Set("region", f.region).Labels()
+			fresh := rules.Alert{State: rules.StatePending, Labels: own, Annotations: labels.FromStrings("summary", f.summary), Value: 1, ActiveAt: at}
+			if f.urgent {
+				fresh.ActiveAt = at.Add(-a.text.HoldDuration())
+			}
+			found[own.Hash()] = &alert{Alert: fresh}
+		}
+		delays := map[uint64]delay{}
+		for key, c := range a.changes(at, found, a.periods()) {
+			if !complete && c.from == rules.StateFiring {
+				delays[key] = delay{}
 			}
 		}
-		_, err := r.alerting.track(ctx, at, alerts)
-		r.alerting.sendResolved(ctx)
-		r.alerting.sendNew(ctx)
+		a.track(at, found, delays, a.periods())
+		a.fitShare()
+		a.sendResolved()
+		a.sendNew()
 		r.SetEvaluationTimestamp(at)
-		g.ruler.setOutcome(r, err)
+		g.ruler.setOutcome(r, nil)
 	}
 }
 
-// failures returns the fields of a health. The caller holds the lock.
-func (r *Ruler) failures() (count int, example string) {
+// failures is how the rules of one engine fare, or those of all.
+type failures struct {
+	// Failing counts the rules whose last evaluation failed, and Failure describes one.
+	Failing int
+	Failure string
+	// Overflowing is set if one has no room for its alerts, and Untried if one has just moved and may yet fail.
+	Overflowing, Untried bool
+}
+
+func (f *failures) add(other failures) {
+	if f.Overflowing == other.Overflowing {
+		f.Failure = max(f.Failure, other.Failure)
+	} else if other.Overflowing {
+		f.Failure = other.Failure
+	}
+	f.Failing += other.Failing
+	f.Overflowing = f.Overflowing || other.Overflowing
+	f.Untried = f.Untried || other.Untried
+}
+
+// ownFailures leaves out the rules that wait for a gap, which has an alert of its own. The caller holds the lock.
+func (r *Ruler) ownFailures() (all failures) {
 	for _, g := range r.running {
 		for _, rule := range g.rules {
 			err := rule.LastError()
-			if err == nil {
-				continue
+			if err != nil && !errors.Is(err, errGap) {
+				failure := fmt.Sprintf("%.200q of %.200q: %.1000v", rule.Name(), g.owner, err)
+				all.add(failures{Failing: 1, Failure: failure, Overflowing: errors.Is(err, errNoRoom)})
 			}
-			count++
-			if example == "" {
-				example = fmt.Sprintf("%.200q of %.200q: %.1000v", rule.Name(), g.owner, err)
-			}
+			all.Untried = all.Untried || rule.Health() == rules.HealthUnknown && time.Since(g.adopted) < validFor
 		}
 	}
-	return count, example
+	return all
 }

@@ -21,8 +21,6 @@ const (
 	paneStep = 15 * time.Second
 	// The files' evaluations of one time begin over a sixth of their interval, and over at most maxSpread.
 	maxSpread = 10 * time.Second
-	// readerDelay lets a group that reads recorded metrics see what the other groups of its file record for the same time.
-	readerDelay = 2 * time.Second
 )
 
 // definition is an installed group. It is immutable.
@@ -37,10 +35,19 @@ type definition struct {
 	phase time.Duration
 	// An evaluation reflects the writes of up to settle after its time, and begins delay after its time.
 	settle, delay time.Duration
+	specs         []*spec
+	// since is when its owner's rules were last installed.
+	since time.Time
+
+	// link sets the rest. writers are the other groups that it may read, and readsOthers has the ids of the rules that may.
+	writers     []*definition
+	readsOthers map[string]bool
+	// depth is the length of the longest chain of writers.
+	depth int
 }
 
 // define parses one owner's groups. It leaves out those that are invalid, and says why.
-func define(owner string, groups []plan.RuleGroup, settings Settings, sealDelay time.Duration) (defined []*definition, err error) {
+func define(owner string, groups []plan.RuleGroup, since time.Time, settings Settings, sealDelay time.Duration) (defined []*definition, err error) {
 	for _, installed := range rulegroup.WithIDs(groups) {
 		parsed, errs := rulefmt.Parse([]byte(installed.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
 		if len(errs) > 0 {
@@ -50,7 +57,7 @@ func define(owner string, groups []plan.RuleGroup, settings Settings, sealDelay 
 		file := fmt.Sprintf("%q %q", owner, installed.ID.File)
 		for _, group := range parsed.Groups {
 			key := fmt.Sprintf("%s %q%d", file, group.Name, installed.ID.Number)
-			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: key}
+			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: key, specs: specsOf(key, group), since: since}
 			d.interval = cmp.Or(time.Duration(group.Interval), settings.Interval)
 			d.settle = sealDelay + settings.QueryOffset
 			if group.QueryOffset != nil {
@@ -69,30 +76,19 @@ func (d *definition) schedule(hash uint64) {
 		d.phase = time.Duration(hash%uint64(d.interval/paneStep)) * paneStep
 	}
 	d.delay = d.settle + min(d.interval/6, maxSpread)*time.Duration(hash>>56)/256
-	if d.readsOtherGroups() {
-		d.delay += readerDelay
-	}
-}
-
-// readsOtherGroups reports whether a rule names a metric that looks recorded, and that this group does not record.
-func (d *definition) readsOtherGroups() bool {
-	own := map[string]bool{}
-	for _, rule := range d.Rules {
-		own[rule.Record] = true
-	}
-	for _, rule := range d.Rules {
-		for _, name := range recordedNames(rule.Expr) {
-			if !own[name] {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // due returns the newest time whose evaluation may have begun. All engines agree on these times,
 // so two that run a group write the same samples, and the store keeps one of each.
-func (d *definition) due(now time.Time) time.Time {
-	latest := now.Add(-d.delay - d.phase).UnixMilli()
+func (d *definition) due(now time.Time) time.Time { return d.timeUpTo(now.Add(-d.delay)) }
+
+// timeUpTo returns the last of the group's times that is not after t.
+func (d *definition) timeUpTo(t time.Time) time.Time {
+	latest := t.Add(-d.phase).UnixMilli()
 	return time.UnixMilli(latest - latest%d.interval.Milliseconds()).Add(d.phase).UTC()
+}
+
+// follows reports whether one time comes after another. An edit may shift a group's times by milliseconds, which makes no new one.
+func (d *definition) follows(at, last time.Time) bool {
+	return at.Sub(last) >= min(d.interval/2, time.Second)
 }

@@ -9,66 +9,115 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
-// leastUnwatched is the shortest break in a rule's evaluations that does not count towards `for`. A takeover is shorter.
-const leastUnwatched = time.Minute
+const (
+	// leastUnwatched is the shortest break in a rule's evaluations that does not count towards `for`. A takeover is shorter.
+	leastUnwatched = time.Minute
+	// sampleBytes is what one sample of a result takes on its way to the store, besides three copies of its labels.
+	sampleBytes = 200
+)
+
+// errGap is in the error of a rule that reads times for which the store may lack samples, or reads such a rule.
+var errGap = errors.New("it waits for a gap in the raw store to be mended")
 
 // group is a group that this engine runs. One job at a time works on it.
 type group struct {
 	*definition
 	ruler *Ruler
 	rules []*rule
+	// adopted is when it came to this engine.
+	adopted time.Time
 	// busy is set while a job runs, and stop ends that job.
 	busy atomic.Bool
 	stop context.CancelFunc
-	// attempted is the time of the last evaluation that was begun, and resent when firing alerts were last repeated. Only Ruler.Run uses them.
-	attempted, resent time.Time
-	// waited is set if that evaluation was put off for the store.
-	waited bool
-	// evaluated is the time of the last evaluation that began from the right state. Only jobs use it.
+	// restored is set once its alerts have been read from the store.
+	restored atomic.Bool
+	// finished is that of its progress.
+	finished atomic.Int64
+	agenda
+	// evaluated is the time of this engine's last evaluation of it. Only jobs use it.
 	evaluated time.Time
+	// writesBefore is the moment whose earlier writes the present evaluation must reflect. Only jobs use it.
+	writesBefore time.Time
 }
 
-// evaluate runs the rules in order for one time.
-func (g *group) evaluate(ctx context.Context, at time.Time, lack missing) {
-	ctx = schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
-	if at.Sub(g.evaluated) > g.interval { // Another engine may have run the group meanwhile.
-		err := guard.Run(func() error { return g.restore(ctx, at) })
-		if err != nil {
-			g.fail(fmt.Errorf("reading the state of the group's alerts: %w", err))
-			return
+// agenda is what Ruler.Run has done for a group.
+type agenda struct {
+	// begun is the last time whose evaluation any engine has begun, and refused the last that had to wait for the store.
+	begun, refused time.Time
+	// resend is when to repeat the firing alerts, and restore when to try to read them.
+	resend, restore time.Time
+}
+
+// restoreState reports whether it has read the group's alerts from the store.
+func (g *group) restoreState(ctx context.Context) bool {
+	for _, a := range alertingOf(g.rules) {
+		a.takeMirrored()
+	}
+	err := guard.Run(func() error { return g.ruler.restoreAlerts(ctx, g.definition, g.rules) })
+	if err != nil {
+		g.fail(fmt.Errorf("%w: %w", errUnrestored, err))
+		return false
+	}
+	for _, r := range g.rules {
+		if errors.Is(r.LastError(), errUnrestored) {
+			r.SetLastError(nil)
+			r.SetHealth(rules.HealthUnknown)
 		}
 	}
-	g.evaluated = at
+	g.restored.Store(true)
+	return true
+}
+
+var errUnrestored = errors.New("reading the state of the group's alerts")
+
+// evaluate runs the rules in order for one time. Rules have been able to run on this engine since ableSince.
+func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
+	defer g.finished.Store(at.UnixMilli())
+	ctx = schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
+	// Another engine may have run the group meanwhile.
+	if at.Sub(g.evaluated) > g.interval && !g.restoreState(ctx) {
+		return
+	}
+	g.writesBefore = later(at.Add(g.settle), ableSince) // Summaries may not yet have the backlogs that rules waited for.
+	inGap := g.awaitWriters(ctx, at, ableSince)
+	results := g.ruler.env.Memory.Open(memory.Query, func(error) {})
+	defer results.Close()
+	ctx = memory.With(ctx, results)
+
 	out := newBatch(g.ruler, at)
 	for _, r := range g.rules {
 		began := g.ruler.env.Now()
-		err := guard.Run(func() error { return g.evaluateRule(ctx, r, out, lack) })
+		err := guard.Run(func() error { return g.evaluateRule(ctx, r, out, inGap) })
 		if ctx.Err() != nil {
 			return
+		}
+		if query.FailureOf(err) == query.Unavailable && g.ruler.unmendedGap() != "" {
+			err = fmt.Errorf("%w: %w", errGap, err)
+		}
+		if errors.Is(err, errGap) {
+			inGap = append(inGap, r.spec)
+		}
+		if err != nil {
+			g.ruler.setOutcome(r, err)
 		}
 		r.SetEvaluationTimestamp(began)
 		r.SetEvaluationDuration(g.ruler.env.Now().Sub(began))
 		g.ruler.metrics.evaluations.Inc()
-		if err != nil {
-			g.ruler.setOutcome(r, err)
-		}
 	}
+	g.evaluated = at
 	out.flush(ctx)
 	// An alert is sent after its state is stored, and resolved before. So the next engine knows of all that it must resolve.
-	for _, r := range g.rules {
-		if r.alerting != nil {
-			r.alerting.sendNew(ctx)
-		}
+	for _, a := range alertingOf(g.rules) {
+		a.sendNew()
 	}
 }
 
@@ -88,68 +137,101 @@ func (r *Ruler) setOutcome(of *rule, err error) {
 	r.metrics.failures.Inc()
 }
 
-func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, lack missing) (err error) {
-	if r.chained {
+func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, inGap []*spec) error {
+	if slices.ContainsFunc(inGap, r.spec.mayRead) {
+		return fmt.Errorf("%w, as does a rule that it reads", errGap)
+	}
+	if r.spec.chained {
 		out.flush(ctx)
 		if out.err != nil {
 			return fmt.Errorf("it reads the results of earlier rules: %w", out.err)
 		}
 	}
-	var samples promql.Vector
-	if r.alerting == nil {
-		samples, err = r.Eval(ctx, 0, out.at, g.asker(r), nil, g.Limit)
-	} else {
-		samples, err = g.evaluateAlerts(ctx, r, out.at, lack)
+	if r.alerting != nil {
+		return g.evaluateAlerts(ctx, r, out)
 	}
-	if err == nil {
-		out.add(r, samples)
+	samples, err := r.Eval(ctx, 0, out.at, g.ruler.asker(g.definition, r.spec, g.writesBefore), nil, g.Limit)
+	if err != nil {
+		return err
 	}
-	return err
+	if g.evaluated.IsZero() {
+		maps.Copy(r.written, g.ruler.seriesGiven(ctx, g.definition, r.spec, out.at.Add(-g.interval)))
+	}
+	g.ruler.inheritSeries(ctx, r)
+	out.add(r, samples, nil)
+	return nil
 }
 
-func (g *group) evaluateAlerts(ctx context.Context, r *rule, at time.Time, lack missing) (promql.Vector, error) {
-	a := r.alerting
-	found, err := a.expand(ctx, at, g.asker(r), a.labels, g.Limit)
-	if err != nil {
-		return nil, err
+func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
+	a, at := r.alerting, out.at
+	if !at.After(a.tracked) { // Another engine has stored its alerts for this time.
+		g.ruler.setOutcome(r, nil)
+		return nil
 	}
-	found, err = lack.hold(ctx, g.ruler.env.Fleet, at, a.firing(), withoutRuleLabel(found))
-	if err != nil {
-		return nil, err
-	}
-	if at.Equal(a.tracked) {
-		// Another engine has stored its alerts for this time, so their series can end only at the next.
-		found = slices.Collect(maps.Values(byLabels(slices.Concat(a.tracker.ActiveAlerts(), found))))
-	}
+	defer a.fitShare()
 	unwatched := at.Sub(a.tracked) - g.interval
-	if unwatched >= leastUnwatched {
+	if unwatched >= leastUnwatched && !a.tracked.IsZero() {
 		a.discount(unwatched)
 	}
-	samples, err := a.track(ctx, at, found)
+	v, err := g.judgeAlerts(ctx, r, at)
+	if err == nil && v.hostsReturn {
+		// The store has those hosts' samples by now, but the result may be from before they arrived.
+		first := v.delays
+		g.writesBefore = g.ruler.env.Now()
+		v, err = g.judgeAlerts(ctx, r, at)
+		maps.Copy(first, v.delays)
+		v.delays = first
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	a.sendResolved(ctx)
-	for i, sample := range samples {
-		if sample.Metric.Get(model.MetricNameLabel) == stateMetric {
-			samples[i].Metric = labels.NewBuilder(sample.Metric).Set(ruleLabel, r.id).Labels()
-		}
+	a.track(at, v.found, v.delays, a.periods())
+	a.sendResolved()
+	out.add(r, a.samples(), v.excess)
+	return nil
+}
+
+// verdict is what expand and delays make of an alerting rule's result.
+type verdict struct {
+	found       alertSet
+	excess      error
+	delays      map[uint64]delay
+	hostsReturn bool
+}
+
+func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time) (v verdict, _ error) {
+	ctx, release := g.ruler.charged(ctx)
+	defer release()
+	a, ask := r.alerting, g.ruler.asker(g.definition, r.spec, g.writesBefore)
+	result, err := ask(ctx, r.Query().String(), at)
+	if err != nil {
+		return v, err
 	}
-	return samples, nil
+	// A template drops the result of its query at once, so that is not charged to the rule.
+	v.found, v.excess, err = a.expand(memory.With(ctx, nil), at, result, ask, g.Limit)
+	if err != nil {
+		return v, err
+	}
+	lack := g.ruler.missing()
+	lack.mayBegin = lack.mayBegin && g.interval <= time.Minute
+	v.delays, v.hostsReturn, err = lack.delays(ctx, g.ruler.env.Fleet, at, a.changes(at, v.found, a.periods()), a.delays)
+	return v, err
 }
 
 // asker returns the function that answers a rule's expression, and the queries in its templates.
-func (g *group) asker(r *rule) rules.QueryFunc {
+func (r *Ruler) asker(d *definition, s *spec, writesBefore time.Time) rules.QueryFunc {
 	return func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
-		request := query.Request{Query: text, Start: at.UnixMilli(), End: at.UnixMilli(), Punctual: true, WritesBefore: at.Add(g.settle).UnixMilli()}
-		if !r.chained { // A lag of 0 is for raw, which has what was written a moment ago.
+		request := query.Request{Query: text, Start: at.UnixMilli(), End: at.UnixMilli(), Punctual: true, WritesBefore: writesBefore.UnixMilli()}
+		if !s.chained && !d.readsOthers[s.id] { // A lag of 0 is for raw, which has what was written a moment ago.
 			request.MaxLag = query.DefaultMaxLag
 		}
-		return g.ruler.ask(ctx, request)
+		return r.ask(ctx, request)
 	}
 }
 
+// ask charges the result to the hold of ctx.
 func (r *Ruler) ask(ctx context.Context, request query.Request) (promql.Vector, error) {
+	results := memory.HoldOf(ctx)
 	ctx, release := r.charged(ctx)
 	defer release()
 	answer, err := r.env.Query(ctx, request)
@@ -162,14 +244,29 @@ func (r *Ruler) ask(ctx context.Context, request query.Request) (promql.Vector, 
 	case promql.Scalar:
 		return promql.Vector{{T: request.End, F: value.V}}, nil
 	case promql.Vector:
-		own := make(promql.Vector, len(value))
-		for i, sample := range value {
-			own[i] = promql.Sample{Metric: sample.Metric.Copy(), T: request.End, F: sample.F}
-			if sample.H != nil {
-				own[i].H = sample.H.Copy()
-			}
-		}
-		return own, nil
+		return copyResult(results, value, request.End)
 	}
 	return nil, errors.New("rule result is not a vector or scalar")
+}
+
+func copyResult(hold *memory.Hold, result promql.Vector, at int64) (promql.Vector, error) {
+	var bytes int64
+	for _, sample := range result {
+		bytes += sampleBytes + 3*int64(sample.Metric.ByteSize())
+		if sample.H != nil {
+			bytes += int64(sample.H.Size())
+		}
+	}
+	err := hold.Add(bytes)
+	if err != nil {
+		return nil, err
+	}
+	own := make(promql.Vector, len(result))
+	for i, sample := range result {
+		own[i] = promql.Sample{Metric: sample.Metric.Copy(), T: at, F: sample.F}
+		if sample.H != nil {
+			own[i].H = sample.H.Copy()
+		}
+	}
+	return own, nil
 }

@@ -3,116 +3,272 @@ package ruler
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/notifier"
+	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
-// An alert's state is in the store. If an engine dies while that is down, no other can read what it was sending.
-// So engines tell each other what they send, and keep Alertmanager from resolving it until the store is back.
+// The store has the state of alerts, but it may be down or restored, and it has no annotations and no built-in alerts.
+// So engines tell each other what they send, and keep that on disk. Whichever runs a group next goes on sending it.
 
-const (
-	// abandonedAfter is how long a firing alert may go without being repeated before another engine repeats it.
-	abandonedAfter = 2 * resendEvery
-	alertsPerCall  = 256
-)
+// mirrorCallBytes is about the most that one call carries.
+const mirrorCallBytes = 1 << 20
 
-var mirrorMethod = wire.Method[[]sentAlert, wire.Empty]{Name: "engine/ruler-sent"}
+var mirrorMethod = wire.Method[[]SentAlert, wire.Empty]{Name: "engine/ruler-sent2"}
 
-type sentAlert struct {
-	Labels, Annotations map[string]string
-	GeneratorURL        string
-	// These are in Unix nanoseconds.
-	Sent, Starts, Ends int64
+// SentAlert is what an engine last told Alertmanager of an alert.
+type SentAlert struct {
+	// Rule is the id of its rule.
+	Rule string
+	// These have names and values in turn.
+	Labels, Annotations []string
+	// These are in Unix nanoseconds. The alert is resolved unless Ends is after Sent.
+	Sent, Active, Starts, Ends int64
+	Value                      float64
+}
+
+func flatten(set labels.Labels) []string {
+	flat := make([]string, 0, 2*set.Len())
+	set.Range(func(l labels.Label) { flat = append(flat, l.Name, l.Value) })
+	return flat
+}
+
+// mirrored is an alert as it was sent. It is immutable.
+type mirrored struct {
+	rule string
+	rules.Alert
+}
+
+func (m *mirrored) bytes() int64 {
+	if m == nil {
+		return 0
+	}
+	return 600 + int64(m.Labels.ByteSize()+m.Annotations.ByteSize())
+}
+
+// supersedes reports whether m is newer than what an engine has of the alert, which may be nil.
+func (m *mirrored) supersedes(own *alert) bool {
+	if own == nil || m.ActiveAt.Unix() > own.ActiveAt.Unix() {
+		return true
+	}
+	return m.ActiveAt.Unix() == own.ActiveAt.Unix() && own.State != rules.StateInactive && m.LastSentAt.After(own.LastSentAt)
+}
+
+func (m *mirrored) encode() SentAlert {
+	return SentAlert{
+		Rule: m.rule, Value: m.Value, Labels: flatten(m.Labels), Annotations: flatten(m.Annotations),
+		Sent: m.LastSentAt.UnixNano(), Active: m.ActiveAt.UnixNano(), Starts: m.FiredAt.UnixNano(), Ends: m.ValidUntil.UnixNano(),
+	}
+}
+
+func (s SentAlert) decode() *mirrored {
+	at := func(nanoseconds int64) time.Time { return time.Unix(0, nanoseconds).UTC() }
+	set := func(flat []string) labels.Labels { return labels.FromStrings(flat[:len(flat)/2*2]...) }
+	m := &mirrored{s.Rule, rules.Alert{
+		State: rules.StateFiring, Value: s.Value, Labels: set(s.Labels), Annotations: set(s.Annotations),
+		LastSentAt: at(s.Sent), ActiveAt: at(s.Active), FiredAt: at(s.Starts), ValidUntil: at(s.Ends),
+	}}
+	if s.Ends <= s.Sent {
+		m.State, m.ResolvedAt = rules.StateInactive, m.ValidUntil
+	}
+	return m
 }
 
 // mirror has the last that any engine has sent of each alert.
 type mirror struct {
-	mu       sync.Mutex
-	byLabels map[uint64]sentAlert
-	// untold are those that this engine has sent since the last tick.
-	untold []sentAlert
+	limit int64
+
+	mu sync.Mutex
+	// byRule has them by their rule's id, and then by the hash of their labels.
+	byRule map[string]map[uint64]*mirrored
+	bytes  int64
+	// untold are those that the other engines have yet to hear of.
+	untold map[*mirrored]bool
+	// unsaved is set if the disk lacks any.
+	unsaved bool
 }
 
-// add ignores new alerts past the notifier's own limit. The caller holds the lock.
-func (m *mirror) add(alert sentAlert) {
-	key := labels.FromMap(alert.Labels).Hash()
-	old, known := m.byLabels[key]
-	if alert.Sent >= old.Sent && (known || len(m.byLabels) < queueCapacity) {
-		m.byLabels[key] = alert
+// add gives up annotations once the mirror is two thirds full, and then new alerts. The caller holds the lock.
+func (m *mirror) add(sent *mirrored) (added bool) {
+	key := sent.Labels.Hash()
+	old := m.byRule[sent.rule][key]
+	if old != nil && sent.LastSentAt.Before(old.LastSentAt) {
+		return false
+	}
+	others := m.bytes - old.bytes()
+	if others+sent.bytes() > m.limit/3*2 && sent.bytes() > old.bytes() {
+		sent.Annotations = labels.EmptyLabels()
+	}
+	if others+sent.bytes() > m.limit {
+		return false
+	}
+	if m.byRule[sent.rule] == nil {
+		m.byRule[sent.rule] = map[uint64]*mirrored{}
+	}
+	delete(m.untold, old)
+	m.byRule[sent.rule][key] = sent
+	m.bytes = others + sent.bytes()
+	m.unsaved = true
+	return true
+}
+
+func (m *mirror) noteSent(rule string, alert rules.Alert) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sent := &mirrored{rule, alert}
+	if m.add(sent) {
+		m.untold[sent] = true
 	}
 }
 
-// sender notifies Alertmanager, and notes what it sends in the mirror.
-type sender struct{ *Ruler }
-
-func (s sender) Send(alerts ...*notifier.Alert) {
-	s.mirror.mu.Lock()
-	defer s.mirror.mu.Unlock()
+func (m *mirror) hear(_ context.Context, alerts []SentAlert) (wire.Empty, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, alert := range alerts {
-		if slices.Contains([]string{storeDownAlert, dataMissingAlert, rulesFailingAlert}, alert.Name()) {
-			continue // These need no store.
-		}
-		sent := sentAlert{
-			Labels: alert.Labels.Map(), Annotations: alert.Annotations.Map(), GeneratorURL: alert.GeneratorURL,
-			Sent: s.env.Now().UnixNano(), Starts: alert.StartsAt.UnixNano(), Ends: alert.EndsAt.UnixNano(),
-		}
-		s.mirror.add(sent)
-		s.mirror.untold = append(s.mirror.untold, sent)
-	}
-	s.notifier.Send(alerts...)
-}
-
-// tellSent makes one attempt, since alerts are sent again and again. It also forgets those that ended long ago.
-func (r *Ruler) tellSent(ctx context.Context) {
-	longAgo := r.env.Now().Add(-validFor).UnixNano()
-	r.mirror.mu.Lock()
-	maps.DeleteFunc(r.mirror.byLabels, func(_ uint64, alert sentAlert) bool { return alert.Ends < longAgo })
-	untold := r.mirror.untold
-	r.mirror.untold = nil
-	r.mirror.mu.Unlock()
-
-	ctx, cancel := context.WithTimeout(ctx, goneAfter)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, peer := range r.env.Peers() {
-		for some := range slices.Chunk(untold, alertsPerCall) {
-			calls.Go(func() { _, _ = mirrorMethod.Call(ctx, r.env.Transport, peer, some) })
-		}
-	}
-	calls.Wait()
-}
-
-func (r *Ruler) hearSent(_ context.Context, alerts []sentAlert) (wire.Empty, error) {
-	r.mirror.mu.Lock()
-	defer r.mirror.mu.Unlock()
-	for _, alert := range alerts {
-		r.mirror.add(alert)
+		m.add(alert.decode())
 	}
 	return wire.Empty{}, nil
 }
 
-// repeatAbandoned sends again the firing alerts that their own engine no longer does.
-func (r *Ruler) repeatAbandoned() {
-	now := r.env.Now()
-	soon := now.Add(validFor - abandonedAfter)
-	var alerts []*notifier.Alert
-	r.mirror.mu.Lock()
-	for _, sent := range r.mirror.byLabels {
-		if sent.Ends > now.UnixNano() && sent.Ends < soon.UnixNano() {
-			alerts = append(alerts, &notifier.Alert{
-				Labels: labels.FromMap(sent.Labels), Annotations: labels.FromMap(sent.Annotations), GeneratorURL: sent.GeneratorURL,
-				StartsAt: time.Unix(0, sent.Starts), EndsAt: now.Add(validFor),
-			})
+// lastAnnotations returns those that an alert was last sent with since it began to fire, or else its own.
+func (m *mirror) lastAnnotations(rule string, alert rules.Alert) labels.Labels {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.byRule[rule][alert.Labels.Hash()]
+	if last == nil || last.Annotations.IsEmpty() || !last.FiredAt.Equal(alert.FiredAt) {
+		return alert.Annotations
+	}
+	return last.Annotations
+}
+
+func (m *mirror) of(rule string) map[uint64]*mirrored {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.byRule[rule])
+}
+
+// all iterates over the alerts. The caller holds the lock.
+func (m *mirror) all(yield func(uint64, *mirrored) bool) {
+	for _, ofRule := range m.byRule {
+		for key, sent := range ofRule {
+			if !yield(key, sent) {
+				return
+			}
 		}
 	}
-	r.mirror.mu.Unlock()
-	if len(alerts) > 0 {
-		sender{r}.Send(alerts...)
+}
+
+// tellAgain is for an engine that has restarted, or was out of reach.
+func (m *mirror) tellAgain() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, sent := range m.all {
+		m.untold[sent] = true
 	}
+}
+
+// forget drops the alerts that were last sent before some time.
+func (m *mirror) forget(before time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key, sent := range m.all {
+		if sent.LastSentAt.Before(before) {
+			m.bytes -= sent.bytes()
+			delete(m.byRule[sent.rule], key)
+		}
+	}
+	maps.DeleteFunc(m.byRule, func(_ string, ofRule map[uint64]*mirrored) bool { return len(ofRule) == 0 })
+}
+
+// takeUnsaved returns all alerts if any has changed since the last call.
+func (m *mirror) takeUnsaved() (all []SentAlert) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.unsaved {
+		return nil
+	}
+	m.unsaved = false
+	for _, sent := range m.all {
+		all = append(all, sent.encode())
+	}
+	return all
+}
+
+// takeUntold returns the untold alerts, a call's worth at a time.
+func (m *mirror) takeUntold() (calls [][]*mirrored) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	bytes := int64(mirrorCallBytes)
+	for sent := range m.untold {
+		if bytes >= mirrorCallBytes {
+			calls, bytes = append(calls, nil), 0
+		}
+		calls[len(calls)-1] = append(calls[len(calls)-1], sent)
+		bytes += sent.bytes()
+	}
+	clear(m.untold)
+	return calls
+}
+
+// tellSent makes one attempt, since alerts are sent again and again.
+func (r *Ruler) tellSent(ctx context.Context) {
+	untold := r.mirror.takeUntold()
+	if len(untold) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	defer cancel()
+	var peers sync.WaitGroup
+	for _, peer := range r.env.Peers() {
+		peers.Go(func() {
+			for _, some := range untold {
+				call := make([]SentAlert, len(some))
+				for i, sent := range some {
+					call[i] = sent.encode()
+				}
+				_, err := mirrorMethod.Call(ctx, r.env.Transport, peer, call)
+				if err != nil {
+					return
+				}
+			}
+		})
+	}
+	peers.Wait()
+}
+
+// takeMirrored takes up what other engines have sent of a rule, until this one has evaluated it.
+// It returns when the first of the firing alerts would expire, or else a time after any.
+func (a *alerting) takeMirrored() (expires time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := a.ruler.env.Now()
+	expires = now.Add(validFor)
+	if a.evaluated {
+		return expires
+	}
+	needed := a.alerts.bytes()
+	for key, sent := range a.ruler.mirror.of(a.id) {
+		own, taken := a.alerts[key], &alert{Alert: sent.Alert}
+		if !sent.supersedes(own) || now.Sub(sent.LastSentAt) >= validFor {
+			continue
+		}
+		if own == nil {
+			needed += taken.bytes()
+			err := a.share.cover(needed)
+			if err != nil {
+				continue
+			}
+		}
+		// It may not have arrived, so the first evaluation sends it again.
+		taken.LastSentAt = time.Time{}
+		a.alerts[key] = taken
+		if sent.State == rules.StateFiring && sent.ValidUntil.Before(expires) {
+			expires = sent.ValidUntil
+		}
+	}
+	return expires
 }

@@ -10,110 +10,119 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/rules"
 
-	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
+// This file keeps invariant 3 of the package.
+
 const (
-	// catchUpFor is the longest that rules wait for senders' backlogs once the store is back.
-	catchUpFor = 2 * time.Minute
 	// holdAfter is how long alerts stay held after an outage. Its last hosts return in that time, and recorded metrics resume.
 	holdAfter = 2 * time.Minute
+	// countedWithin is how long after its last host falls overdue an outage is known.
+	countedWithin = 30 * time.Second
+	// scrapeJitter is how much later than it was due a sample's time may be.
+	scrapeJitter = time.Second
 
 	heldAnnotation = "terrace_held"
 	heldText       = "Data is missing, so Terrace cannot tell whether this alert has ended."
 )
 
-// Presence is what is known of the host that an alert is about.
-type Presence int
-
-// An alert that is about no one host, or about one that has never had an `up` series, is Unknown.
-const (
-	Unknown Presence = iota
-	Present
-	Missing
-)
-
-// Fleet knows which hosts' data is missing.
-type Fleet interface {
-	// Shortfalls has an entry for each region. Age is how long ago they were counted.
-	Shortfalls() (_ []census.Shortfall, age time.Duration)
-	// Presence has an entry for each alert's labels. Only a host of one of the regions can be Missing.
-	Presence(ctx context.Context, at time.Time, regions []string, alerts []labels.Labels) ([]Presence, error)
-}
-
 // missing is the data that an evaluation cannot count on.
 type missing struct {
 	// regions have an outage, or have just had one.
-	regions []string
+	regions map[string]outage
 	// everywhere is set just after an outage of the store.
 	everywhere bool
+	// mayBegin is set if an outage may have begun that is yet to be counted, and the group can afford to wait for that.
+	mayBegin bool
 }
 
-// hold returns the alerts to track in place of those that were found. Missing data resolves no alert,
-// and begins none for a missing host.
-func (m missing) hold(ctx context.Context, fleet Fleet, at time.Time, firing, found []*rules.Alert) ([]*rules.Alert, error) {
+// delay puts off the change of one alert.
+type delay struct {
+	// since is the first evaluation that did so, and missing the last at which the alert's host was.
+	since, missing time.Time
+}
+
+// delays returns the changes to put off, given those that the last evaluation did. It also reports whether it lets one
+// through for a host that may have been missing until a moment ago.
+func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes map[uint64]change, last map[uint64]delay) (_ map[uint64]delay, hostsReturn bool, _ error) {
+	delays, isKnown := map[uint64]delay{}, len(m.regions) > 0 || m.everywhere
+	if !isKnown { // Then only a change that notifies is worth a look at the store.
+		maps.DeleteFunc(changes, func(_ uint64, c change) bool { return c.from != rules.StateFiring && c.to != rules.StateFiring })
+	}
+	if len(changes) == 0 || !isKnown && !m.mayBegin {
+		return delays, false, nil
+	}
+	keys := slices.Sorted(maps.Keys(changes))
+	alerts := make([]labels.Labels, len(keys))
+	for i, key := range keys {
+		alerts[i] = changes[key].labels
+	}
+	hosts, pulses, err := m.lookUp(ctx, fleet, at, alerts)
+	if err != nil && isKnown {
+		return nil, false, fmt.Errorf("finding out which hosts are missing: %w", err)
+	}
+	for i, host := range hosts {
+		d, wasDelayed := last[keys[i]]
+		if !wasDelayed {
+			d.since = at
+		}
+		p, ends := pulses[host.Source], changes[keys[i]].from == rules.StateFiring
+		var waits bool
+		switch {
+		case host == Host{}:
+			waits = ends && isKnown
+		case m.includes(host, p, at):
+			waits, d.missing = true, at
+		case ends && (m.everywhere || at.Sub(d.missing) < holdAfter):
+			waits = true
+		default:
+			patience := p.interval + countedWithin
+			waits = m.mayBegin && p.isOverdue(at, scrapeJitter) && !p.isOverdue(at, patience) && at.Sub(d.since) < patience
+		}
+		if waits {
+			delays[keys[i]] = d
+		} else if _, hadOutage := m.regions[host.Region]; host != (Host{}) && (hadOutage || m.everywhere || wasDelayed) {
+			hostsReturn = true
+		}
+	}
+	return delays, hostsReturn, nil
+}
+
+// includes reports whether a host is missing as part of an outage. One that died by itself is not, and its alerts go their way.
+func (m missing) includes(host Host, p pulse, at time.Time) bool {
+	o, hasOutage := m.regions[host.Region]
+	stoppedWithIt := hasOutage && (o.stopped.IsZero() || !p.last.After(o.stopped))
+	return p.isOverdue(at, overdueGrace) && (m.everywhere || stoppedWithIt)
+}
+
+// lookUp returns the host of each alert, and how those stood at a time. If it fails, it returns none.
+func (m missing) lookUp(ctx context.Context, fleet Fleet, at time.Time, alerts []labels.Labels) ([]Host, map[plan.Source]pulse, error) {
+	timeout := storeTimeout
 	if len(m.regions) == 0 && !m.everywhere {
-		return found, nil
+		timeout = goneAfter
 	}
-	fires, result := byLabels(firing), byLabels(found)
-	var changing []labels.Labels
-	for key, alert := range byLabels(slices.Concat(firing, found)) {
-		if fires[key] == nil || result[key] == nil {
-			changing = append(changing, alert.Labels)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	presences, err := fleet.Presence(ctx, at, m.regions, changing)
+	hosts, err := fleet.HostsOf(ctx, alerts)
 	if err != nil {
-		return nil, fmt.Errorf("finding out which hosts are missing: %w", err)
+		return nil, nil, err
 	}
-	for i, presence := range presences {
-		key := changing[i].Hash()
-		switch alert := fires[key]; {
-		case alert == nil && presence == Missing:
-			delete(result, key)
-		case alert != nil && (presence != Present || m.everywhere):
-			alert.Annotations = labels.NewBuilder(alert.Annotations).Set(heldAnnotation, heldText).Labels()
-			result[key] = alert
+	pulses, err := readPulses(ctx, fleet, hosts, at.Add(-dialect.Lookback), at)
+	if err != nil {
+		return nil, nil, err
+	}
+	for region, o := range m.regions {
+		if o.stopped.IsZero() || o.stopped.After(at) {
+			continue
 		}
-	}
-	return slices.Collect(maps.Values(result)), nil
-}
-
-// outages follows what is missing over time. Only Ruler.Run uses it.
-type outages struct {
-	// open are the regions that lack many hosts now, and lastOpen has when each region last did.
-	open     []census.Shortfall
-	lastOpen map[string]time.Time
-	// storeDown is when the store was last down, and waited when rules last waited for it or for senders' backlogs.
-	storeDown, waited time.Time
-	waiting           bool
-}
-
-func (o *outages) update(now time.Time, storeDown bool, shortfalls []census.Shortfall, age time.Duration) {
-	var fleet census.Shortfall
-	o.open = nil
-	for _, s := range shortfalls {
-		fleet.Behind += s.Missing()
-		fleet.Of += s.Of
-		if s.IsOutage() {
-			o.open = append(o.open, s)
-			o.lastOpen[s.Region] = now
+		silent := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Region != region || !pulses[h.Source].last.IsZero() })
+		since, err := readPulses(ctx, fleet, silent, o.stopped, at)
+		if err != nil {
+			return nil, nil, err
 		}
+		maps.Copy(pulses, since)
 	}
-	maps.DeleteFunc(o.lastOpen, func(_ string, last time.Time) bool { return now.Sub(last) >= holdAfter })
-	if storeDown {
-		o.storeDown = now
-	}
-	back := now.Sub(o.storeDown)
-	caughtUp := age < back && !fleet.IsLarge() || back >= catchUpFor
-	o.waiting = storeDown || o.waiting && !caughtUp
-	if o.waiting {
-		o.waited = now
-	}
-}
-
-func (o *outages) missing(now time.Time) missing {
-	return missing{regions: slices.Sorted(maps.Keys(o.lastOpen)), everywhere: now.Sub(o.waited) < holdAfter}
+	return hosts, pulses, nil
 }

@@ -38,11 +38,12 @@ type Settings struct {
 	ExternalURL           url.URL
 }
 
-// Notifier is a *notifier.Manager.
+// Notifier sends alerts to the Alertmanagers.
 type Notifier interface {
 	Send(...*notifier.Alert)
 	Alertmanagers() []*url.URL
 	DroppedAlertmanagers() []*url.URL
+	Delivery() Delivery
 }
 
 // Check fails if the flags, or the file that they name, are invalid.
@@ -95,7 +96,8 @@ func (c Config) StartNotifier(ctx context.Context, metrics prometheus.Registerer
 	if err != nil {
 		return nil, settings, nil, err
 	}
-	manager := notifier.NewManager(&notifier.Options{QueueCapacity: queueCapacity, Registerer: metrics}, model.UTF8Validation, log)
+	manager := &courier{last: map[string]attempt{}}
+	manager.Manager = notifier.NewManager(&notifier.Options{QueueCapacity: queueCapacity, Do: manager.do, Registerer: metrics}, model.UTF8Validation, log)
 	err = manager.ApplyConfig(loaded)
 	if err != nil {
 		return nil, settings, nil, fmt.Errorf("--alerting-config: %w", err)
@@ -122,6 +124,7 @@ func (c Config) StartNotifier(ctx context.Context, metrics prometheus.Registerer
 	var loops sync.WaitGroup
 	loops.Go(func() { _ = finder.Run() }) // It ends only with its context.
 	loops.Go(func() { manager.Run(finder.SyncCh()) })
+	loops.Go(func() { manager.keepProbing(ctx) })
 	return manager, settings, func() {
 		cancel()
 		manager.Stop()

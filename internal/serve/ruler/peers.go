@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -25,25 +26,60 @@ const (
 	yieldAfter = 10 * time.Second
 )
 
-var healthMethod = wire.Method[wire.Empty, health]{Name: "engine/ruler-health"}
+var healthMethod = wire.Method[wire.Empty, health]{Name: "engine/ruler-health2"}
 
 // health is what an engine tells the others.
 type health struct {
 	Willing, ReachesStore bool
-	// Failing counts its rules whose last evaluation failed, and Failure describes one.
-	Failing int
-	Failure string
+	// Mute is set if no Alertmanager takes its alerts.
+	Mute bool
+	// Started tells its process from an earlier one.
+	Started int64
+	// These are Unix milliseconds. Installed is the time of the newest rules that it has. Up to RanUntil it has begun
+	// the evaluations that fell due, and has reached the store.
+	Installed, RanUntil int64
+	failures
 }
 
-// rank is higher for an engine that is better placed to run groups.
-func (h health) rank() int {
-	switch {
-	case h.Willing:
-		return 2
-	case h.ReachesStore:
-		return 1
+func (h health) ranUntil() time.Time {
+	if h.RanUntil == 0 {
+		return time.Time{}
 	}
-	return 0
+	return time.UnixMilli(h.RanUntil)
+}
+
+// rank is higher for an engine that is better placed to run groups. One that is willing hears from a controller, and will
+// soon have any rules that it lacks. Among the others, those with the newest rules go first.
+func (h health) rank() []int64 {
+	count := func(holds bool) int64 {
+		if holds {
+			return 1
+		}
+		return 0
+	}
+	return []int64{count(h.Willing || h.ReachesStore), count(!h.Mute), count(h.Willing), count(!h.Willing) * h.Installed}
+}
+
+func (r *Ruler) ownHealth() health {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.health
+}
+
+// othersRanUntil returns the latest that another engine has said.
+func (r *Ruler) othersRanUntil() (latest time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, last := range r.heard {
+		latest = later(latest, last.ranUntil())
+	}
+	return latest
+}
+
+func (r *Ruler) unmendedGap() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.gap
 }
 
 // heard is an engine's last reply.
@@ -58,7 +94,8 @@ func (r *Ruler) watch(ctx context.Context) {
 	defer calls.Wait()
 	for ctx.Err() == nil {
 		calls.Go(func() { r.tellSent(ctx) })
-		if len(r.definitions()) > 0 {
+		r.mirror.forget(r.env.Now().Add(-validFor))
+		if r.hasRules() {
 			calls.Go(func() { r.probeStore(ctx) })
 			for _, peer := range r.env.Peers() {
 				calls.Go(func() { r.probe(ctx, peer) })
@@ -71,12 +108,12 @@ func (r *Ruler) watch(ctx context.Context) {
 func (r *Ruler) probeStore(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, goneAfter)
 	defer cancel()
-	err := r.env.Store.Check(ctx)
+	gap, err := r.env.Store.Check(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.storeErr = err
 	if err == nil {
-		r.storeAnswered = time.Now()
+		r.storeAnswered, r.gap = time.Now(), gap
 	}
 }
 
@@ -89,36 +126,42 @@ func (r *Ruler) probe(ctx context.Context, peer wire.Peer) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if last := r.heard[peer.ID]; last.Started != reply.Started || time.Since(last.at) >= goneAfter {
+		r.mirror.tellAgain()
+	}
 	r.heard[peer.ID] = heard{reply, time.Now()}
 }
 
-func (r *Ruler) tellHealth(context.Context, wire.Empty) (health, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.health, nil
-}
+func (r *Ruler) tellHealth(context.Context, wire.Empty) (health, error) { return r.ownHealth(), nil }
 
-// view is what an engine knows of the cluster at one tick.
+// view is what an engine knows of the cluster at one step.
 type view struct {
-	// candidates are the ids of the engines that share the groups.
-	candidates []string
-	storeDown  bool
+	// candidates has the engines that share the groups, by id, and until when each has run its own.
+	candidates map[string]time.Time
+	// waiting is set while this engine's rules wait, and othersRun if another engine's do not.
+	reachesStore, waiting, othersRun bool
 	// storeErr is set if the store is down for every engine.
 	storeErr error
-	// failing and failure are those of all engines.
-	failing int
-	failure string
+	gap      string
+	failures
 }
 
 // survey brings this engine's health up to date, and returns the view.
 func (r *Ruler) survey(now time.Time) view {
-	ready := r.env.Ready()
+	ready, delivery, clock := r.env.Ready(), r.notifier.Delivery(), r.env.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own := &r.health
 	own.ReachesStore = now.Sub(r.storeAnswered) < storeDownAfter
-	own.Failing, own.Failure = r.failures()
-	v := view{storeDown: !own.ReachesStore && now.Sub(r.awake) >= storeDownAfter}
+	own.Mute, own.failures = delivery.Mute, r.ownFailures()
+	storeDown := !own.ReachesStore && now.Sub(r.awake) >= storeDownAfter
+	if storeDown {
+		r.catchUp.noteBreak(own.ranUntil())
+	}
+	v := view{candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, waiting: r.catchUp.update(storeDown), gap: r.gap}
+	if own.ReachesStore && !v.waiting {
+		own.RanUntil = clock.Add(r.storeAnswered.Sub(now)).UnixMilli()
+	}
 
 	engines := map[string]*health{r.env.ID: own}
 	reached := own.ReachesStore
@@ -126,6 +169,7 @@ func (r *Ruler) survey(now time.Time) view {
 		if now.Sub(last.at) < goneAfter {
 			engines[id] = &last.health
 			reached = reached || last.ReachesStore
+			v.othersRun = v.othersRun || clock.Sub(last.ranUntil()) < storeDownAfter
 		}
 	}
 	if own.ReachesStore || !reached {
@@ -134,19 +178,20 @@ func (r *Ruler) survey(now time.Time) view {
 	// An engine stays willing while the store is down for all, since nobody else could read the state of its alerts.
 	staysWilling := own.Willing && !own.ReachesStore && now.Sub(r.noWorse) < yieldAfter
 	own.Willing = own.ReachesStore && ready || staysWilling
-	if v.storeDown && !reached {
+	if storeDown && !reached {
 		v.storeErr = r.storeErr
 	}
-	best := 0
+	var best []int64
 	for _, h := range engines {
-		best = max(best, h.rank())
+		if slices.Compare(h.rank(), best) > 0 {
+			best = h.rank()
+		}
 	}
 	for id, h := range engines {
-		if h.rank() == best {
-			v.candidates = append(v.candidates, id)
+		if slices.Equal(h.rank(), best) {
+			v.candidates[id] = h.ranUntil()
 		}
-		v.failing += h.Failing
-		v.failure = max(v.failure, h.Failure)
+		v.add(h.failures)
 	}
 	return v
 }
@@ -154,5 +199,5 @@ func (r *Ruler) survey(now time.Time) view {
 // engineOf returns the engine that is to run a group. Losing an engine moves only its own groups.
 func (v view) engineOf(key string) string {
 	weight := func(id string) uint64 { return xxhash.Sum64String(id + key) }
-	return slices.MaxFunc(v.candidates, func(a, b string) int { return cmp.Compare(weight(a), weight(b)) })
+	return slices.MaxFunc(slices.Collect(maps.Keys(v.candidates)), func(a, b string) int { return cmp.Compare(weight(a), weight(b)) })
 }

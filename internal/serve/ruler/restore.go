@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -14,182 +15,171 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-
-	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 
 // restoreWithin is how old the state of an alert may be, and still be restored. It is Prometheus's default.
 const restoreWithin = time.Hour
 
-// restore brings the group to the state in which its last engine left it, ahead of an evaluation.
-func (g *group) restore(ctx context.Context, at time.Time) error {
-	stored, err := g.readStates(ctx, at)
+// storedAlert is the last sample of a series of stateMetric.
+type storedAlert struct {
+	series         labels.Labels
+	activeAt, seen time.Time
+	ended          bool
+	// current is set if it is surely the last word on the alert, and Alertmanager may still have that.
+	current bool
+}
+
+// restoreAlerts brings some rules of a group to the state in which other engines have left them.
+func (r *Ruler) restoreAlerts(ctx context.Context, d *definition, all []*rule) error {
+	byID, known := map[string]*rule{}, map[string]time.Time{}
+	needed := map[string]int64{}
+	for _, rule := range all {
+		if a := rule.alerting; a != nil {
+			a.mu.Lock()
+			byID[a.id], known[a.id], needed[a.id] = rule, a.tracked, a.alerts.bytes()
+			a.mu.Unlock()
+		}
+	}
+	if len(byID) == 0 {
+		return nil
+	}
+	newest := maps.Clone(known)
+	err := r.readStates(ctx, d, slices.Sorted(maps.Keys(byID)), func(s storedAlert) {
+		id := s.series.Get(ruleLabel)
+		rule, isNews := byID[id], s.seen.After(known[id])
+		if s.ended {
+			if isNews {
+				rule.alerting.takeEnd(s)
+			}
+			return
+		}
+		restored := rule.alerting.alertOf(s)
+		if isNews && !rule.alerting.takeState(restored) {
+			rule.alerting.describe(ctx, restored)
+			needed[id] += restored.bytes()
+			err := rule.alerting.share.cover(needed[id])
+			if err != nil { // The next evaluation reports that, if it still has the alert.
+				return
+			}
+			rule.alerting.add(restored)
+		}
+		newest[id] = later(newest[id], s.seen)
+		rule.written.add(s.series)
+		rule.written.add(alertsSeries(restored))
+	})
 	if err != nil {
 		return err
 	}
-	for _, r := range g.rules {
-		if r.alerting != nil {
-			err = r.restoreAlerts(ctx, stored[r.id])
-			if err != nil {
-				return err
-			}
-			continue
-		}
-		// The store does not say which rule wrote a series, so the previous evaluation is repeated. If that fails,
-		// a series that ends just now is left to PromQL's lookback, as after a restart of Prometheus.
-		previous, _ := r.Eval(ctx, 0, at.Add(-g.interval), g.asker(r), nil, g.Limit)
-		for _, sample := range previous {
-			r.written.add(sample.Metric)
-		}
+	for id, rule := range byID {
+		rule.alerting.tracked = newest[id]
 	}
 	return nil
 }
 
-// storedAlert is the last sample of a series of stateMetric that has not ended.
-type storedAlert struct {
-	series         labels.Labels
-	activeAt, seen time.Time
-}
-
-// readStates returns the alerts that the store has as active, by the id of their rule.
-func (g *group) readStates(ctx context.Context, at time.Time) (map[string][]storedAlert, error) {
-	var ids []string
-	for _, r := range g.rules {
-		if r.alerting != nil {
-			ids = append(ids, r.id)
-		}
-	}
-	stored := map[string][]storedAlert{}
-	if len(ids) == 0 {
-		return stored, nil
-	}
+// readStates calls visit for each alert that the store has of some rules of a group.
+func (r *Ruler) readStates(ctx context.Context, d *definition, ids []string, visit func(storedAlert)) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	ctx, release := g.ruler.charged(ctx)
+	ctx, release := r.charged(ctx)
 	defer release()
-	last := g.justBeforeNext(at).UnixMilli()
-	querier, err := g.ruler.env.Store.Querier(at.Add(-restoreWithin-g.interval).UnixMilli(), last)
+	now := r.env.Now()
+	querier, err := r.env.Store.Querier(d.due(now).Add(-restoreWithin-d.interval).UnixMilli(), now.UnixMilli())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer querier.Close()
 	set := querier.Select(ctx, false, nil,
 		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, stateMetric),
 		labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(ids, "|")))
+	isWhole := r.unmendedGap() == ""
 	for set.Next() {
 		var seen int64
 		var activeAt float64
 		samples := set.At().Iterator(nil)
-		for samples.Next() == chunkenc.ValFloat && samples.AtT() <= last {
+		for samples.Next() == chunkenc.ValFloat && samples.AtT() <= now.UnixMilli() {
 			seen, activeAt = samples.At()
 		}
 		if samples.Err() != nil {
-			return nil, samples.Err()
+			return samples.Err()
 		}
-		if seen != 0 && !value.IsStaleNaN(activeAt) {
-			series := set.At().Labels().Copy()
-			id := series.Get(ruleLabel)
-			stored[id] = append(stored[id], storedAlert{series, time.Unix(int64(activeAt), 0).UTC(), time.UnixMilli(seen).UTC()})
-		}
-	}
-	return stored, set.Err()
-}
-
-// restoreAlerts takes up the stored alerts. Those that fire here stay too, so that the next evaluation resolves them if it must.
-func (r *rule) restoreAlerts(ctx context.Context, stored []storedAlert) error {
-	a := r.alerting
-	seen := a.tracked
-	var restored []*rules.Alert
-	for _, s := range stored {
-		own := labels.NewBuilder(s.series).Del(model.MetricNameLabel, ruleLabel).Labels()
-		alert := &rules.Alert{State: rules.StatePending, Labels: own, ActiveAt: s.activeAt, Value: math.NaN()}
-		if s.seen.Sub(s.activeAt) >= a.tracker.HoldDuration() {
-			alert.State, alert.FiredAt = rules.StateFiring, s.activeAt.Add(a.tracker.HoldDuration())
-		}
-		restored = append(restored, alert)
-		r.written.add(s.series)
-		r.written.add(labels.NewBuilder(own).Set(model.MetricNameLabel, alertsMetric).Set("alertstate", alert.State.String()).Labels())
-		if s.seen.After(seen) {
-			seen = s.seen
-		}
-	}
-	// Annotations are not stored. These stand in until the rule's result has the alert again.
-	expanded, err := a.expand(ctx, seen, answering(restored), labels.EmptyLabels(), 0)
-	if err != nil {
-		return err
-	}
-	described := byLabels(slices.Concat(restored, expanded, a.tracker.ActiveAlerts()))
-	active := byLabels(a.firing())
-	for _, alert := range restored {
-		key := alert.Labels.Hash()
-		alert.Annotations, alert.Value = described[key].Annotations, described[key].Value
-		active[key] = alert
-	}
-	return a.seed(ctx, seen, slices.Collect(maps.Values(active)))
-}
-
-// inherit takes over the state of the group's earlier definition, and returns the rules that it no longer has.
-func (g *group) inherit(ctx context.Context, old *group) (removed []*rule) {
-	g.attempted, g.evaluated = old.attempted, old.evaluated
-	byID := map[string]*rule{}
-	for _, r := range g.rules {
-		byID[r.id] = r
-	}
-	for _, before := range old.rules {
-		r := byID[before.id]
-		if r == nil {
-			removed = append(removed, before)
-			continue
-		}
-		r.written = before.written
-		if r.alerting != nil {
-			_ = r.alerting.seed(ctx, before.alerting.tracked, before.alerting.tracker.ActiveAlerts()) // It fails only for alerts with the same labels.
-		}
-	}
-	return removed
-}
-
-// end returns when the series of removed rules end. That is before the next evaluation, in case they are put back.
-func (g *group) end() time.Time {
-	now := g.ruler.env.Now()
-	return slices.MinFunc([]time.Time{now, g.justBeforeNext(g.due(now))}, time.Time.Compare)
-}
-
-func (g *group) justBeforeNext(at time.Time) time.Time { return at.Add(g.interval - time.Millisecond) }
-
-// retire resolves the alerts, and ends the series, of rules that were removed.
-func (r *Ruler) retire(ctx context.Context, removed []*rule, end time.Time) {
-	out := newBatch(r, end)
-	for _, gone := range removed {
-		if gone.alerting != nil {
-			gone.alerting.resolveAll(ctx)
-		} else {
-			r.spareSuccessors(ctx, gone, end)
-		}
-		out.add(gone, nil)
-	}
-	out.flush(ctx)
-}
-
-// spareSuccessors keeps a removed recording rule from ending the series that an installed one with its name and labels gives,
-// as when its group is renamed. They would be absent until that one's next evaluation.
-func (r *Ruler) spareSuccessors(ctx context.Context, gone *rule, end time.Time) {
-	ask := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
-		return r.ask(ctx, query.Request{Query: text, Start: at.UnixMilli(), End: at.UnixMilli(), MaxLag: query.DefaultMaxLag})
-	}
-	for _, d := range r.definitions() {
-		for i, text := range d.Rules {
-			if text.Record != gone.Name() || !labels.Equal(d.labelsOf(text), gone.Labels()) {
-				continue
-			}
-			_ = guard.Run(func() error { // A rule that fails gives no series.
-				given, err := r.newRules(d)[i].Eval(ctx, 0, d.due(end), ask, nil, d.Limit)
-				for _, sample := range given {
-					delete(gone.written, string(sample.Metric.Bytes(nil)))
-				}
-				return err
+		if seen != 0 {
+			visit(storedAlert{
+				series: set.At().Labels().Copy(), activeAt: time.Unix(int64(activeAt), 0).UTC(), seen: time.UnixMilli(seen).UTC(),
+				ended: value.IsStaleNaN(activeAt), current: isWhole && seen >= d.due(now.Add(-validFor)).UnixMilli(),
 			})
 		}
 	}
+	return set.Err()
+}
+
+func (s storedAlert) labels() labels.Labels {
+	return labels.NewBuilder(s.series).Del(model.MetricNameLabel, ruleLabel).Labels()
+}
+
+func (a *alerting) alertOf(s storedAlert) *alert {
+	restored := &alert{Alert: rules.Alert{State: rules.StatePending, Labels: s.labels(), ActiveAt: s.activeAt, Value: math.NaN()}, doubtful: !s.current}
+	if s.seen.Sub(s.activeAt) >= a.text.HoldDuration() {
+		restored.State, restored.FiredAt = rules.StateFiring, s.activeAt.Add(a.text.HoldDuration())
+	}
+	return restored
+}
+
+// describe gives a restored alert annotations, which stand in until the rule's result has it again.
+func (a *alerting) describe(ctx context.Context, restored *alert) {
+	refuse := func(context.Context, string, time.Time) (promql.Vector, error) {
+		return nil, errors.New("the rule has not given this alert since it moved to another engine")
+	}
+	described, err := a.expandOne(ctx, restored.ActiveAt, promql.Sample{Metric: restored.Labels, F: restored.Value}, labels.EmptyLabels(), refuse)
+	if err == nil {
+		restored.Annotations = described.Annotations
+	}
+}
+
+// takeState gives a restored alert's state to the one with its labels, if there is one.
+func (t *tracker) takeState(restored *alert) (taken bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	own := t.alerts[restored.Labels.Hash()]
+	switch {
+	case own == nil:
+		return false
+	case own.State == rules.StateInactive: // The store may have lost its end.
+		return restored.doubtful && own.ResolvedAt.After(restored.ActiveAt)
+	case own.State == rules.StatePending:
+		own.State, own.ActiveAt, own.FiredAt = restored.State, restored.ActiveAt, restored.FiredAt
+	}
+	return true
+}
+
+func (t *tracker) add(restored *alert) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.alerts[restored.Labels.Hash()] = restored
+}
+
+// takeEnd ends an alert that another engine has.
+func (t *tracker) takeEnd(s storedAlert) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	key := s.labels().Hash()
+	switch own := t.alerts.active(key); {
+	case own == nil || !own.ActiveAt.Before(s.seen):
+	case own.State == rules.StatePending:
+		delete(t.alerts, key)
+	default:
+		own.resolve(s.seen)
+	}
+}
+
+// seriesGiven returns those that a recording rule gives at a time. The store does not say which rule wrote a series, so
+// this is how an engine learns what another has written. If it fails, a series that ends is left to PromQL's lookback.
+func (r *Ruler) seriesGiven(ctx context.Context, d *definition, s *spec, at time.Time) seriesSet {
+	ctx, release := r.charged(ctx)
+	defer release()
+	given := seriesSet{}
+	samples, _ := r.newRule(s).Eval(ctx, 0, at, r.asker(d, s, at.Add(d.settle)), nil, d.Limit)
+	for _, sample := range samples {
+		given.add(sample.Metric)
+	}
+	return given
 }

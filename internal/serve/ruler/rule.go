@@ -3,7 +3,6 @@ package ruler
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -15,51 +14,48 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
-// rule is a rule of a group that this engine runs.
-type rule struct {
-	// Rule is the recording rule, or the tracker of an alerting rule. It also has the last evaluation's outcome.
-	rules.Rule
-	// alerting is nil for a recording rule.
-	alerting *alerting
+// spec is an installed rule. It is immutable.
+type spec struct {
+	rulefmt.Rule
 	// id is the same on every engine, and across edits that keep the rule's name and labels.
-	id string
+	id        string
+	expr      parser.Expr
+	selectors [][]*labels.Matcher
+	// labels are its own and its group's.
+	labels labels.Labels
 	// chained is set if it may read what an earlier rule of its group writes.
 	chained bool
-	// written has the series that it must end when it no longer gives them.
-	written seriesSet
 }
 
-func (r *Ruler) newRules(d *definition) (all []*rule) {
+// specsOf takes a valid group.
+func specsOf(key string, group rulefmt.RuleGroup) (all []*spec) {
 	seen := map[string]int{}
-	var outputs []string
-	for _, text := range d.Rules {
-		expr, _ := dialect.Parser().ParseExpr(text.Expr) // define has checked it.
-		name := fmt.Sprintf("%s %q %q %v", d.key, text.Record, text.Alert, d.labelsOf(text))
+	for _, text := range group.Rules {
+		s := &spec{Rule: text, labels: rules.FromMaps(group.Labels, text.Labels)}
+		s.expr, _ = dialect.Parser().ParseExpr(text.Expr)
+		s.selectors = parser.ExtractSelectors(s.expr)
+		s.chained = slices.ContainsFunc(all, s.mayRead)
+		name := fmt.Sprintf("%s %q %q %v", key, text.Record, text.Alert, s.labels)
 		seen[name]++
-		made := &rule{id: fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(name, seen[name]))), chained: mayRead(expr, outputs), written: seriesSet{}}
-		if text.Alert == "" {
-			made.Rule = rules.NewRecordingRule(text.Record, expr, d.labelsOf(text))
-			outputs = append(outputs, text.Record)
-		} else {
-			made.alerting = r.newAlerting(text, expr, d.labelsOf(text))
-			made.Rule = made.alerting.tracker
-			outputs = append(outputs, alertsMetric, stateMetric)
-		}
-		all = append(all, made)
+		s.id = fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(name, seen[name])))
+		all = append(all, s)
 	}
 	return all
 }
 
-func (d *definition) labelsOf(text rulefmt.Rule) labels.Labels {
-	return rules.FromMaps(d.Labels, text.Labels)
+// metrics returns those that the rule writes.
+func (s *spec) metrics() []string {
+	if s.Alert == "" {
+		return []string{s.Record}
+	}
+	return []string{alertsMetric, stateMetric}
 }
 
-// mayRead reports whether some selector of expr allows one of the metrics.
-func mayRead(expr parser.Expr, metrics []string) bool {
-	for _, selector := range parser.ExtractSelectors(expr) {
-		for _, metric := range metrics {
-			excludes := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) }
-			if !slices.ContainsFunc(selector, excludes) {
+// mayRead reports whether some selector of s allows a series that another rule may write.
+func (s *spec) mayRead(writer *spec) bool {
+	for _, selector := range s.selectors {
+		for _, metric := range writer.metrics() {
+			if allowsMetric(selector, metric) && !slices.ContainsFunc(selector, writer.neverMatches) {
 				return true
 			}
 		}
@@ -67,13 +63,56 @@ func mayRead(expr parser.Expr, metrics []string) bool {
 	return false
 }
 
-// recordedNames returns the metrics with a colon that a valid expression names.
-func recordedNames(text string) (names []string) {
-	expr, _ := dialect.Parser().ParseExpr(text)
-	for _, m := range slices.Concat(parser.ExtractSelectors(expr)...) {
-		if m.Name == model.MetricNameLabel && strings.Contains(m.Value, ":") {
-			names = append(names, m.Value)
+func allowsMetric(selector []*labels.Matcher, metric string) bool {
+	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) })
+}
+
+// neverMatches reports whether the rule gives all its series a label that m refuses.
+func (s *spec) neverMatches(m *labels.Matcher) bool {
+	if s.Alert != "" {
+		return m.Name == labels.AlertName && !m.Matches(s.Alert)
+	}
+	fixed := s.labels.Get(m.Name)
+	return fixed != "" && !m.Matches(fixed)
+}
+
+// rule is a rule of a group that this engine runs.
+type rule struct {
+	// Rule also has the last evaluation's outcome.
+	rules.Rule
+	spec *spec
+	// alerting is nil for a recording rule.
+	alerting *alerting
+	// written has the series that it must end when it no longer gives them.
+	written seriesSet
+	// clashes counts the evaluations in a row of which the store already had other values.
+	clashes int
+}
+
+func (r *Ruler) newRule(s *spec) *rule {
+	made := &rule{spec: s, written: seriesSet{}}
+	if s.Alert == "" {
+		made.Rule = rules.NewRecordingRule(s.Record, s.expr, s.labels)
+	} else {
+		made.alerting = r.newAlerting(s)
+		made.Rule = made.alerting.text
+	}
+	return made
+}
+
+func (r *Ruler) newRules(d *definition) (all []*rule) {
+	for _, s := range d.specs {
+		all = append(all, r.newRule(s))
+	}
+	return all
+}
+
+// alertingOf returns the alerting ones of some rules.
+func alertingOf(all []*rule) (some []*alerting) {
+	for _, r := range all {
+		if r.alerting != nil {
+			some = append(some, r.alerting)
 		}
 	}
-	return names
+	return some
 }

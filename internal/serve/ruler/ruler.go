@@ -1,16 +1,24 @@
 // Package ruler runs recording and alerting rules on the engines. docs/tasks/alert.md says what it promises.
 //
-// Prometheus's packages parse the rules, expand their templates, track `for`, and notify Alertmanager.
-// This one decides when and where a group runs, moves its state between engines, and holds alerts while data is missing.
+// Prometheus's packages parse the rules, expand their templates, and notify Alertmanager. This one keeps these invariants:
+//
+//  1. A group's time only moves forward, across edits, restarts and takeovers. A new group begins after its install, and
+//     what it replaces ends just then (removal.go). A group sees all that those which it reads record up to its time (order.go).
+//  2. A rule's id follows from its owner, its group's id, its name and its labels (rule.go).
+//  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
+//     from the store (missing.go). After a break, no rule runs until senders have caught up (catchup.go).
+//  4. An alert outlives its engine (restore.go, mirror.go), and belongs to an installed rule or is resolved (removal.go).
+//  5. If rules cannot run, something pages (builtin.go), or all alerts expire within validFor.
+//  6. Alerts take a fixed part of the engine's memory (room.go).
 package ruler
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,14 +36,12 @@ import (
 // Other nodes are probed at every tick, and groups are begun at every step.
 const tick, step = time.Second, 200 * time.Millisecond
 
-var errWaiting = errors.New("rules wait for the raw store to answer, and then for senders to catch up")
-
 // Store is the raw store.
 type Store interface {
 	storage.Queryable
 	Write(context.Context, []series.Series) ([]series.Refusal, error)
-	// Check fails unless the whole store answers.
-	Check(context.Context) error
+	// Check fails unless the whole store answers. It describes the gaps that are yet to be mended, if there are any.
+	Check(context.Context) (gap string, _ error)
 }
 
 // Env is what a Ruler needs of its engine.
@@ -66,14 +72,26 @@ type Ruler struct {
 	notifier Notifier
 	metrics  metrics
 	builtIn  *definition
+	started  time.Time
 	outages  outages
+	catchUp  catchUp
 	mirror   mirror
+	room     room
 	jobs     sync.WaitGroup
+	// listing lets one request at a time gather the alerts, whose size is known only then.
+	listing  await.Gate
+	lastView atomic.Pointer[view]
+	// These belong to Run, and are in the cluster's time. ranUntil has, by key, until when some engine is known to have
+	// run a group. ableSince is when rules last ceased to wait.
+	ranUntil  map[string]time.Time
+	ableSince time.Time
 
 	mu sync.Mutex
-	// byOwner has the installed groups. defined has them all in order, with the built-in one, and is replaced whole.
-	byOwner map[string][]*definition
-	defined []*definition
+	// byOwner has the installed groups. defined has them all in order and linked, with the built-in one. It is replaced
+	// whole, and is nil after an install.
+	byOwner  map[string][]*definition
+	defined  []*definition
+	removals []*removal
 	// running has this engine's groups by key. Only Run changes it, and so reads it without the lock.
 	running map[string]*group
 	health  health
@@ -81,6 +99,8 @@ type Ruler struct {
 	// storeAnswered is when a probe of the store last succeeded, and storeErr is the outcome of the last.
 	storeAnswered time.Time
 	storeErr      error
+	// gap is what the store last said of its gaps.
+	gap string
 	// awake is since when the engine has had rules, and has not been paused.
 	awake time.Time
 	// noWorse is when it last reached the store, or no other engine did.
@@ -97,9 +117,10 @@ type metrics struct {
 func New(env Env, settings Settings, notifier Notifier) *Ruler {
 	with := promauto.With(env.Metrics)
 	r := &Ruler{
-		env: env, settings: settings, notifier: notifier, builtIn: builtIn(),
-		outages: outages{lastOpen: map[string]time.Time{}},
-		mirror:  mirror{byLabels: map[uint64]sentAlert{}},
+		env: env, settings: settings, notifier: notifier, builtIn: builtIn(), listing: await.NewGate(1),
+		started: time.Now(), health: health{Mute: true, Started: time.Now().UnixNano()}, ranUntil: map[string]time.Time{},
+		mirror:  mirror{limit: partOf(env.Memory, mirrorShare), byRule: map[string]map[uint64]*mirrored{}, untold: map[*mirrored]bool{}},
+		room:    room{limit: partOf(env.Memory, roomShare)},
 		byOwner: map[string][]*definition{}, running: map[string]*group{}, heard: map[string]heard{},
 		metrics: metrics{
 			evaluations: with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_evaluations_total", Help: "Evaluations of rules."}),
@@ -113,159 +134,258 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 	}
 	healthMethod.Handle(env.Server, r.tellHealth)
 	statusMethod.Handle(env.Server, r.tellStatus)
-	mirrorMethod.Handle(env.Server, r.hearSent)
+	mirrorMethod.Handle(env.Server, r.mirror.hear)
+	progressMethod.Handle(env.Server, r.tellProgress)
 	return r
 }
 
-// Install replaces an owner's groups.
-func (r *Ruler) Install(owner string, groups []plan.RuleGroup) {
-	defined, err := define(owner, groups, r.settings, r.env.SealDelay)
+// Install replaces an owner's groups with those that were installed at some time.
+func (r *Ruler) Install(owner string, groups []plan.RuleGroup, at time.Time) {
+	defined, err := define(owner, groups, at, r.settings, r.env.SealDelay)
 	if err != nil {
 		r.env.Log.Error("some rules cannot be read, and are not evaluated; install them again", "owner", owner, "err", err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.noteRemovals(owner, r.byOwner[owner], defined)
 	r.byOwner[owner] = defined
 	r.defined = nil
-	for _, name := range slices.Sorted(maps.Keys(r.byOwner)) {
-		r.defined = append(r.defined, r.byOwner[name]...)
-	}
-	if len(r.defined) > 0 {
-		r.defined = append(r.defined, r.builtIn)
-	}
+	r.health.Installed = max(r.health.Installed, at.UnixMilli())
 }
 
 func (r *Ruler) definitions() []*definition {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.defined != nil {
+		return r.defined
+	}
+	var installed []*definition
+	for _, name := range slices.Sorted(maps.Keys(r.byOwner)) {
+		installed = append(installed, r.byOwner[name]...)
+	}
+	r.defined = link(installed)
+	if len(installed) > 0 {
+		r.defined = append(r.defined, r.builtIn)
+	}
 	return r.defined
 }
 
-// Run evaluates groups until ctx ends. It resolves no alert then: another engine carries on.
-func (r *Ruler) Run(ctx context.Context) {
+// hasRules counts those that are still to be ended.
+func (r *Ruler) hasRules() bool {
+	defined := r.definitions()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(defined)+len(r.running)+len(r.removals) > 0
+}
+
+// Run evaluates groups until ctx ends. It resolves no alert then: another engine carries on. The disk may be nil.
+func (r *Ruler) Run(ctx context.Context, disk *Disk) {
 	defer r.jobs.Wait()
+	if disk != nil {
+		r.load(disk)
+		r.jobs.Go(func() { r.keepSaving(ctx, disk) })
+	}
 	r.jobs.Go(func() { r.watch(ctx) })
+	r.jobs.Go(func() { r.eachTick(ctx, r.countHosts) })
+	r.jobs.Go(func() { r.eachTick(ctx, r.checkBacklogs) })
 	var last time.Time
 	for await.Sleep(ctx, step) {
-		now, defined := time.Now(), r.definitions()
-		if len(defined)+len(r.running) == 0 {
+		if !r.hasRules() {
 			await.Sleep(ctx, tick)
 			continue
 		}
+		now := time.Now()
 		if now.Sub(last) >= goneAfter {
-			r.wake(now)
+			r.wake(later(last, r.started))
 		}
 		// By then it has heard from the other engines.
 		if now.Sub(r.awake) >= 2*tick {
-			r.step(ctx, now, defined)
+			r.step(ctx, now)
 		}
 		last = now
 	}
 }
 
-// wake begins afresh after a pause, in which other engines have taken this one's groups.
-func (r *Ruler) wake(now time.Time) {
-	for key := range r.running {
-		r.replace(key, nil)
+// eachTick calls f while there are rules, until ctx ends.
+func (r *Ruler) eachTick(ctx context.Context, f func(context.Context)) {
+	for await.Sleep(ctx, tick) {
+		if len(r.definitions()) > 0 {
+			f(ctx)
+		}
+	}
+}
+
+// wake begins afresh after a start or a pause, in which other engines have taken this one's groups.
+func (r *Ruler) wake(asleepSince time.Time) {
+	for key, g := range r.running {
+		g.stop()
+		r.release(key)
+	}
+	clear(r.ranUntil)
+	r.ableSince = r.env.Now()
+	asleep := r.env.Now().Add(-time.Since(asleepSince))
+	if slices.ContainsFunc(r.definitions(), func(d *definition) bool { return d != r.builtIn && d.since.Before(asleep) }) {
+		r.catchUp.noteBreak(r.ownHealth().ranUntil())
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.awake = now
+	r.awake = time.Now()
 }
 
-func (r *Ruler) step(ctx context.Context, now time.Time, defined []*definition) {
+func (r *Ruler) step(ctx context.Context, now time.Time) {
+	defined := r.definitions()
+	anyRanUntil := later(r.ownHealth().ranUntil(), r.othersRanUntil())
 	v := r.survey(now)
-	shortfalls, age := r.env.Fleet.Shortfalls()
-	r.outages.update(now, v.storeDown, shortfalls, age)
-	removed := maps.Clone(r.running)
+	last := r.lastView.Swap(&v)
+	if v.waiting || last == nil || last.waiting {
+		r.ableSince = r.env.Now()
+	}
+	removed, ranUntil := maps.Clone(r.running), make(map[string]time.Time, len(defined))
 	for _, d := range defined {
 		delete(removed, d.key)
-		if v.engineOf(d.key) == r.env.ID {
-			r.advance(ctx, r.adopt(ctx, d), v)
-		} else {
-			r.replace(d.key, nil)
+		engine := v.engineOf(d.key)
+		ranUntil[d.key] = r.ranUntil[d.key]
+		if len(r.ranUntil) == 0 && d.since.Before(r.ableSince.Add(-goneAfter)) { // It has just woken, and cannot tell who had the group.
+			ranUntil[d.key] = anyRanUntil
 		}
+		if engine == r.env.ID {
+			r.advance(ctx, r.adopt(ctx, d, ranUntil[d.key]), v)
+		} else {
+			r.release(d.key)
+		}
+		ranUntil[d.key] = later(ranUntil[d.key], v.candidates[engine])
 	}
+	r.ranUntil = ranUntil
 	for key, g := range removed {
 		g.stop()
 		if !g.busy.Load() {
 			r.replace(key, nil)
-			end := g.end()
-			r.jobs.Go(func() { r.retire(ctx, g.rules, end) })
+			r.retireOwn(ctx, g.definition, g.rules)
 		}
 	}
+	r.retireAbandoned(ctx, v)
 	r.metrics.groups.Set(float64(len(r.running)))
 }
 
-// replace stops the group with some key, if it runs here, and puts g in its place unless that is nil.
+// release leaves a group to another engine, if it runs here. That one will not repeat an evaluation that has begun,
+// so it gets a moment to end.
+func (r *Ruler) release(key string) {
+	g := r.running[key]
+	if g == nil {
+		return
+	}
+	time.AfterFunc(min(g.interval/2, goneAfter), g.stop)
+	r.replace(key, nil)
+	for _, a := range alertingOf(g.rules) {
+		a.share.close()
+	}
+}
+
+// replace puts g in the place of the group with some key, or none if it is nil.
 func (r *Ruler) replace(key string, g *group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	old := r.running[key]
-	if old != nil {
-		old.stop()
-		delete(r.running, key)
-	}
+	delete(r.running, key)
 	if g != nil {
 		r.running[key] = g
 	}
 }
 
-// adopt returns the running group for a definition. An edit takes effect between evaluations.
-func (r *Ruler) adopt(ctx context.Context, d *definition) *group {
+// adopt returns the running group for a definition, which some engine ran until a time. An edit takes effect between evaluations.
+func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *group {
 	old := r.running[d.key]
-	if old != nil && (old.installed == d.installed || old.busy.Load()) {
+	if old != nil && (old.definition == d || old.busy.Load()) {
 		return old
 	}
-	g := &group{definition: d, ruler: r, rules: r.newRules(d), stop: func() {}}
-	if old != nil {
-		removed := g.inherit(ctx, old)
-		end := old.end()
-		r.begin(ctx, g, func(ctx context.Context) { r.retire(ctx, removed, end) })
+	g := &group{definition: d, ruler: r, adopted: time.Now(), stop: func() {}}
+	now := r.env.Now()
+	switch {
+	case old == nil:
+		g.rules = r.newRules(d)
+		g.resend = time.Now().Add(resendEvery)
+		for _, a := range alertingOf(g.rules) {
+			if a.takeMirrored().Sub(now) < 2*resendEvery {
+				g.resend = time.Now()
+			}
+		}
+		g.begun = d.due(earlier(later(ranUntil, d.since), now))
+	case old.installed == d.installed:
+		g.continueFrom(old)
+		g.rules = old.rules
+	default:
+		g.continueFrom(old)
+		g.rules = r.newRules(d)
+		r.retireOwn(ctx, old.definition, g.inherit(old))
 	}
+	g.begun = later(g.begun, r.lastOfPredecessors(d))
+	g.finished.Store(g.begun.UnixMilli())
 	r.replace(d.key, g)
 	return g
 }
 
+func (g *group) continueFrom(old *group) {
+	g.agenda, g.adopted, g.evaluated = old.agenda, old.adopted, old.evaluated
+	g.restored.Store(old.restored.Load())
+}
+
+// inherit takes over the state of the rules that an edit has kept, and returns the others.
+func (g *group) inherit(old *group) (removed []*rule) {
+	byID := map[string]*rule{}
+	for _, r := range g.rules {
+		byID[r.spec.id] = r
+	}
+	for _, before := range old.rules {
+		r := byID[before.spec.id]
+		if r == nil {
+			removed = append(removed, before)
+			continue
+		}
+		r.written = before.written
+		r.SetHealth(before.Health())
+		r.SetLastError(before.LastError())
+		r.SetEvaluationTimestamp(before.GetEvaluationTimestamp())
+		if r.alerting != nil {
+			r.alerting.tracker = before.alerting.tracker
+		}
+	}
+	return removed
+}
+
 // advance does what is due for a group. Firing alerts are repeated whether or not it can be evaluated.
 func (r *Ruler) advance(ctx context.Context, g *group, v view) {
-	waiting := r.outages.waiting
-	if time.Since(g.resent) >= resendEvery {
-		g.resend(ctx, waiting)
+	if !time.Now().Before(g.resend) {
+		g.sendFiring()
 	}
 	at := g.due(r.env.Now())
-	resumes := g.waited && !waiting
-	if at.Equal(g.attempted) && !resumes || g.busy.Load() {
-		return
-	}
-	if !g.attempted.IsZero() {
-		r.metrics.missed.Add(float64(max(0, at.Sub(g.attempted)/g.interval-1)))
-	}
-	g.attempted, g.waited = at, waiting
+	isDue := g.follows(at, g.begun)
 	switch {
 	case g.key == builtInKey:
-		g.report(ctx, at, findings(v, &r.outages), waiting)
-		if waiting {
-			r.repeatAbandoned()
+		if !at.Equal(g.begun) {
+			g.begun = at
+			g.report(at, v)
 		}
-	case waiting:
+	case g.busy.Load():
+	case isDue && !v.waiting:
+		if !g.evaluated.IsZero() && g.refused.Before(g.begun) {
+			r.metrics.missed.Add(float64(max(0, at.Sub(g.begun)/g.interval-1)))
+		}
+		g.begun = at
+		ableSince := r.ableSince
+		r.begin(ctx, g, func(ctx context.Context) { g.evaluate(ctx, at, ableSince) })
+	case isDue && at.After(g.refused):
+		g.refused = at
 		g.fail(errWaiting)
-	default:
-		lack := r.outages.missing(time.Now())
-		r.begin(ctx, g, func(ctx context.Context) { g.evaluate(ctx, at, lack) })
+	case !g.restored.Load() && v.reachesStore && time.Now().After(g.restore):
+		g.restore = time.Now().Add(goneAfter)
+		r.begin(ctx, g, func(ctx context.Context) { g.restoreState(ctx) })
 	}
 }
 
-func (g *group) resend(ctx context.Context, withoutStore bool) {
-	g.resent = time.Now()
-	valid := validFor
-	if withoutStore && g.key != builtInKey { // Built-in alerts are not stored, so no other engine would resolve them.
-		valid = validWithoutStore
-	}
-	for _, r := range g.rules {
-		if r.alerting != nil {
-			r.alerting.sendFiring(ctx, valid)
-		}
+func (g *group) sendFiring() {
+	g.resend = time.Now().Add(resendEvery)
+	for _, a := range alertingOf(g.rules) {
+		a.takeMirrored()
+		a.sendFiring()
 	}
 }
 

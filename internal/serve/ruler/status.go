@@ -1,7 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -11,8 +13,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/rules"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
+
+// listTimeout is long enough to find that an engine is gone.
+const listTimeout = 3 * goneAfter
 
 // statusMethod asks an engine for its groups, by key.
 var statusMethod = wire.Method[wire.Empty, map[string]GroupStatus]{Name: "engine/rules"}
@@ -67,31 +74,92 @@ type AlertStatus struct {
 // Notifier returns what sends this engine's alerts.
 func (r *Ruler) Notifier() Notifier { return r.notifier }
 
-// Groups returns every installed group, as the engine that runs it sees it.
-func (r *Ruler) Groups(ctx context.Context) []GroupStatus {
-	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+// Groups returns every installed group, as the engine that runs it sees it. It fails if it cannot learn that from an
+// engine that is up. The caller's hold is charged for the alerts.
+func (r *Ruler) Groups(ctx context.Context) ([]GroupStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	peers := slices.DeleteFunc(r.env.Peers(), r.isGone)
-	replies := make([]map[string]GroupStatus, len(peers))
+	err := r.listing.Enter(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("too many requests are listing rules: %w", err)
+	}
+	defer r.listing.Leave()
+	peers := r.env.Peers()
+	replies, errs := make([]map[string]GroupStatus, len(peers)), make([]error, len(peers))
 	var calls sync.WaitGroup
 	for i, peer := range peers {
-		// The groups of an engine that does not answer are listed without one.
-		calls.Go(func() { replies[i], _ = statusMethod.Call(ctx, r.env.Transport, peer, wire.Empty{}) })
+		calls.Go(func() { replies[i], errs[i] = r.askStatus(ctx, peer) })
 	}
-	known, _ := r.tellStatus(ctx, wire.Empty{})
+	known, err := r.tellStatus(ctx, wire.Empty{})
 	calls.Wait()
+	err = cmp.Or(err, cmp.Or(errs...))
+	if err != nil {
+		return nil, err
+	}
+	var bytes int64
 	for _, reply := range replies {
-		maps.Copy(known, reply)
+		for key, status := range reply {
+			known[key] = status
+			bytes += status.bytes()
+		}
 	}
 	groups := []GroupStatus{}
 	for _, d := range r.definitions() {
 		status, runs := known[d.key]
 		if !runs {
-			status = d.status(r.newRules(d))
+			status = r.mirroredStatus(d)
+			bytes += status.bytes()
 		}
 		groups = append(groups, status)
 	}
-	return groups
+	return groups, memory.HoldOf(ctx).Add(bytes)
+}
+
+// askStatus tries until the engine answers, or is gone.
+func (r *Ruler) askStatus(ctx context.Context, peer wire.Peer) (map[string]GroupStatus, error) {
+	for !r.isGone(peer) {
+		attempt, cancel := context.WithTimeout(ctx, goneAfter)
+		reply, err := statusMethod.Call(attempt, r.env.Transport, peer, wire.Empty{})
+		cancel()
+		if err == nil {
+			return reply, nil
+		}
+		if !await.Sleep(ctx, tick/2) {
+			return nil, fmt.Errorf("engine %s runs some of the rules, and did not list them: %w", peer.ID, err)
+		}
+	}
+	return map[string]GroupStatus{}, nil
+}
+
+// mirroredStatus describes a group that is between two engines, with the alerts that the last one was sending.
+func (r *Ruler) mirroredStatus(d *definition) GroupStatus {
+	all := r.newRules(d)
+	for _, a := range alertingOf(all) {
+		for key, sent := range r.mirror.of(a.id) {
+			a.alerts[key] = &alert{Alert: sent.Alert}
+		}
+	}
+	return d.status(all)
+}
+
+// listedBytes is what an alert with so much text takes as an AlertStatus, and then in an encoded reply.
+func listedBytes(text uint64) int64 { return 1000 + 3*int64(text) }
+
+func (g GroupStatus) bytes() (total int64) {
+	size := func(set map[string]string) (text uint64) {
+		for name, value := range set {
+			text += uint64(len(name) + len(value))
+		}
+		return text
+	}
+	for _, rule := range g.Rules {
+		if rule.AlertingStatus != nil {
+			for _, alert := range rule.Alerts {
+				total += listedBytes(size(alert.Labels) + size(alert.Annotations))
+			}
+		}
+	}
+	return total
 }
 
 func (r *Ruler) isGone(peer wire.Peer) bool {
@@ -101,14 +169,22 @@ func (r *Ruler) isGone(peer wire.Peer) bool {
 }
 
 // tellStatus leaves out a group whose alerts the engine has yet to read.
-func (r *Ruler) tellStatus(context.Context, wire.Empty) (map[string]GroupStatus, error) {
+func (r *Ruler) tellStatus(ctx context.Context, _ wire.Empty) (map[string]GroupStatus, error) {
 	r.mu.Lock()
 	running := maps.Clone(r.running)
 	r.mu.Unlock()
 	groups := map[string]GroupStatus{}
 	for key, g := range running {
+		var bytes int64
+		for _, a := range alertingOf(g.rules) {
+			a.each(func(alert *alert) { bytes += listedBytes(alert.Labels.ByteSize() + alert.Annotations.ByteSize()) })
+		}
+		err := memory.HoldOf(ctx).Add(bytes)
+		if err != nil {
+			return nil, err
+		}
 		begun := slices.ContainsFunc(g.rules, func(r *rule) bool { return r.Health() != rules.HealthUnknown })
-		if begun || len(g.rules) == 0 {
+		if begun || g.restored.Load() {
 			status := g.status(g.rules)
 			status.Engine = r.env.ID
 			groups[key] = status
@@ -139,20 +215,22 @@ func (r *rule) status() RuleStatus {
 	}
 	if r.alerting != nil {
 		status.Type = "alerting"
-		status.Labels = r.alerting.labels.Map()
 		status.AlertingStatus = r.alerting.status()
 	}
 	return status
 }
 
 func (a *alerting) status() *AlertingStatus {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	status := &AlertingStatus{
-		State: a.tracker.State().String(), Duration: a.tracker.HoldDuration().Seconds(), KeepFiringFor: a.tracker.KeepFiringFor().Seconds(),
-		Annotations: a.annotations.Map(), Alerts: []AlertStatus{},
+		Duration: a.text.HoldDuration().Seconds(), KeepFiringFor: a.text.KeepFiringFor().Seconds(), Annotations: a.text.Annotations().Map(), Alerts: []AlertStatus{},
 	}
-	active := a.tracker.ActiveAlerts()
+	state := a.text.State() // That is unknown or inactive.
+	var active []*rules.Alert
+	a.each(func(alert *alert) {
+		active = append(active, new(alert.Alert))
+		state = max(state, alert.State)
+	})
+	status.State = state.String()
 	slices.SortFunc(active, func(a, b *rules.Alert) int { return labels.Compare(a.Labels, b.Labels) })
 	for _, alert := range active {
 		shown := AlertStatus{

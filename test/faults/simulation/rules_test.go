@@ -66,6 +66,7 @@ func (a *alertmanager) Send(alerts ...*notifier.Alert) {
 	}
 }
 
+func (*alertmanager) Delivery() ruler.Delivery         { return ruler.Delivery{} }
 func (*alertmanager) Alertmanagers() []*url.URL        { return nil }
 func (*alertmanager) DroppedAlertmanagers() []*url.URL { return nil }
 
@@ -73,7 +74,8 @@ func (*alertmanager) DroppedAlertmanagers() []*url.URL { return nil }
 type ruled struct {
 	twoRegions
 	alertmanager
-	rulers map[*machine]*ruler.Ruler
+	rulers         map[*machine]*ruler.Ruler
+	rulesInstalled time.Time
 	// heat has that metric's value by host. The default is 0, and NaN stops the host.
 	heat sync.Map
 }
@@ -86,6 +88,7 @@ func withRules(t *testing.T, script func(*ruled)) {
 			time.Sleep(upTo(s.rng, 15*time.Second))
 		}
 		time.Sleep(time.Minute)
+		s.rulesInstalled = time.Now()
 		for _, m := range s.all("engine") {
 			s.startRuler(m)
 		}
@@ -124,15 +127,17 @@ func (s *ruled) startRuler(m *machine) {
 	s.start(m)
 	life, _, engine := s.process(m)
 	r := engine.NewRuler(&node.Node{Peers: life, Log: s.log, Metrics: prometheus.NewRegistry()}, ruler.Settings{Interval: time.Minute}, &s.alertmanager)
-	r.Install("default", []plan.RuleGroup{{File: "story.yaml", Text: storyRules}})
+	r.Install("default", []plan.RuleGroup{{File: "story.yaml", Text: storyRules}}, s.rulesInstalled)
 	s.rulers[m] = r
-	s.running.Go(func() { r.Run(life.ctx) })
+	s.running.Go(func() { r.Run(life.ctx, nil) })
 }
 
 // runner returns the engine that runs the first group.
 func (s *ruled) runner() *machine {
 	live := slices.IndexFunc(s.all("engine"), func(m *machine) bool { return m.life != nil })
-	return s.machine(s.rulers[s.all("engine")[live]].Groups(s.ctx)[0].Engine)
+	groups, err := s.rulers[s.all("engine")[live]].Groups(s.ctx)
+	require.NoError(s.t, err)
+	return s.machine(groups[0].Engine)
 }
 
 // requirePages checks all the pages so far. One that is over ends in " resolved".
@@ -295,7 +300,7 @@ func TestAnAlertOfARuleThatWasJustPutBackIsResolvedByTheNextEngine(t *testing.T)
 		quick := []plan.RuleGroup{{Text: `groups: [{name: g, interval: 1s, rules: [{alert: Warm, expr: heat > 0, for: 1s}]}]`}}
 		install := func(groups []plan.RuleGroup, wait time.Duration) {
 			for _, r := range s.rulers {
-				r.Install("a", groups)
+				r.Install("a", groups, time.Now())
 			}
 			time.Sleep(wait)
 		}
@@ -319,7 +324,7 @@ func TestAnAlertOfARuleThatWasJustPutBackIsResolvedByTheNextEngine(t *testing.T)
 func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
 	withRules(t, func(s *ruled) {
 		for _, r := range s.rulers {
-			r.Install("late", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, query_offset: 2m, rules: [{record: "host:up", expr: up}]}]`}})
+			r.Install("late", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, query_offset: 2m, rules: [{record: "host:up", expr: up}]}]`}}, time.Now())
 		}
 		time.Sleep(4 * time.Minute)
 		require.Len(s.t, s.stored("host:up"), 4*hostsPerAgent)
@@ -331,7 +336,7 @@ func TestRulesNeedNoRoundsOfTheirOwn(t *testing.T) {
 	withRules(t, func(s *ruled) {
 		calls := func(rules string) (rounds, reads int64) {
 			for _, r := range s.rulers {
-				r.Install("default", []plan.RuleGroup{{Text: "groups: [{name: g, interval: 15s, rules: [" + rules + "]}]"}})
+				r.Install("default", []plan.RuleGroup{{Text: "groups: [{name: g, interval: 15s, rules: [" + rules + "]}]"}}, time.Now())
 			}
 			time.Sleep(time.Minute)
 			wait := func() { time.Sleep(2 * time.Minute) }

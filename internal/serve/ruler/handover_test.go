@@ -1,0 +1,104 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const watchdog = `{alert: Watchdog, expr: vector(1)}`
+
+func TestADeadMansSwitchExpiresWithTheLastEngine(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.install(time.Minute, groupOf("g", watchdog))
+		w.set(faults{storeDown: true})
+		time.Sleep(45 * time.Second)
+		w.stop("0")
+		time.Sleep(4*time.Minute + time.Second)
+		w.requirePages("Watchdog resolved")
+	})
+}
+
+func TestAlertsOutliveRestartsWhileTheStoreIsDown(t *testing.T) {
+	for engines := 1; engines <= 2; engines++ {
+		inWorld(t, engines, func(w *world) {
+			w.install(time.Minute, groupOf("g", watchdog))
+			w.set(faults{storeDown: true})
+			time.Sleep(2 * time.Minute)
+			for i := range engines {
+				e := w.stop(fmt.Sprint(i))
+				if engines > 1 {
+					e.disk = nil
+				}
+				w.start(fmt.Sprint(i))
+				time.Sleep(5 * time.Minute)
+			}
+			w.requirePages("Watchdog", "TerraceRawStoreDown")
+		})
+	}
+}
+
+func TestAnAlertThatOnlyARestoredStoreHasDoesNotPage(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.install(time.Minute, groupOf("g", `{alert: Broken, expr: broken}`))
+		id := w.stop("0").definitions()[0].specs[0].id
+		w.put(labels.FromStrings("__name__", stateMetric, "alertname", "Broken", ruleLabel, id), time.Now().UnixMilli(), seconds(0)-60)
+		w.set(faults{gapIn: "broken"})
+		w.start("0")
+		time.Sleep(2 * time.Minute)
+		w.set(faults{})
+		time.Sleep(2 * time.Minute)
+		w.requirePages("TerraceRawStoreUnmended resolved")
+	})
+}
+
+// alwaysFiring returns enough groups for each engine to get some, and the names of their alerts.
+func alwaysFiring() (groups []plan.RuleGroup, names []string) {
+	for i := range 8 {
+		names = append(names, fmt.Sprint("A", i))
+		groups = append(groups, groupOf(names[i], fmt.Sprintf(`{alert: %s, expr: vector(1)}`, names[i])))
+	}
+	return groups, names
+}
+
+func TestAnEngineThatCannotDeliverLeavesItsGroups(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.engines["1"].mute.Store(true)
+		groups, names := alwaysFiring()
+		w.install(time.Minute, groups...)
+		w.requirePages(names...)
+	})
+}
+
+func TestAnEngineWithOldRulesGetsNoGroups(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.install(time.Minute, groupOf("old", `{alert: Removed, expr: x}`))
+		old, installed := w.groups, w.installed
+		groups, names := alwaysFiring()
+		w.install(time.Minute, groups...)
+		w.groups, w.installed = old, installed
+		w.start("1")
+		w.scrape(1, "x", one)
+		time.Sleep(5 * time.Minute)
+		w.requirePages(names...)
+	})
+}
+
+func TestTheListOfAlertsIsWholeOrRefused(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.install(time.Minute, groupOf("g", watchdog))
+		runner := w.status("g").Engine
+		other := w.engines[map[string]string{"0": "1", "1": "0"}[runner]]
+		w.set(faults{lostMethod: statusMethod.Name})
+		_, err := other.Groups(context.Background())
+		require.ErrorContains(w.t, err, "did not list them")
+		w.stop(runner)
+		require.Len(w.t, w.status("g").Rules[0].Alerts, 1)
+	})
+}

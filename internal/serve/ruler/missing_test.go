@@ -1,0 +1,143 @@
+package ruler
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	busyAlert = `{alert: Busy, expr: 'rate(work{host="0"}[1m]) > 0.9'}`
+	idleAlert = `{alert: Idle, expr: 'rate(work{host="1"}[1m]) < 0.9'}`
+)
+
+// work has hosts send `up`, and a counter that rises by one a second.
+func (w *world) work(hosts int) {
+	w.scrape(hosts, "up", one)
+	w.scrape(hosts, "work", seconds)
+	time.Sleep(2 * time.Minute)
+}
+
+func TestAHostWithOneEndedSeriesIsNotMissing(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(20, "up", oneFor(time.Minute, math.NaN()), "job", "ended")
+		w.scrape(20, "up", one)
+		w.scrape(1, "sound", oneFor(2*time.Minute, 0))
+		w.install(150*time.Second, groupOf("g", `{alert: Broken, expr: sound == 0}`))
+		w.requirePages("Broken 0")
+		time.Sleep(10 * time.Minute)
+		w.requirePages("Broken 0")
+	})
+}
+
+func TestAStallDoesNotStartForAgain(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(0, groupOf("g", `{alert: Full, expr: 'up{host="0"}', for: 150s}`))
+		for range 2 {
+			time.Sleep(30 * time.Second)
+			w.set(faults{stalled: true})
+			time.Sleep(40 * time.Second)
+			w.set(faults{})
+			time.Sleep(30 * time.Second)
+		}
+		w.requirePages("Full 0")
+	})
+}
+
+// Whenever a region is lost, and whatever else fails meanwhile, there is one page.
+func TestALostRegionChangesNoAlert(t *testing.T) {
+	eachSeed(t, 12, func(w *world, random *rand.Rand) {
+		w.work(12)
+		w.install(2*time.Minute+upTo(random, time.Minute),
+			groupOf("records, interval: 1m", `{record: pace, expr: "rate(work[1m])"}`),
+			groupOf("g", busyAlert, idleAlert, `{alert: Paced, expr: 'pace{host="2"} > 0'}`, `{alert: Gone, expr: 'absent_over_time(up{host="3"}[90s])'}`))
+		w.set(faults{stalled: true})
+		time.Sleep(2*time.Minute + upTo(random, 10*time.Minute))
+		runner := w.status("g").Engine
+		w.stop(runner)
+		time.Sleep(upTo(random, 30*time.Second))
+		w.start(runner)
+		time.Sleep(time.Minute + upTo(random, time.Minute))
+		w.set(faults{})
+		time.Sleep(5 * time.Minute)
+		w.requirePages("Busy 0", "Paced 2", "TerraceDataMissing resolved")
+	})
+}
+
+func TestARegionThatIsLostWithItsAggregatorsPages(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", busyAlert, idleAlert))
+		w.set(faults{stalled: true, lastCensus: new(w.Census())})
+		time.Sleep(10 * time.Minute)
+		w.requirePages("Busy 0", "TerraceDataMissing")
+	})
+}
+
+func TestAHostThatDiesAfterAnOutageIsNotPartOfIt(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		early, late := oneFor(time.Minute, math.NaN()), oneFor(20*time.Minute, math.NaN())
+		w.scrape(30, "up", func(host int) float64 { return []func(int) float64{late, early, one}[min(host, 1+host%2)](host) })
+		w.install(30*time.Minute, groupOf("g", `{alert: Dead, expr: "count_over_time(up[1h]) unless count_over_time(up[3m])", for: 3m}`))
+		w.requirePages("Dead 0", "TerraceDataMissing")
+	})
+}
+
+func TestRulesWaitForBacklogsAfterAReboot(t *testing.T) {
+	eachSeed(t, 12, func(w *world, random *rand.Rand) {
+		hosts := []int{5, 20}[random.IntN(2)]
+		w.work(hosts)
+		w.install(time.Minute+upTo(random, time.Minute), groupOf("g", `{record: total, expr: "round(sum(rate(work[1m]))) or vector(0)"}`, busyAlert, idleAlert))
+		w.set(faults{stalled: true})
+		losesDisks := random.IntN(3) == 0
+		for id, e := range w.engines {
+			w.stop(id)
+			if losesDisks {
+				e.disk = nil
+			}
+		}
+		time.Sleep(30*time.Second + upTo(random, time.Minute))
+		for id := range w.engines {
+			w.start(id)
+		}
+		time.Sleep(upTo(random, 90*time.Second))
+		w.set(faults{})
+		time.Sleep(5 * time.Minute)
+		w.requirePages("Busy 0")
+		w.requireRecorded("total", time.Time{}, float64(hosts))
+	})
+}
+
+func TestAStoreThatKeepsFailingPages(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", busyAlert))
+		for range 8 {
+			w.set(faults{storeDown: true, stalled: true})
+			time.Sleep(33 * time.Second)
+			w.set(faults{stalled: true})
+			time.Sleep(2 * time.Second)
+		}
+		w.requirePages("Busy 0", "TerraceRawStoreDown")
+	})
+}
+
+func TestNothingLastingComesFromAGap(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.work(2)
+		w.install(time.Minute, groupOf("g", busyAlert, `{record: pace, expr: "round(sum(rate(work[1m])))"}`),
+			groupOf("readers", `{alert: Paced, expr: pace > 0}`, `{record: copy, expr: pace or vector(0)}`))
+		w.set(faults{gapIn: "work"})
+		time.Sleep(10 * time.Second)
+		w.requirePages("Busy 0", "Paced", "TerraceRawStoreUnmended")
+		time.Sleep(7 * time.Minute)
+		w.stop(w.status("g").Engine)
+		time.Sleep(7 * time.Minute)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		w.requirePages("Busy 0", "Paced", "TerraceRawStoreUnmended resolved")
+		w.requireRecorded("copy", w.installed.Add(30*time.Second), 2)
+	})
+}

@@ -1,0 +1,92 @@
+package ruler
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+// Alerts outlive requests, so the account of memory could take nothing back from them. They have fixed parts of the ceiling instead.
+const roomShare, mirrorShare = 5, 12
+
+var errNoRoom = errors.New("the engine has no room for the rule's alerts")
+
+// partOf returns a part of an account's ceiling, which it may lack.
+func partOf(account *memory.Account, share int64) int64 {
+	ceiling := account.Usage().Ceiling
+	if ceiling == 0 {
+		return math.MaxInt64
+	}
+	return ceiling / share
+}
+
+// bytes is the most that an alert takes. That is during an evaluation, which expands it again and writes its two series.
+func (a *alert) bytes() int64 {
+	return 1200 + 8*int64(a.Labels.ByteSize()) + 2*int64(a.Annotations.ByteSize())
+}
+
+func (s alertSet) bytes() (total int64) {
+	for _, a := range s {
+		total += a.bytes()
+	}
+	return total
+}
+
+// room is the memory for the alerts of all rules that an engine runs.
+type room struct {
+	limit int64
+	// mu also guards the shares.
+	mu   sync.Mutex
+	used int64
+}
+
+// share is one rule's part of a room.
+type share struct {
+	room   *room
+	bytes  int64
+	closed bool
+}
+
+// cover makes the share at least so large. It must leave free half its own size, so a storm in a few rules leaves room for the rest.
+func (s *share) cover(bytes int64) error {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	if bytes <= s.bytes {
+		return nil
+	}
+	others := s.room.used - s.bytes
+	if others+bytes+bytes/2 > s.room.limit {
+		size := func(n int64) string { return humanize.IBytes(uint64(n)) }
+		return fmt.Errorf("%w, so no new one begins: they need about %s, and other rules' take %s of %s; aggregate them, shorten their annotations, or raise --max-memory",
+			errNoRoom, size(bytes), size(others), size(s.room.limit))
+	}
+	s.resize(bytes)
+	return nil
+}
+
+// set makes the share what the rule is found to take.
+func (s *share) set(bytes int64) {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	s.resize(bytes)
+}
+
+// close gives the share back for good, though a job that was stopped may yet use it.
+func (s *share) close() {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	s.resize(0)
+	s.closed = true
+}
+
+func (s *share) resize(bytes int64) {
+	if !s.closed {
+		s.room.used += bytes - s.bytes
+		s.bytes = bytes
+	}
+}

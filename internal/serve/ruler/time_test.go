@@ -1,0 +1,108 @@
+package ruler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// eachSeed runs a script in worlds of one to three engines.
+func eachSeed(t *testing.T, seeds uint64, script func(*world, *rand.Rand)) {
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			inWorld(t, 1+random.IntN(3), func(w *world) {
+				time.Sleep(upTo(random, time.Minute))
+				script(w, random)
+			})
+		})
+	}
+}
+
+func upTo(random *rand.Rand, most time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(most)))
+}
+
+// Each rule counts a minute's points of a rule in another group, so there are chains and cycles.
+func TestAGroupSeesEveryPointOfThoseThatItReads(t *testing.T) {
+	const groups, rulesEach = 5, 2
+	eachSeed(t, 12, func(w *world, random *rand.Rand) {
+		var intervals [groups]int
+		for i := range intervals {
+			intervals[i] = []int{5, 15, 15, 20, 60}[random.IntN(5)]
+		}
+		var installed []plan.RuleGroup
+		want := map[string]int{}
+		for i, interval := range intervals {
+			var rules []string
+			for j := range rulesEach {
+				name, writer := fmt.Sprintf("m%d_%d", i, j), (i+1+random.IntN(groups-1))%groups
+				rules = append(rules, fmt.Sprintf(`{record: %s, expr: "count_over_time(m%d_%d[1m]) or vector(0)"}`, name, writer, random.IntN(rulesEach)))
+				want[name] = 60 / intervals[writer]
+			}
+			installed = append(installed, groupOf(fmt.Sprintf("g%d, interval: %ds", random.Uint32(), interval), rules...))
+		}
+		w.install(5*time.Minute, installed...)
+		for name, points := range want {
+			w.requireRecorded(name, w.installed.Add(2*time.Minute), float64(points))
+		}
+	})
+}
+
+func TestAnEditOfARecordingRuleLeavesItsReadersNoHoleAndNoDouble(t *testing.T) {
+	eachSeed(t, 12, func(w *world, random *rand.Rand) {
+		writer := func() plan.RuleGroup {
+			name := fmt.Sprintf("g%d, interval: %ds", random.IntN(2), 15<<random.IntN(3))
+			return groupOf(name, fmt.Sprintf(`{record: level, expr: "100", labels: {team: t%d}}`, random.IntN(3)))
+		}
+		reader := groupOf("reader, interval: 5s", `{record: total, expr: sum(level) or vector(0)}`, `{alert: Steady, expr: sum(level) == 100}`)
+		w.install(2*time.Minute, writer())
+		for range 6 {
+			w.install(10*time.Second+upTo(random, 100*time.Second), writer(), reader)
+		}
+		w.requireRecorded("total", time.Time{}, 100)
+		w.requirePages("Steady")
+	})
+}
+
+func TestNoGroupIsEvaluatedForThePast(t *testing.T) {
+	const ended, real = `{alert: Ended, expr: x == 1}`, `{alert: Real, expr: x == 0, for: 15s}`
+	for _, edited := range []string{"g, interval: 1h", "g, query_offset: 5m"} {
+		inWorld(t, 1, func(w *world) {
+			for minute := range 120 {
+				w.put(labels.FromStrings("__name__", "x", "host", "0"), time.Now().Add(-time.Duration(minute)*time.Minute).UnixMilli(), 1)
+			}
+			w.scrape(1, "x", oneFor(time.Second, 0))
+			time.Sleep(30 * time.Second)
+			w.install(time.Minute, groupOf("g", ended, real))
+			w.install(6*time.Minute, groupOf(edited, ended, real), groupOf("new, interval: 1h", ended))
+			w.requirePages("Real 0")
+		})
+	}
+}
+
+func TestATakeoverAddsNothingToARecordedTime(t *testing.T) {
+	for engines := 1; engines <= 2; engines++ {
+		inWorld(t, engines, func(w *world) {
+			w.install(time.Minute, groupOf("g, interval: 1m", `{record: copy, expr: late}`))
+			d := w.engines["0"].definitions()[0]
+			at := d.due(time.Now()).Add(time.Minute)
+			time.Sleep(time.Until(at) + 30*time.Second)
+			w.put(labels.FromStrings("__name__", "late"), at.UnixMilli(), 1)
+			runner := w.status("g").Engine
+			w.stop(runner)
+			time.Sleep(10 * time.Second)
+			w.start(runner)
+			time.Sleep(15 * time.Second)
+			require.NotContains(w.t, w.samples(), `{__name__="copy"}`)
+			time.Sleep(30 * time.Second)
+			w.requireRecorded("copy", at, 1)
+		})
+	}
+}

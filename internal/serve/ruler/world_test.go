@@ -1,0 +1,444 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/notifier"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/memstore"
+)
+
+const scrapeInterval = 15 * time.Second
+
+var (
+	discard = slog.New(slog.DiscardHandler)
+	errDown = errors.New("it is down")
+)
+
+// faults are what is wrong in a world.
+type faults struct {
+	storeDown bool
+	// stalled keeps the hosts' samples in their queues.
+	stalled  bool
+	writeErr error
+	// gapIn is a metric of which queries are refused.
+	gapIn string
+	// lostMethod is a call between engines that fails.
+	lostMethod string
+	// lastCensus is set once the aggregators are lost.
+	lastCensus *Census
+}
+
+// world is a store, one region of hosts, some engines and an Alertmanager.
+type world struct {
+	t     *testing.T
+	store *memstore.Store
+	// ceiling is that of the engines that start from now on, if it is set.
+	ceiling   int64
+	groups    []plan.RuleGroup
+	installed time.Time
+
+	mu      sync.Mutex
+	faults  faults
+	engines map[string]*engine
+	writes  int
+	// stall is when the last one began and ended, and backlog what the hosts have queued.
+	stall   pane.Span
+	backlog []series.Series
+	// pages has each time that an alert has fired, by its labels.
+	pages map[string][]*notifier.Alert
+}
+
+func newWorld(t *testing.T) *world {
+	return &world{t: t, store: memstore.New(), engines: map[string]*engine{}, pages: map[string][]*notifier.Alert{}}
+}
+
+// inWorld runs a script on a fake clock, with some engines started.
+func inWorld(t *testing.T, engines int, script func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		for i := range engines {
+			w.start(fmt.Sprint(i))
+		}
+		time.Sleep(time.Second)
+		defer func() {
+			for id := range w.engines {
+				w.stop(id)
+			}
+		}()
+		script(w)
+	})
+}
+
+func (w *world) set(f faults) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if f.stalled && !w.faults.stalled {
+		w.stall = pane.Span{From: time.Now().UnixMilli()}
+	} else if w.faults.stalled && !f.stalled {
+		w.stall.To = time.Now().UnixMilli()
+		_, _ = w.store.Write(context.Background(), w.backlog)
+	}
+	w.faults = f
+}
+
+func (w *world) wrong() faults {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.faults
+}
+
+func (w *world) Check(context.Context) (string, error) {
+	if w.wrong().storeDown {
+		return "", errDown
+	}
+	return w.wrong().gapIn, nil
+}
+
+func (w *world) Querier(from, to int64) (storage.Querier, error) {
+	if w.wrong().storeDown {
+		return nil, errDown
+	}
+	return w.store.Querier(from, to)
+}
+
+func (w *world) Write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writes++
+	if w.faults.storeDown || w.faults.writeErr != nil {
+		return nil, errors.Join(errDown, w.faults.writeErr)
+	}
+	refusals, err := w.store.Write(ctx, all)
+	for i := range refusals {
+		refusals[i].Kind = series.KindConflict
+	}
+	return refusals, err
+}
+
+// query leaves out a backlog that the request need not reflect, as summaries may.
+func (w *world) query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	w.mu.Lock()
+	stall, gapIn := w.stall, w.faults.gapIn
+	w.mu.Unlock()
+	if gapIn != "" && strings.Contains(request.Query, gapIn) {
+		request.Origin = query.FromSummary // There are none, so it is refused.
+	}
+	return query.New(nil, storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		if request.MaxLag > 0 && request.WritesBefore < stall.To {
+			to = min(to, stall.From)
+		}
+		return w.Querier(from, to)
+	}), query.Limits{}, nil).Query(ctx, request)
+}
+
+func (w *world) put(set labels.Labels, at int64, v float64) {
+	_, _ = w.store.Write(context.Background(), []series.Series{{Labels: set, Samples: []series.Sample{{T: at, F: v}}}})
+}
+
+// scrape has some hosts send a metric from now on. A value of NaN is left out.
+func (w *world) scrape(hosts int, metric string, valueOf func(host int) float64, more ...string) {
+	go func() {
+		for ok := true; ok; ok = await.Sleep(w.t.Context(), scrapeInterval) {
+			w.mu.Lock()
+			for host := range hosts {
+				name := labels.FromStrings(append([]string{"__name__", metric, "host", fmt.Sprint(host)}, more...)...)
+				if v := valueOf(host); !math.IsNaN(v) {
+					w.backlog = append(w.backlog, series.Series{Labels: name, Samples: []series.Sample{{T: time.Now().UnixMilli(), F: v}}})
+				}
+			}
+			if !w.faults.stalled && !w.faults.storeDown {
+				_, _ = w.store.Write(context.Background(), w.backlog)
+				w.backlog = nil
+			}
+			w.mu.Unlock()
+		}
+	}()
+}
+
+func one(int) float64 { return 1 }
+
+func seconds(int) float64 { return float64(time.Now().Unix()) }
+
+// oneFor gives 1 for some time from now, and then another value.
+func oneFor(d time.Duration, then float64) func(int) float64 {
+	end := time.Now().Add(d)
+	return func(int) float64 {
+		if time.Now().Before(end) {
+			return 1
+		}
+		return then
+	}
+}
+
+func (w *world) eachSeries(from, to int64, m *labels.Matcher, visit func(storage.Series)) {
+	querier, _ := w.store.Querier(from, to)
+	for set := querier.Select(context.Background(), false, nil, m); set.Next(); {
+		visit(set.At())
+	}
+}
+
+func (w *world) ReadUp(_ context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, chunkenc.Iterator)) error {
+	if w.wrong().storeDown {
+		return errDown
+	}
+	w.eachSeries(from.UnixMilli(), to.UnixMilli(), UpSeries[0], func(s storage.Series) {
+		if host := plan.Source(s.Labels().Get("host")); slices.Contains(hosts, host) {
+			visit(host, s.Iterator(nil))
+		}
+	})
+	return nil
+}
+
+func (w *world) SomeHosts(context.Context, time.Time) (hosts []Host, _ error) {
+	w.eachSeries(0, math.MaxInt64, UpSeries[0], func(s storage.Series) {
+		if host := (Host{plan.Source(s.Labels().Get("host")), "eu"}); !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	})
+	return hosts, nil
+}
+
+func (w *world) HostsOf(_ context.Context, alerts []labels.Labels) ([]Host, error) {
+	hosts := make([]Host, len(alerts))
+	for i, alert := range alerts {
+		if alert.Has("host") {
+			hosts[i] = Host{plan.Source(alert.Get("host")), "eu"}
+		}
+	}
+	return hosts, nil
+}
+
+// Census counts a host as behind if any of its `up` series is, as aggregators do.
+func (w *world) Census() Census {
+	if last := w.wrong().lastCensus; last != nil {
+		return *last
+	}
+	through := time.Now().Add(-5 * time.Second).Truncate(scrapeInterval)
+	overdue := map[string]pane.Spans{}
+	w.eachSeries(0, math.MaxInt64, UpSeries[0], func(s storage.Series) {
+		var last int64
+		for samples := s.Iterator(nil); samples.Next() != chunkenc.ValNone; {
+			last = samples.AtT()
+		}
+		host := s.Labels().Get("host")
+		overdue[host] = overdue[host].Union(pane.Spans{{From: last + scrapeInterval.Milliseconds(), To: last + census.BehindFor - 1}})
+	})
+	var behind []pane.Progress
+	var sources []census.Source
+	for host, spans := range overdue {
+		behind = append(behind, pane.Progress{Source: host, Lags: []pane.Lag{{Spans: spans, Metrics: UpSeries.Metrics()}}})
+		source := census.Source{Name: host, Live: spans.Hull().To > through.UnixMilli()}
+		if !source.Live {
+			source.Silent = map[pane.Metric]int64{pane.MetricOf("up"): spans.Hull().To + 1}
+		}
+		sources = append(sources, source)
+	}
+	return Census{census.New(census.Shard{Region: "eu", Report: census.NewReport(behind, sources)}), through.Add(5 * time.Second), through}
+}
+
+// engine is a ruler with its server, its disk and its way to Alertmanager.
+type engine struct {
+	*Ruler
+	w          *world
+	disk       *Disk
+	handlers   map[string]wire.Handler
+	mute, down atomic.Bool
+	stop       func()
+}
+
+// kept is a file.
+type kept[T any] struct{ value T }
+
+func (k *kept[T]) Load() (T, error) { return k.value, nil }
+
+func (k *kept[T]) Save(value T) error {
+	k.value = value
+	return nil
+}
+
+func (e *engine) Serve(method string, handler wire.Handler) { e.handlers[method] = handler }
+func (e *engine) Delivery() Delivery                        { return Delivery{Mute: e.mute.Load()} }
+func (*engine) Alertmanagers() []*url.URL                   { return nil }
+func (*engine) DroppedAlertmanagers() []*url.URL            { return nil }
+
+// Send keeps the later end of an alert that goes on firing, as Alertmanager does.
+func (e *engine) Send(alerts ...*notifier.Alert) {
+	e.w.mu.Lock()
+	defer e.w.mu.Unlock()
+	for _, alert := range alerts {
+		pages := e.w.pages[alert.Labels.String()]
+		switch last := len(pages) - 1; {
+		case e.mute.Load():
+		case last >= 0 && !pages[last].ResolvedAt(e.env.Now()):
+			if !alert.ResolvedAt(e.env.Now()) {
+				alert.EndsAt = later(alert.EndsAt, pages[last].EndsAt)
+			}
+			pages[last] = alert
+		case !alert.ResolvedAt(e.env.Now()):
+			e.w.pages[alert.Labels.String()] = append(pages, alert)
+		}
+	}
+}
+
+func (w *world) RoundTrip(ctx context.Context, to wire.Peer, method string, body []byte) ([]byte, error) {
+	w.mu.Lock()
+	e := w.engines[to.ID]
+	w.mu.Unlock()
+	if e.down.Load() || method == w.wrong().lostMethod {
+		return nil, errDown
+	}
+	return e.handlers[method](ctx, body)
+}
+
+func (w *world) newEngine(id string, now func() time.Time) *engine {
+	e := &engine{w: w, handlers: map[string]wire.Handler{}, disk: &Disk{&kept[[]SentAlert]{}, &kept[int64]{}}}
+	env := Env{ID: id, Query: w.query, Store: w, Fleet: w, Now: now, SealDelay: 5 * time.Second, Log: discard, Server: e, Transport: w}
+	env.Ready = func() bool { return false } // There is no controller.
+	env.Peers = func() (peers []wire.Peer) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for other := range w.engines {
+			if other != id {
+				peers = append(peers, wire.Peer{ID: other})
+			}
+		}
+		return peers
+	}
+	if w.ceiling > 0 {
+		env.Memory = memory.New(w.ceiling)
+	}
+	e.Ruler = New(env, Settings{Interval: 15 * time.Second}, e)
+	e.Install("default", w.groups, w.installed)
+	return e
+}
+
+// start gives an engine the disk that it had before, if any.
+func (w *world) start(id string) *engine {
+	e := w.newEngine(id, time.Now)
+	ctx, cancel := context.WithCancel(w.t.Context())
+	var running sync.WaitGroup
+	e.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if before := w.engines[id]; before != nil {
+		e.disk = before.disk
+	}
+	w.engines[id] = e
+	running.Go(func() { e.Run(ctx, e.disk) })
+	return e
+}
+
+func (w *world) stop(id string) *engine {
+	w.engines[id].down.Store(true)
+	w.engines[id].stop()
+	return w.engines[id]
+}
+
+// groupOf returns a group with a file of its own. More settings may follow its name.
+func groupOf(name string, rules ...string) plan.RuleGroup {
+	file, _, _ := strings.Cut(name, ",")
+	return plan.RuleGroup{File: file, Text: fmt.Sprintf("groups: [{name: %s, rules: [%s]}]", name, strings.Join(rules, ","))}
+}
+
+// install replaces the groups, and lets some time pass.
+func (w *world) install(wait time.Duration, groups ...plan.RuleGroup) {
+	w.groups, w.installed = groups, time.Now()
+	for _, e := range w.engines {
+		e.Install("default", groups, w.installed)
+	}
+	time.Sleep(wait)
+}
+
+// status returns that of a group, as a live engine lists it.
+func (w *world) status(name string) GroupStatus {
+	live := slices.DeleteFunc(slices.Collect(maps.Values(w.engines)), func(e *engine) bool { return e.down.Load() })
+	groups, err := live[0].Groups(w.t.Context())
+	require.NoError(w.t, err)
+	return groups[slices.IndexFunc(groups, func(g GroupStatus) bool { return g.Name == name })]
+}
+
+// firing returns the annotations of the alerts that are not resolved at some time.
+func (w *world) firing(at time.Time) map[string]string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	firing := map[string]string{}
+	for name, pages := range w.pages {
+		if last := pages[len(pages)-1]; !last.ResolvedAt(at) {
+			firing[name] = last.Annotations.String()
+		}
+	}
+	return firing
+}
+
+// requirePages checks all the pages so far, each by its name and any host. One that is over ends in " resolved".
+func (w *world) requirePages(want ...string) {
+	w.t.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var got []string
+	for _, page := range slices.Concat(slices.Collect(maps.Values(w.pages))...) {
+		name := strings.TrimSpace(page.Name() + " " + page.Labels.Get("host"))
+		if page.Resolved() {
+			name += " resolved"
+		}
+		got = append(got, name)
+	}
+	require.ElementsMatch(w.t, want, got)
+}
+
+// samples returns all that is stored, as text.
+func (w *world) samples() map[string]string {
+	all := map[string]string{}
+	w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""), func(s storage.Series) {
+		name := labels.NewBuilder(s.Labels()).Del(ruleLabel).Labels().String()
+		for samples := s.Iterator(nil); samples.Next() != chunkenc.ValNone; {
+			all[name] += fmt.Sprintln(samples.At())
+		}
+	})
+	return all
+}
+
+// requireRecorded checks that a metric has points since some time, and that all have one value.
+func (w *world) requireRecorded(metric string, since time.Time, want float64) {
+	w.t.Helper()
+	got := map[float64]bool{}
+	w.eachSeries(since.UnixMilli(), math.MaxInt64, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric), func(s storage.Series) {
+		for samples := s.Iterator(nil); samples.Next() != chunkenc.ValNone; {
+			if _, v := samples.At(); !value.IsStaleNaN(v) {
+				got[v] = true
+			}
+		}
+	})
+	require.Equal(w.t, map[float64]bool{want: true}, got, metric)
+}
