@@ -22,21 +22,23 @@ const (
 	minBalancePause, maxBalancePause = 500 * time.Millisecond, 30 * time.Second
 	// statusReadsAtOnce is how many logs readStatuses reads at once.
 	statusReadsAtOnce = 32
-	// releaseTimeout bounds the handing over of a log. After that its successor must wait for silence.
-	releaseTimeout = 8 * time.Second
+	// The handing over of a log has releaseTimeout, and the time for releaseRequests to the bucket.
+	// After that its successor must wait for silence.
+	releaseTimeout  = 8 * time.Second
+	releaseRequests = 12
 	// askLoadTimeout is how long a node waits to learn whether another can take its logs.
 	askLoadTimeout = time.Second
 )
 
 // readStatuses reads the status of every log. Raw nodes know each other only from this: they have no list of members.
-func (k *logManager) readStatuses() (map[int]objectlog.Status, error) {
+func (k *logManager) readStatuses(ctx context.Context) (map[int]objectlog.Status, error) {
 	var mu sync.Mutex
 	statuses := map[int]objectlog.Status{}
 	var reads errgroup.Group
 	reads.SetLimit(statusReadsAtOnce)
 	for _, log := range k.layout.AllLogs() {
 		reads.Go(func() error {
-			status, err := k.readStatus(log)
+			status, err := k.readStatus(ctx, log)
 			mu.Lock()
 			defer mu.Unlock()
 			statuses[log] = status
@@ -51,7 +53,7 @@ func (k *logManager) readStatuses() (map[int]objectlog.Status, error) {
 func (k *logManager) balance(attempted func(error)) {
 	var last map[int]objectlog.Status
 	for pause := minBalancePause; k.ctx.Err() == nil; pause = min(2*pause, maxBalancePause) {
-		statuses, err := k.readStatuses()
+		statuses, err := k.readStatuses(k.ctx)
 		// A log whose status cannot be read must not keep the others shut.
 		maps.DeleteFunc(statuses, func(_ int, status objectlog.Status) bool { return err != nil && status == objectlog.Status{} })
 		took, takeErr := k.takeFree(statuses)
@@ -150,7 +152,7 @@ func (k *logManager) askForShare(statuses map[int]objectlog.Status) (took bool) 
 
 // askForLog first sees that this node can write. Otherwise the log would have no owner until a takeover.
 func (k *logManager) askForLog(holder objectlog.Owner, own storeapi.Load) (released bool, _ error) {
-	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+	ctx, cancel := k.releaseContext()
 	defer cancel()
 	err := k.store.Probe(ctx, k.self.ID)
 	if err != nil {
@@ -186,7 +188,7 @@ func (k *logManager) handOverSmallest(taker storeapi.Load) (released bool, _ err
 		return false, nil
 	}
 	// The caller's context is not used: a release that ended halfway would leave the log to wait for a takeover.
-	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+	ctx, cancel := k.releaseContext()
 	defer cancel()
 	// A node that can call out and cannot be called would hold the log until a takeover, and then ask again.
 	_, err := k.askLoad(ctx, taker.Node)
@@ -194,6 +196,10 @@ func (k *logManager) handOverSmallest(taker storeapi.Load) (released bool, _ err
 		return false, wire.Errorf(wire.NotReady, "%s cannot call %s: %v", k.self.ID, taker.Node.ID, err)
 	}
 	return true, k.release(ctx, smallest, taker.Node)
+}
+
+func (k *logManager) releaseContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(k.ctx, releaseTimeout+k.store.TimeFor(releaseRequests))
 }
 
 // askLoad asks another node whether it can take logs.
@@ -218,7 +224,7 @@ func (k *logManager) release(ctx context.Context, owned *ownedLog, successor obj
 
 // leave hands every log over, each to the node that has fewest. The manager takes none after that, but still says who owns them.
 func (k *logManager) leave() {
-	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+	ctx, cancel := k.releaseContext()
 	defer cancel()
 	k.mu.Lock()
 	k.leaving = true
@@ -261,7 +267,7 @@ func (k *logManager) findSuccessors(ctx context.Context) *successors {
 	if k.alone {
 		return h
 	}
-	statuses, _ := k.readStatuses() // A log that finds no successor is free for whichever node is asked first.
+	statuses, _ := k.readStatuses(ctx) // A log that finds no successor is free for whichever node is asked first.
 	var calls sync.WaitGroup
 	for holder := range k.otherOwners(statuses) {
 		calls.Go(func() {

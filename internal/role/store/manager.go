@@ -19,9 +19,12 @@ import (
 )
 
 const (
-	// A log's status is read again once it is statusLife old, and a read of it may take statusTimeout.
+	// A log's status is read again once it is statusLife old, and a read of it may take statusTimeout more than the
+	// bucket's pace explains. That leaves room for the attempts by which a node learns of a slower pace.
 	statusLife    = 200 * time.Millisecond
-	statusTimeout = 5 * time.Second
+	statusTimeout = 15 * time.Second
+	// statusRequests is the most requests in a row that such a read makes.
+	statusRequests = 4
 	// listEvery is how often such a read lists the claims even so, in case the bucket has lost one.
 	listEvery = time.Minute
 	// The pause after a failure to take a log doubles from the first to the longest. Each attempt leaves a claim for good.
@@ -286,7 +289,7 @@ func (k *logManager) recentStatus(ctx context.Context, log int) (objectlog.Statu
 		return status, nil
 	}
 	select {
-	case result := <-k.statusReads.DoChan(strconv.Itoa(log), func() (any, error) { return k.readStatus(log) }):
+	case result := <-k.statusReads.DoChan(strconv.Itoa(log), func() (any, error) { return k.readStatus(k.ctx, log) }):
 		return result.Val.(objectlog.Status), result.Err
 	case <-ctx.Done():
 		return objectlog.Status{}, ctx.Err()
@@ -307,9 +310,9 @@ func (k *logManager) recentEpoch(log int) uint64 {
 }
 
 // readStatus reads a log's status from the bucket.
-func (k *logManager) readStatus(log int) (status objectlog.Status, _ error) {
+func (k *logManager) readStatus(ctx context.Context, log int) (status objectlog.Status, _ error) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(k.ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout+k.store.TimeFor(statusRequests))
 	defer cancel()
 	var reads errgroup.Group
 	reads.Go(func() (err error) {

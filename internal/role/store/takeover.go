@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -17,9 +19,12 @@ const (
 	mostDoublings = 2
 	// watchEvery is how often a watcher writes to the bucket and reads the owner's beat.
 	watchEvery = 500 * time.Millisecond
-	// slowRound is the longest that a round of watching may take and still count. After a longer one, the bucket or the
-	// watcher itself has stalled, so the owner's silence proves nothing.
-	slowRound = 3 * time.Second
+	// mostPerRound is the most that one round of watching adds to an owner's silence. So a stall of the bucket or of the
+	// watcher proves little, and on a slow bucket the owner has as long as the watcher takes over seven writes.
+	mostPerRound = 1500 * time.Millisecond
+	// An owner has pingTimeout to answer a watcher, and the time for pingRequests to the bucket.
+	pingTimeout  = 3 * time.Second
+	pingRequests = 4
 	// referAfter is how long an owner must be silent before a node with no room for its log sends callers on.
 	referAfter = 3 * time.Second
 	// watchFor is how long after the last request for a log a watch goes on that cannot end in a takeover.
@@ -49,40 +54,42 @@ func (k *logManager) watch(log int, first objectlog.Status) {
 		}
 	})
 
-	silentSince := time.Now()
-	for began := silentSince; await.Sleep(ctx, watchEvery); began = time.Now() {
+	var silentFor time.Duration
+	for began := time.Now(); await.Sleep(ctx, watchEvery); began = time.Now() {
 		status, err := k.probeAndReadStatus(ctx, log)
-		if err == nil && (status.Epoch != first.Epoch || status.Beat != first.Beat) {
+		if err != nil && !k.isWanted(log) {
 			return
 		}
-		if err != nil || time.Since(began) > slowRound {
-			if !k.isWanted(log) {
-				return
-			}
-			silentSince = time.Now()
+		if err != nil {
+			silentFor = 0
 			continue
 		}
-		over := k.noteSilence(log, status, time.Since(silentSince))
+		if status.Epoch != first.Epoch || status.Beat != first.Beat {
+			return
+		}
+		silentFor += min(time.Since(began), mostPerRound)
+		over := k.noteSilence(log, status, silentFor)
 		if over {
 			return
 		}
 	}
 }
 
-// probeAndReadStatus reads a log's status once a write of this node's own has worked.
-func (k *logManager) probeAndReadStatus(ctx context.Context, log int) (objectlog.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, slowRound)
-	defer cancel()
-	err := k.store.Probe(ctx, k.self.ID)
-	if err != nil {
-		return objectlog.Status{}, err
-	}
-	return k.readStatus(log)
+// probeAndReadStatus reads a log's status, and fails unless a write of this node's own works meanwhile.
+func (k *logManager) probeAndReadStatus(ctx context.Context, log int) (status objectlog.Status, _ error) {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.Go(func() error { return k.store.Probe(ctx, k.self.ID) })
+	requests.Go(func() (err error) {
+		status, err = k.readStatus(ctx, log)
+		return err
+	})
+	err := requests.Wait()
+	return status, err
 }
 
 // pingOwner calls a node for a log. A successor then takes the log. An owner that answers is called again, and beats.
 func (k *logManager) pingOwner(ctx context.Context, holder objectlog.Owner, log int) {
-	ctx, cancel := context.WithTimeout(ctx, slowRound)
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout+k.store.TimeFor(pingRequests))
 	defer cancel()
 	request := storeapi.Envelope[storeapi.ConfirmRequest]{Store: k.layout.Store, Log: log, Unheard: true}
 	_, err := storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)

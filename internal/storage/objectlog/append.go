@@ -194,7 +194,7 @@ func (l *Log) writeSegment(s *segment, object []byte) error {
 	n := name{Epoch: l.epoch, Number: s.first}
 	attempt := 0
 	for {
-		err := retrySized(ctx, int64(len(object)), func(ctx context.Context) error {
+		err := l.store.paces.writes.retry(ctx, int64(len(object)), func(ctx context.Context) error {
 			key := copyKey(segmentDir, n, attempt)
 			attempt++
 			return createOnce(ctx, l.objects, key, object)

@@ -4,14 +4,16 @@ import (
 	"context"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
 const (
 	beatInterval = time.Second
-	beatTimeout  = 5 * time.Second
+	// beatTimeout bounds all attempts at one beat, beyond what the bucket's pace explains.
+	beatTimeout = 15 * time.Second
 	// stuckAfter is how long records may wait with none acknowledged before the owner falls silent, so that a node whose
-	// writes work can take the log.
+	// writes work can take the log. The time for two writes and two looks at the bucket's pace is added.
 	stuckAfter = 3 * time.Second
 )
 
@@ -33,6 +35,7 @@ func (s *Store) beatLoop(ctx context.Context, log int, epoch, count uint64, take
 	}
 	ticker := time.NewTicker(beatInterval)
 	defer ticker.Stop()
+	var writes steadyDelay
 	for {
 		select {
 		case <-ticker.C:
@@ -40,21 +43,28 @@ func (s *Store) beatLoop(ctx context.Context, log int, epoch, count uint64, take
 			return count
 		}
 		due := takeDue()
-		if due {
-			count++
-			writeBeat(ctx, s.logBucket(log), epoch, count)
+		if !due {
+			continue
 		}
+		count++
+		began := time.Now()
+		_ = s.writeBeat(ctx, s.logBucket(log), beatKey(epoch), count) // Silence is what a failure should cause.
+		// An owner whose writes are very slow thus seems silent, but only to a node whose own are much faster.
+		await.Sleep(ctx, writes.of(time.Since(began)))
 	}
 }
 
-func writeBeat(ctx context.Context, objects bucket.Bucket, epoch, count uint64) {
-	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
+func (s *Store) writeBeat(ctx context.Context, b bucket.Bucket, key string, count uint64) error {
+	writes := &s.paces.writes
+	ctx, cancel := context.WithTimeout(ctx, beatTimeout+2*writes.latest())
 	defer cancel()
-	_ = bucket.PutBytes(ctx, objects, beatKey(epoch), encode(beatMagic, count)) // Silence is what a failure should cause.
+	return writes.retry(ctx, 0, func(ctx context.Context) error { return bucket.PutBytes(ctx, b, key, encode(beatMagic, count)) })
 }
 
 func (l *Log) isStuck() bool {
+	paces := &l.store.paces
+	limit := stuckAfter + 2*(paces.writes.latest()+paces.reads.latest())
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.queue.bytes > 0 && time.Since(l.queue.progress) > stuckAfter
+	return l.queue.bytes > 0 && time.Since(l.queue.progress) > limit
 }

@@ -73,7 +73,7 @@ func readClaim(ctx context.Context, objects bucket.Bucket, epoch uint64) (*claim
 }
 
 func newestEpoch(ctx context.Context, objects bucket.Bucket) (newest uint64, err error) {
-	err = retry(ctx, func(ctx context.Context) error {
+	err = pacesOf(objects).listings.retry(ctx, 0, func(ctx context.Context) error {
 		for object, err := range objects.List(ctx, claimDir, "") {
 			if err != nil {
 				return err
@@ -88,38 +88,48 @@ func newestEpoch(ctx context.Context, objects bucket.Bucket) (newest uint64, err
 	return newest, err
 }
 
-// isNewest reports whether an epoch has a claim, and the next has none.
-func isNewest(ctx context.Context, objects bucket.Bucket, epoch uint64) bool {
-	if epoch < firstEpoch {
-		return false
-	}
-	_, err := read(ctx, objects, claimKey(epoch+1))
-	if !errors.Is(err, bucket.ErrNotFound) {
-		return false
-	}
-	_, err = read(ctx, objects, claimKey(epoch))
-	return err == nil
-}
-
 // Peek returns a log's status. It costs one listing and two reads.
 func (s *Store) Peek(ctx context.Context, log int) (Status, error) { return s.PeekAgain(ctx, log, 0) }
 
-// PeekAgain is Peek for a caller that has lately seen an epoch. While that is still the newest, two reads replace the listing,
-// which costs a bucket far more.
+// PeekAgain is Peek for a caller that has lately seen an epoch. While that is still the newest, a read replaces the listing,
+// which costs a bucket far more, and all the reads go side by side.
 func (s *Store) PeekAgain(ctx context.Context, log int, seen uint64) (Status, error) {
 	err := s.checkLogNumber(log)
 	if err != nil {
 		return Status{}, err
 	}
 	objects := s.logBucket(log)
-	epoch := seen
-	if !isNewest(ctx, objects, seen) {
-		epoch, err = newestEpoch(ctx, objects)
+	status, isNewest := statusIfNewest(ctx, objects, seen)
+	if isNewest {
+		return status, nil
 	}
+	epoch, err := newestEpoch(ctx, objects)
 	if err != nil {
 		return Status{}, err
 	}
+	return statusOf(ctx, objects, epoch)
+}
+
+// statusIfNewest returns the status of an epoch, if that has a claim and the next has none.
+func statusIfNewest(ctx context.Context, objects bucket.Bucket, epoch uint64) (_ Status, isNewest bool) {
+	if epoch < firstEpoch {
+		return Status{}, false
+	}
+	var nextErr error
+	var next sync.WaitGroup
+	next.Go(func() { _, nextErr = read(ctx, objects, claimKey(epoch+1)) })
+	status, err := statusOf(ctx, objects, epoch)
+	next.Wait()
+	return status, err == nil && errors.Is(nextErr, bucket.ErrNotFound)
+}
+
+func statusOf(ctx context.Context, objects bucket.Bucket, epoch uint64) (Status, error) {
+	var beat *uint64
+	var beatErr error
+	var beatRead sync.WaitGroup
+	beatRead.Go(func() { beat, beatErr = load[uint64](ctx, objects, beatMagic, beatKey(epoch)) })
 	claim, err := readClaim(ctx, objects, epoch)
+	beatRead.Wait()
 	if err != nil {
 		return Status{}, err
 	}
@@ -136,15 +146,11 @@ func (s *Store) PeekAgain(ctx context.Context, log int, seen uint64) (Status, er
 			status.Former = last.Owner
 		}
 	}
-	if claim.Released {
+	if claim.Released || isLost(beatErr) {
 		return status, nil
 	}
-	beat, err := load[uint64](ctx, objects, beatMagic, beatKey(epoch))
-	if isLost(err) {
-		return status, nil
-	}
-	if err != nil {
-		return Status{}, err
+	if beatErr != nil {
+		return Status{}, beatErr
 	}
 	status.Beat = *beat
 	return status, nil

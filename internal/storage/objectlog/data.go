@@ -66,7 +66,7 @@ func (l *Log) finishFolder(folder string) ([]file, error) {
 // Data returns the bucket for the Machine's own objects. It takes writes only into open folders, and no deletions.
 // Writes, and the opening of a read, have time limits and are tried several times.
 func (l *Log) Data() bucket.Bucket {
-	return dataBucket{Bucket: bucket.WithPrefix(l.objects, dataDir), log: l}
+	return dataBucket{Bucket: l.store.paced(bucket.WithPrefix(l.objects, dataDir)), log: l}
 }
 
 type dataBucket struct {
@@ -76,7 +76,7 @@ type dataBucket struct {
 
 func (d dataBucket) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
 	return d.write(key, io.NewSectionReader(body, 0, size), func() error {
-		return retrySized(ctx, size, func(ctx context.Context) error { return d.Bucket.Put(ctx, key, body, size) })
+		return pacesOf(d.Bucket).writes.retry(ctx, size, func(ctx context.Context) error { return d.Bucket.Put(ctx, key, body, size) })
 	})
 }
 

@@ -18,6 +18,7 @@ const (
 	// ownClaimInterval is how often a look also reads the owner's own claim.
 	ownClaimInterval = time.Second
 	// relistAfter is how long after the last look the next also lists the manifests. It is less than any wait for a takeover.
+	// The bucket's steady delays do not count. Otherwise each slow listing would call for the next.
 	relistAfter = 5 * time.Second
 )
 
@@ -122,8 +123,12 @@ func (l *Log) closeRound() *fenceRound {
 	return current
 }
 
-// lastFenceChecks holds when the last looks that passed began.
-type lastFenceChecks struct{ any, withOwnClaim time.Time }
+// lastFenceChecks describes the last looks that passed.
+type lastFenceChecks struct {
+	// any is when the last began, plus its steady delays. withOwnClaim is when the last that read the own claim began.
+	any, withOwnClaim time.Time
+	reads, listings   steadyDelay
+}
 
 // passFence looks until the bucket answers. It returns nil if this node still owns the log.
 func (l *Log) passFence(last *lastFenceChecks) error {
@@ -150,12 +155,16 @@ func (l *Log) checkFence(last *lastFenceChecks) error {
 		group.Go(func() error { return l.checkOwnClaim(ctx) })
 	}
 	err := group.Wait()
-	if err == nil && time.Since(last.any) >= relistAfter {
+	delay := this.reads.of(time.Since(this.any))
+	if err == nil && time.Since(last.any)-delay >= relistAfter {
+		began := time.Now()
 		err = l.checkNoLaterManifest(l.ctx)
+		delay += this.listings.of(time.Since(began))
 	}
 	if err != nil {
 		return err
 	}
+	this.any = this.any.Add(delay)
 	*last = this
 	return nil
 }
@@ -195,7 +204,7 @@ func (l *Log) checkOwnClaim(ctx context.Context) error {
 
 // CheckUnchanged returns ErrStoreChanged if the store was restored or removed since it was opened.
 func (s *Store) CheckUnchanged(ctx context.Context) error {
-	return checkContent(ctx, s.root, storeKey, s.object, ErrStoreChanged)
+	return checkContent(ctx, s.paced(s.root), storeKey, s.object, ErrStoreChanged)
 }
 
 // checkContent returns the error changed if an object is absent, or is not as expected.

@@ -28,12 +28,22 @@ func retry(ctx context.Context, request func(context.Context) error) error {
 
 // retrySized is retry for a request that moves so many bytes.
 func retrySized(ctx context.Context, size int64, request func(context.Context) error) error {
-	timeout := firstTimeout + time.Duration(size/slowestRate)*time.Second
+	return new(pace).retry(ctx, size, request)
+}
+
+// retry is retrySized with time limits that allow for the pace, which it keeps current.
+func (p *pace) retry(ctx context.Context, size int64, request func(context.Context) error) error {
+	transfer := time.Duration(size/slowestRate) * time.Second
 	for attempt := 0; ; attempt++ {
-		limited, cancel := context.WithTimeout(ctx, timeout<<attempt)
+		began := time.Now()
+		limited, cancel := context.WithTimeout(ctx, (firstTimeout+transfer)<<attempt+2*p.latest())
 		err := request(limited)
 		cancel()
-		if isDefinite(err) || attempt == attempts-1 {
+		if isDefinite(err) {
+			p.note(time.Since(began) - transfer)
+			return err
+		}
+		if attempt == attempts-1 {
 			return err
 		}
 		if !await.Sleep(ctx, firstPause<<attempt) {
@@ -52,7 +62,7 @@ func isLost(err error) bool {
 }
 
 func read(ctx context.Context, b bucket.Bucket, key string) (object []byte, err error) {
-	err = retry(ctx, func(ctx context.Context) error {
+	err = pacesOf(b).reads.retry(ctx, 0, func(ctx context.Context) error {
 		object, err = bucket.ReadAll(ctx, b, key)
 		return err
 	})
@@ -62,7 +72,7 @@ func read(ctx context.Context, b bucket.Bucket, key string) (object []byte, err 
 // list goes on where a failed attempt left off, so that a long listing ends too.
 func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, err error) {
 	after := ""
-	err = retry(ctx, func(ctx context.Context) error {
+	err = pacesOf(b).listings.retry(ctx, 0, func(ctx context.Context) error {
 		for object, err := range b.List(ctx, prefix, after) {
 			if err != nil {
 				return err
@@ -77,7 +87,7 @@ func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, e
 
 // firstKey returns the first key of a listing, or "" if it is empty.
 func firstKey(ctx context.Context, b bucket.Bucket, prefix, after string) (key string, err error) {
-	err = retry(ctx, func(ctx context.Context) error {
+	err = pacesOf(b).listings.retry(ctx, 0, func(ctx context.Context) error {
 		for object, err := range b.List(ctx, prefix, after) {
 			key = object.Key
 			return err
@@ -89,7 +99,7 @@ func firstKey(ctx context.Context, b bucket.Bucket, prefix, after string) (key s
 
 // create stores an object unless its key is taken. It returns bucket.ErrExists only if the key has another content.
 func create(ctx context.Context, b bucket.Bucket, key string, object []byte) error {
-	return retrySized(ctx, int64(len(object)), func(ctx context.Context) error { return createOnce(ctx, b, key, object) })
+	return pacesOf(b).writes.retry(ctx, int64(len(object)), func(ctx context.Context) error { return createOnce(ctx, b, key, object) })
 }
 
 // createOnce is one attempt of create. A request that is repeated on its way is refused because of its own first copy.

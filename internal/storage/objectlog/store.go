@@ -69,6 +69,7 @@ type Store struct {
 	root       bucket.Bucket
 	descriptor descriptor
 	object     []byte // The object `store`, as it was when the store was opened.
+	paces      paces
 }
 
 func newStore(root bucket.Bucket, d descriptor) *Store {
@@ -237,14 +238,15 @@ func (s *Store) Settings() Settings {
 	return settings
 }
 
-// Probe writes a small object, once. A node whose own writes fail must not take an owner's silence for its death.
+// Probe writes a small object, just as an owner writes a beat. A node whose own writes fail or are slow must not
+// take an owner's silence for its death.
 func (s *Store) Probe(ctx context.Context, nodeID string) error {
 	key := fmt.Sprintf("%sprobes/%.8x", s.descriptor.Prefix, sha256.Sum256([]byte(nodeID)))
-	return bucket.PutBytes(ctx, s.root, key, encode(beatMagic, uint64(0)))
+	return s.writeBeat(ctx, s.root, key, 0)
 }
 
 func (s *Store) logBucket(log int) bucket.Bucket {
-	return bucket.WithPrefix(s.root, s.descriptor.Prefix+logDir(log))
+	return s.paced(bucket.WithPrefix(s.root, s.descriptor.Prefix+logDir(log)))
 }
 
 func (s *Store) checkLogNumber(log int) error {

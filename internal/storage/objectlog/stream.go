@@ -26,7 +26,7 @@ type stream struct {
 // openStream is a Get that is retried.
 func openStream(ctx context.Context, b bucket.Bucket, key string, offset, length int64) (io.ReadCloser, error) {
 	s := &stream{ctx: ctx, bucket: b, key: key, offset: offset, length: length}
-	err := retry(ctx, s.request)
+	err := pacesOf(b).reads.retry(ctx, 0, s.request)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (s *stream) Read(into []byte) (int, error) {
 			return 0, err
 		}
 		_ = s.Close()
-		err = retry(s.ctx, s.request)
+		err = pacesOf(s.bucket).reads.retry(s.ctx, 0, s.request)
 		if err != nil {
 			return 0, err
 		}

@@ -1,0 +1,51 @@
+package objectlog
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// pace is how long the bucket took over the last request of one kind that it answered. Time limits grow with it, so
+// that a slow bucket is not taken for one that has lost the request. The zero value is that of a fast bucket.
+type pace struct{ nanoseconds atomic.Int64 }
+
+func (p *pace) latest() time.Duration { return time.Duration(p.nanoseconds.Load()) }
+
+func (p *pace) note(took time.Duration) { p.nanoseconds.Store(int64(max(took, 0))) }
+
+// paces has one pace for each kind of request, since a bucket may be slow at only one.
+type paces struct{ reads, writes, listings pace }
+
+// pacedBucket is a part of a Store's bucket.
+type pacedBucket struct {
+	bucket.Bucket
+	paces *paces
+}
+
+func (s *Store) paced(b bucket.Bucket) bucket.Bucket { return pacedBucket{b, &s.paces} }
+
+// pacesOf knows nothing of a bucket that is not a Store's.
+func pacesOf(b bucket.Bucket) *paces {
+	if paced, ok := b.(pacedBucket); ok {
+		return paced.paces
+	}
+	return new(paces)
+}
+
+// TimeFor returns how long so many requests in a row may take at the bucket's present pace.
+func (s *Store) TimeFor(requests int) time.Duration {
+	slowest := max(s.paces.reads.latest(), s.paces.writes.latest(), s.paces.listings.latest())
+	return time.Duration(requests) * slowest
+}
+
+// steadyDelay tells a slow bucket from a pause or an outage, for a step that is taken again and again.
+type steadyDelay struct{ previous time.Duration }
+
+// of returns the part of a step's duration that the step before it took too.
+func (d *steadyDelay) of(took time.Duration) time.Duration {
+	steady := min(took, d.previous)
+	d.previous = took
+	return steady
+}
