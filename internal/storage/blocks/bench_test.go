@@ -115,10 +115,10 @@ func BenchmarkWriteAndMerge(b *testing.B) {
 	})
 	b.Run("merge", func(b *testing.B) {
 		var merged Meta
-		var err error
 		for b.Loop() {
-			merged, err = s.Merge(b.Context(), metas)
+			all, err := s.Merge(b.Context(), metas)
 			require.NoError(b, err)
+			merged = all[0]
 		}
 		report(b, merged)
 	})

@@ -65,6 +65,8 @@ type Meta struct {
 	Checksum uint32 `json:"checksum" cbor:"10,keyasint"`
 	// Folder is what Store.NewFolder returned.
 	Folder string `json:"folder" cbor:"11,keyasint"`
+	// Full says that the block was ended because its index had taken all the memory that one may. Merging it would gain nothing.
+	Full bool `json:"full,omitempty" cbor:"13,keyasint,omitempty"`
 }
 
 // maxSegments bounds what a Meta can make a reader allocate.

@@ -98,10 +98,11 @@ func FuzzEverySampleComesBackExactly(f *testing.F) {
 		merged, err := s.Merge(t.Context(), scattered)
 		require.NoError(t, err)
 		want := lines(written)
-		require.EqualValues(t, len(want), merged.Samples)
-		require.EqualValues(t, len(written), merged.Series)
+		require.Len(t, merged, 1)
+		require.EqualValues(t, len(want), merged[0].Samples)
+		require.EqualValues(t, len(written), merged[0].Series)
 
-		for _, metas := range [][]Meta{scattered, {merged}} {
+		for _, metas := range [][]Meta{scattered, merged} {
 			for _, span := range [][2]int64{{earliest, latest}, {-random.Int64N(Window), random.Int64N(Window / 8)}} {
 				want := lines(within(written, span[0], span[1]))
 				samples := s.Querier(metas, span[0], span[1])
@@ -125,7 +126,7 @@ func FuzzEverySampleComesBackExactly(f *testing.F) {
 		}
 		require.Equal(t, want, lines(drainChunks(t, storage.NewMergeChunkSeriesSet(sets, 0, MergeChunkSeries))))
 
-		prometheus, err := tsdb.NewBlockQuerier(download(t, s, merged), earliest, latest)
+		prometheus, err := tsdb.NewBlockQuerier(download(t, s, merged[0]), earliest, latest)
 		require.NoError(t, err)
 		defer prometheus.Close()
 		got, err := drain(prometheus.Select(t.Context(), true, nil, selector(t, `{id!=""}`)...))
@@ -233,7 +234,7 @@ func TestTheFirstBlocksValueStays(t *testing.T) {
 	metas := slices.Concat(write(t, s, floats("a", 2, 1)), write(t, s, floats("a", 1, 9, 2, 9, 3, 9)))
 	merged, err := s.Merge(t.Context(), metas)
 	require.NoError(t, err)
-	for _, metas := range [][]Meta{metas, {merged}} {
+	for _, metas := range [][]Meta{metas, merged} {
 		got, err := readAll(t, s, metas)
 		require.NoError(t, err)
 		assert.Equal(t, []series.Series{floats("a", 1, 9, 2, 1, 3, 9)}, got)

@@ -43,6 +43,18 @@ func (c *Cache) Forget(metas []Meta) {
 // MaxHeaderBytes returns the largest Meta.HeaderBytes that a process with this cache can be expected to read.
 func (c *Cache) MaxHeaderBytes() int64 { return 2 * c.capacity }
 
+// maxIndexBytes bounds the memory of the indexes that one Write or Merge builds at a time. A block's header is about
+// as large as that at most.
+func (c *Cache) maxIndexBytes() int64 {
+	if c == nil {
+		return leastIndexBytes
+	}
+	return max(c.MaxHeaderBytes(), leastIndexBytes)
+}
+
+// leastIndexBytes keeps a small cache from making small blocks. Tests lower it.
+var leastIndexBytes int64 = 32 << 20
+
 type itemKind uint8
 
 const (

@@ -120,7 +120,7 @@ func (c *cursor) readBatch() (*batch, error) {
 
 func (c *cursor) exhausted() bool {
 	limit := c.selection.hints.Limit
-	return c.entries.done || limit > 0 && c.found >= limit
+	return c.entries.done() || limit > 0 && c.found >= limit
 }
 
 func (c *cursor) open(ctx context.Context) (err error) {
@@ -140,12 +140,11 @@ func (c *cursor) readEntries(ctx context.Context) error {
 	// An entry takes several times as much once it is decoded.
 	bytes := c.selection.batchBytes / 2
 	c.pending = nil
-	err := c.entries.read(ctx, c.count, bytes, func(builder *labels.ScratchBuilder, metas []chunks.Meta) {
+	err := c.entries.read(ctx, c.count, bytes, func(name labels.Labels, metas []chunks.Meta) {
 		metas = slices.DeleteFunc(metas, outside)
 		if len(metas) == 0 {
 			return
 		}
-		name := builder.Labels()
 		if hints.ShardCount == 0 || labels.StableHash(name)%hints.ShardCount == hints.ShardIndex {
 			c.pending = append(c.pending, entry{labels: name, chunks: slices.Clone(metas)})
 		}
@@ -160,7 +159,7 @@ func (c *cursor) dropPostings() {
 		c.postings.pages.release()
 	}
 	c.postings = nil
-	c.entries = &entryReader{done: true}
+	c.entries = &entryReader{ended: true}
 }
 
 // close gives back the cursor's memory. Nothing may be reading.

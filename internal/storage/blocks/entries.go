@@ -21,23 +21,18 @@ type entryReader struct {
 	*reader
 	header   *header
 	postings index.Postings
-	// done is set once the postings have ended.
-	done bool
+	// unvisited has the entries that the postings have given, and that no read has visited yet.
+	unvisited []address
+	// ended is set once the postings have ended.
+	ended bool
 }
 
-// read visits up to count more entries, which lie in about so many bytes. The arguments of visit are reused.
-func (r *entryReader) read(ctx context.Context, count, bytes int, visit func(*labels.ScratchBuilder, []chunks.Meta)) error {
-	var starts []address
-	var size pageCounter
-	for len(starts) < count && size.bytes <= bytes {
-		r.done = !r.postings.Next()
-		if r.done {
-			break
-		}
-		start := addressOf(indexFile, int64(r.postings.At())*entryAlignment)
-		starts = append(starts, start)
-		size.add(start)
-	}
+func (r *entryReader) done() bool { return r.ended && len(r.unvisited) == 0 }
+
+// read visits up to count more entries, which lie in about so many bytes, and whose labels take no more than
+// about that when they are spelled out. The chunks that visit gets are reused.
+func (r *entryReader) read(ctx context.Context, count, bytes int, visit func(labels.Labels, []chunks.Meta)) error {
+	starts := r.nextStarts(count, bytes)
 	err := r.postings.Err()
 	if err != nil {
 		return err
@@ -59,9 +54,32 @@ func (r *entryReader) read(ctx context.Context, count, bytes int, visit func(*la
 		if err != nil {
 			return r.malformed(err)
 		}
-		visit(&builder, metas)
+		r.unvisited = r.unvisited[1:]
+		name := builder.Labels()
+		visit(name, metas)
+		bytes -= int(name.ByteSize())
+		if bytes < 0 {
+			break
+		}
 	}
 	return nil
+}
+
+// nextStarts returns up to count unvisited entries, which lie in about so many bytes.
+func (r *entryReader) nextStarts(count, bytes int) []address {
+	var size pageCounter
+	taken := 0
+	for ; taken < count && size.bytes <= bytes; taken++ {
+		if taken == len(r.unvisited) {
+			r.ended = r.ended || !r.postings.Next()
+			if r.ended {
+				break
+			}
+			r.unvisited = append(r.unvisited, addressOf(indexFile, int64(r.postings.At())*entryAlignment))
+		}
+		size.add(r.unvisited[taken])
+	}
+	return r.unvisited[:taken]
 }
 
 // pageCounter adds up the pages in which some rising addresses lie.

@@ -233,15 +233,11 @@ func (l *lookup) matching(ctx context.Context) ([]storage.SeriesRef, error) {
 	return refs, matching.Err()
 }
 
-// visit shows the labels of each series. Their memory is reused.
+// visit shows the labels of each series.
 func (l *lookup) visit(ctx context.Context, refs []storage.SeriesRef, show func(labels.Labels)) error {
 	entries := entryReader{reader: l.reader, header: l.postings.header, postings: index.NewListPostings(refs)}
-	var series labels.Labels
-	for !entries.done {
-		err := entries.read(ctx, maxEntries, lookupBytes, func(builder *labels.ScratchBuilder, _ []chunks.Meta) {
-			builder.Overwrite(&series)
-			show(series)
-		})
+	for !entries.done() {
+		err := entries.read(ctx, maxEntries, lookupBytes, func(name labels.Labels, _ []chunks.Meta) { show(name) })
 		if err != nil {
 			return err
 		}

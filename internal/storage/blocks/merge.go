@@ -7,30 +7,25 @@ import (
 	"math"
 )
 
-// Merge writes one block with the samples of several, as a Querier reads them. It leaves those as they are.
-// It holds what a Write and a read do, and needs scratch space only for the index.
-func (s Store) Merge(ctx context.Context, metas []Meta) (Meta, error) {
+// Merge writes the samples of several blocks anew, as a Querier reads them. It leaves those as they are. All the blocks
+// that it returns but the last are Full. It holds what a Write and a read do, and needs scratch space only for the index.
+func (s Store) Merge(ctx context.Context, metas []Meta) ([]Meta, error) {
 	merged, err := s.merge(ctx, metas)
 	if err != nil {
-		return Meta{}, fmt.Errorf("merge %d blocks: %w", len(metas), err)
+		return nil, fmt.Errorf("merge %d blocks: %w", len(metas), err)
 	}
 	return merged, nil
 }
 
-func (s Store) merge(ctx context.Context, metas []Meta) (Meta, error) {
+func (s Store) merge(ctx context.Context, metas []Meta) (merged []Meta, _ error) {
 	if len(metas) == 0 {
-		return Meta{}, errors.New("there are no samples")
+		return nil, errors.New("there are no samples")
 	}
 	q := s.newQuerier(metas, math.MinInt64, math.MaxInt64)
 	defer q.Close()
 	for _, r := range q.readers {
 		r.once = true
 	}
-	w, err := newWriter(ctx, s)
-	if err != nil {
-		return Meta{}, err
-	}
-	defer w.close()
 
 	unread := int64(0)
 	for _, meta := range metas {
@@ -38,21 +33,44 @@ func (s Store) merge(ctx context.Context, metas []Meta) (Meta, error) {
 	}
 	all := q.newSelection(ctx, nil, nil)
 	for all.Next() {
-		read, err := w.copySeries(ctx, all.current)
+		meta, read, err := s.fillBlock(ctx, all)
 		if err != nil {
-			return Meta{}, err
+			return nil, err
 		}
+		merged = append(merged, meta)
 		unread -= read
 	}
-	err = all.Err()
+	err := all.Err()
 	if err != nil {
-		return Meta{}, err
+		return nil, err
 	}
 	// The caller is about to delete the only other copy.
 	if unread != 0 {
-		return Meta{}, fmt.Errorf("%w: the blocks should have %d samples more than were read", ErrDamaged, unread)
+		return nil, fmt.Errorf("%w: the blocks should have %d samples more than were read", ErrDamaged, unread)
 	}
-	return w.finish(ctx)
+	return merged, nil
+}
+
+// fillBlock copies a selection's series from the current one on, until they end or the block is full.
+func (s Store) fillBlock(ctx context.Context, all *selection) (_ Meta, read int64, _ error) {
+	w, err := newWriter(ctx, s)
+	if err != nil {
+		return Meta{}, 0, err
+	}
+	defer w.close()
+	for more := true; more; more = !w.isFull() && all.Next() {
+		copied, err := w.copySeries(ctx, all.current)
+		if err != nil {
+			return Meta{}, 0, err
+		}
+		read += copied
+	}
+	err = all.Err()
+	if err != nil {
+		return Meta{}, 0, err
+	}
+	meta, err := w.finish(ctx)
+	return meta, read, err
 }
 
 // copySeries adds a series, and returns how many samples its parts have, with those that repeat.

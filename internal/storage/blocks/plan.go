@@ -24,6 +24,7 @@ const (
 //
 // Blocks that lie in one Window are merged once it is over, and then those of one Day. cutUpTo is the time up to which
 // samples have been put in blocks. Days are not merged if they are longer than maxSpan, unless that is 0.
+// Full blocks are left alone.
 // Small blocks of late samples are merged with each other, until it is worth rewriting a large one.
 // The blocks have at most maxHeaderBytes together, or churn could make one that no read has the memory for.
 func Plan(metas []Meta, cutUpTo, maxSpan, maxHeaderBytes int64) []Meta {
@@ -35,7 +36,7 @@ func Plan(metas []Meta, cutUpTo, maxSpan, maxHeaderBytes int64) []Meta {
 		windows := map[int64][]Meta{}
 		for _, meta := range metas {
 			start := WindowStart(meta.MinTime, width)
-			if start == WindowStart(meta.MaxTime, width) {
+			if !meta.Full && start == WindowStart(meta.MaxTime, width) {
 				windows[start] = append(windows[start], meta)
 			}
 		}

@@ -51,7 +51,7 @@ func TestNoMergeMakesAHeaderThatIsTooLargeToRead(t *testing.T) {
 	require.Len(t, chosen, 3)
 	merged, err := s.Merge(t.Context(), chosen)
 	require.NoError(t, err)
-	assert.InDelta(t, most-500, merged.HeaderBytes, 500)
+	assert.InDelta(t, most-500, merged[0].HeaderBytes, 500)
 }
 
 // Each half hour brings a block, and late samples for every window of the 26 hours before it.

@@ -30,13 +30,14 @@ import (
 // segmentBytes is how many bytes of chunks wait in memory before they are uploaded. Tests lower it.
 var segmentBytes = 32 << 20
 
-// Write stores series, and returns a block for each window of that width which has samples, oldest first.
-// They are durable by then. A Write that fails may leave objects that no Meta names.
+// Write stores series, and returns the blocks of each window of that width which has samples, oldest first. A window has
+// one block, unless its index would take too much memory. They are
+// durable by then. A Write that fails may leave objects that no Meta names.
 //
 // Series must come in the order of labels.Compare. A long one may come in parts, one after the other.
 // Write keeps no samples after it has asked for the next series.
 //
-// It holds one segment, the distinct label names and values, and a few bytes for each series.
+// It holds one segment, and indexes of a bounded size, whatever the series.
 func (s Store) Write(ctx context.Context, width int64, all iter.Seq2[series.Series, error]) ([]Meta, error) {
 	windows := &windowWriters{store: s, width: width, byStart: map[int64]*writer{}}
 	defer windows.close()
@@ -49,28 +50,36 @@ func (s Store) Write(ctx context.Context, width int64, all iter.Seq2[series.Seri
 			return nil, fmt.Errorf("write %s to a block: %w", one.Labels, err)
 		}
 	}
-	var metas []Meta
 	for _, start := range slices.Sorted(maps.Keys(windows.byStart)) {
-		meta, err := windows.byStart[start].finish(ctx)
+		err := windows.finish(ctx, start)
 		if err != nil {
 			return nil, fmt.Errorf("write a block: %w", err)
 		}
-		metas = append(metas, meta)
 	}
-	return metas, nil
+	slices.SortStableFunc(windows.finished, func(a, b Meta) int {
+		return cmp.Compare(WindowStart(a.MinTime, width), WindowStart(b.MinTime, width))
+	})
+	return windows.finished, nil
 }
 
-// windowWriters deals samples to a writer for each window. Together they hold one segment's bytes.
+// windowWriters deals samples to a writer for each window. Together they hold one segment's bytes, and one index's.
 type windowWriters struct {
 	store   Store
 	width   int64
 	byStart map[int64]*writer
 	waiting int
+	// indexBytes is the sum of the writers', and finished has the blocks that have ended.
+	indexBytes int64
+	finished   []Meta
 }
 
 func (ws *windowWriters) add(ctx context.Context, one series.Series) error {
 	if !slices.IsSortedFunc(one.Samples, byTime) {
 		return errors.New("its samples are not in order of time")
+	}
+	err := ws.finishIfFull(ctx)
+	if err != nil {
+		return err
 	}
 	for rest := one.Samples; len(rest) > 0; {
 		start := WindowStart(rest[0].T, ws.width)
@@ -83,12 +92,12 @@ func (ws *windowWriters) add(ctx context.Context, one series.Series) error {
 		if err != nil {
 			return err
 		}
-		ws.waiting -= len(w.segment)
+		ws.count(w, -1)
 		err = w.add(ctx, one.Labels, encoded)
 		if err != nil {
 			return err
 		}
-		ws.waiting += len(w.segment)
+		ws.count(w, 1)
 		rest = rest[count:]
 	}
 	if ws.waiting < segmentBytes {
@@ -99,6 +108,35 @@ func (ws *windowWriters) add(ctx context.Context, one series.Series) error {
 	})
 	ws.waiting -= len(fullest.segment)
 	return fullest.uploadSegment(ctx)
+}
+
+func (ws *windowWriters) count(w *writer, sign int) {
+	ws.waiting += sign * len(w.segment)
+	ws.indexBytes += int64(sign) * w.index.bytes
+}
+
+// finishIfFull ends the block with the largest index, once all together have reached their limit.
+func (ws *windowWriters) finishIfFull(ctx context.Context) error {
+	if ws.indexBytes < ws.store.Cache.maxIndexBytes() {
+		return nil
+	}
+	largest := slices.MaxFunc(slices.Collect(maps.Keys(ws.byStart)), func(a, b int64) int {
+		return cmp.Compare(ws.byStart[a].index.bytes, ws.byStart[b].index.bytes)
+	})
+	return ws.finish(ctx, largest)
+}
+
+func (ws *windowWriters) finish(ctx context.Context, start int64) error {
+	w := ws.byStart[start]
+	defer w.close()
+	delete(ws.byStart, start)
+	ws.count(w, -1)
+	meta, err := w.finish(ctx)
+	if err != nil {
+		return err
+	}
+	ws.finished = append(ws.finished, meta)
+	return nil
 }
 
 func (ws *windowWriters) at(ctx context.Context, start int64) (*writer, error) {
@@ -155,6 +193,8 @@ func (w *writer) close() {
 	w.share.Release()
 	w.index.close()
 }
+
+func (w *writer) isFull() bool { return w.index.bytes >= w.store.Cache.maxIndexBytes() }
 
 // add appends chunks to the segment. It leaves uploading to the caller.
 func (w *writer) add(ctx context.Context, name labels.Labels, encoded []chunks.Meta) error {
@@ -262,6 +302,7 @@ func (w *writer) upload(ctx context.Context, key string, body io.ReaderAt, size 
 
 // finish uploads the rest of the block.
 func (w *writer) finish(ctx context.Context) (Meta, error) {
+	w.meta.Full = w.isFull()
 	err := w.endSeries()
 	if err != nil {
 		return Meta{}, err

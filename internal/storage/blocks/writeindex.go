@@ -48,6 +48,8 @@ type indexBuilder struct {
 	out     *bufio.Writer
 	count   int
 	symbols map[string]struct{}
+	// bytes is what the symbols and series count towards Cache.maxIndexBytes.
+	bytes int64
 	// record has room for the longest entry.
 	record []byte
 	share  memory.Share
@@ -101,6 +103,7 @@ func (b *indexBuilder) add(e entry) error {
 	binary.BigEndian.PutUint32(b.record, uint32(len(b.record)-8))
 	binary.BigEndian.PutUint32(b.record[4:], durable.Checksum(b.record[8:]))
 	b.count++
+	b.bytes += bytesPerSeries
 	_, err = b.out.Write(b.record)
 	return err
 }
@@ -117,6 +120,7 @@ func (b *indexBuilder) addSymbol(symbol string) error {
 		return err
 	}
 	b.symbols[strings.Clone(symbol)] = struct{}{}
+	b.bytes += int64(2*len(symbol) + bytesPerSymbol) // A header has each value twice.
 	return nil
 }
 

@@ -80,7 +80,7 @@ func (l *Log) merge(ctx context.Context, inputs []blocks.Meta) error {
 		return err
 	}
 	// An input may have expired meanwhile. Reads show nothing before Forgotten, so its samples do not come back.
-	err = l.changeArchive(ctx, func(a *archive) { a.Blocks = append(without(a.Blocks, inputs), merged) })
+	err = l.changeArchive(ctx, func(a *archive) { a.Blocks = append(without(a.Blocks, inputs), merged...) })
 	if err != nil {
 		return err
 	}

@@ -39,8 +39,9 @@ var designBugs = []bug{
 	{"TestALostEpochIsOneGapThatHoldsNothingUp", inLog("gap.go", "From:    math.MinInt64,", "From:    min(written, now),")},
 
 	// A watcher counts silence while its own requests to the bucket fail.
-	{"TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls_while", inStore("takeover.go",
-		"			silentSince = time.Now()\n			continue\n", "			status = first\n")},
+	{"TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls_while", append(
+		inStore("takeover.go", "			silentFor = 0\n			continue\n", "			status = first\n"),
+		inStore("takeover.go", "min(time.Since(began), mostPerRound)", "time.Since(began)")...)},
 
 	// A replica's write touches only its own metrics.
 	{"TestALateBatchOfAReplicaRepairsOtherMetrics", inSamples("header/header.go", "h.Written.Merge(pane.Change{Spans: h.Revised})", "h.Written")},
