@@ -74,7 +74,7 @@ func shuffled(sources []plan.Source) []plan.Source {
 }
 
 // outgrew reports whether a batch needed more memory than one call of the evaluator may have.
-func outgrew(err error) bool { return wire.Is(err, wire.TooLarge) || wire.Is(err, wire.OverBudget) }
+func outgrew(err error) bool { return wire.LessMayFit(err) || wire.Is(err, wire.OverBudget) }
 
 func (r *run) work(ctx context.Context) error {
 	for batch := r.take(); batch != nil; batch = r.take() {

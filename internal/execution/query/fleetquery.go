@@ -202,7 +202,7 @@ func (r *request) call(ctx context.Context, q *fleetQuery, times pane.Span, shar
 	length := pane.Set(times).Length()
 	calls := float64(q.unanswered.Load()) / float64(max(length, 1)) * min(float64(most)/float64(q.most), 1)
 	blocks, stats, err := r.send(ctx, q.plan, wants, max(calls, 1))
-	if wire.Is(err, wire.TooLarge) && most > 1 && !q.joinsTimes() {
+	if wire.LessMayFit(err) && most > 1 && !q.joinsTimes() {
 		for _, half := range q.cut(times, (most+1)/2) {
 			if err := r.call(ctx, q, half, share); err != nil {
 				return err

@@ -162,7 +162,7 @@ func (r *request) askRawNodes(ctx context.Context, request pull.LogPanesRequest)
 	results, stats, err := r.fleet.RawNodes.Evaluate(ctx, request)
 	switch {
 	case err == nil || errors.As(err, new(*pull.Estimate)):
-	case wire.Is(err, wire.TooLarge) || wire.Is(err, wire.OverBudget) || wire.Is(err, wire.Invalid):
+	case wire.LessMayFit(err) || wire.Is(err, wire.OverBudget) || wire.Is(err, wire.Invalid):
 		// Fewer panes may do, or else the Prometheus engine.
 	case wire.Is(err, wire.Busy):
 		err = failf(Unavailable, "%v", err)

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // Code says what kind of failure an Error is, and so what a caller can do about it.
 type Code string
 
-// The codes that cross the wire.
+// The codes that cross the wire. Each has one meaning, and a node that passes a failure on keeps its code.
 const (
 	// Unavailable is any failure that asking again, or elsewhere, may mend.
 	Unavailable Code = "unavailable"
@@ -19,10 +21,16 @@ const (
 	Busy Code = "busy"
 	// UnknownPlan means that the node does not have the generation.
 	UnknownPlan Code = "unknown_plan"
-	// OverBudget means that a plan does not fit, or that data outgrew its reservation.
+	// OverBudget means that a plan does not fit, or that data outgrew its reservation. Only another plan mends it.
 	OverBudget Code = "over_budget"
-	// TooLarge means that the request does not fit at once, though a shorter span of time would.
+	// TooLarge means that the request would not fit even on an idle node. A smaller one may.
 	TooLarge Code = "too_large"
+	// NoRoom means that other work has the memory for now. The same request may fit later, and a smaller one at once.
+	NoRoom Code = "no_room"
+	// Throttled means that queries have used their share of the node. No other node should do the work in its place.
+	Throttled Code = "throttled"
+	// DiskFailed means that the node's own disk is full or failing. It says nothing of the request or the plan.
+	DiskFailed Code = "disk_failed"
 	// Unmerged means that a merger could not reach a shard, or has no room. The shards themselves may still answer.
 	Unmerged Code = "unmerged"
 	// Invalid means that the request itself is wrong.
@@ -60,6 +68,17 @@ func ErrorOf(err error) *Error {
 
 // Is reports whether err is a failure with the given code.
 func Is(err error, code Code) bool { return err != nil && ErrorOf(err).Code == code }
+
+// MemoryCode returns the code for a refusal by a memory.Account.
+func MemoryCode(refusal error) Code {
+	if errors.Is(refusal, memory.ErrTooLarge) {
+		return TooLarge
+	}
+	return NoRoom
+}
+
+// LessMayFit reports whether a smaller request might succeed at once.
+func LessMayFit(err error) bool { return Is(err, TooLarge) || Is(err, NoRoom) }
 
 // Gone reports whether a call failed as one to a process that has ended does: with neither a reply nor a time-out.
 func Gone(err error) bool {

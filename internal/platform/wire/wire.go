@@ -123,7 +123,7 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 		hold := t.Account.Open(memory.Upkeep, func(error) {}) // The account stops only queries, and requests that wait for a client.
 		defer hold.Close()
 		if err := hold.Add(replyCopies * min(resp.ContentLength, replyLimit(method))); err != nil {
-			return nil, Errorf(TooLarge, "the reply to %s: %v", method, err)
+			return nil, Errorf(MemoryCode(err), "the reply to %s: %v", method, err)
 		}
 	}
 	body := progressReader{resp.Body, func() { Progress(ctx) }}

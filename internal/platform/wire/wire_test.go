@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 func serve(t *testing.T, caller Identity, register func(Server)) (Transport, Peer) {
@@ -147,3 +149,21 @@ func FuzzHandle(f *testing.F) {
 type serverFunc func(Handler)
 
 func (f serverFunc) Serve(_ string, h Handler) { f(h) }
+
+func TestAReplyIsTooLargeOnlyIfItWouldNotFitOnAnIdleNode(t *testing.T) {
+	sized := Method[int, []byte]{Name: "agent/sized"}
+	transport, peer := serve(t, Local, func(s Server) {
+		sized.Handle(s, func(_ context.Context, bytes int) ([]byte, error) { return make([]byte, bytes), nil })
+	})
+	charged := HTTPTransport{Client: transport.(HTTPTransport).Client, Account: memory.New(16 << 20)}
+	others := charged.Account.Open(memory.Upkeep, func(error) {})
+	require.NoError(t, others.Add(9<<20))
+	_, err := sized.Call(t.Context(), charged, peer, 1<<20)
+	require.Equal(t, NoRoom, ErrorOf(err).Code)
+
+	others.Close()
+	_, err = sized.Call(t.Context(), charged, peer, 1<<20)
+	require.NoError(t, err)
+	_, err = sized.Call(t.Context(), charged, peer, 4<<20)
+	require.Equal(t, TooLarge, ErrorOf(err).Code)
+}

@@ -129,7 +129,7 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 				return a.reply, a.err
 			}
 			// A replica that says why it cannot serve is more use to the caller than one that is unreachable.
-			if !wire.Is(failure, wire.NotReady) && !wire.Is(failure, wire.OtherStore) {
+			if failure == nil || wire.Is(failure, wire.Unavailable) || wire.Is(a.err, wire.OtherStore) {
 				failure = a.err
 			}
 			failed++
@@ -140,5 +140,5 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 			return nil, wire.Errorf(wire.Unavailable, "no controller answered: %v", ctx.Err())
 		}
 	}
-	return nil, wire.Errorf(wire.Unavailable, "no controller can serve: %v", failure)
+	return nil, wire.Errorf(wire.ErrorOf(failure).Code, "no controller can serve: %v", failure)
 }

@@ -101,3 +101,10 @@ func TestClient(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCallerLearnsThatItsControllersHaveAnotherStore(t *testing.T) {
+	for _, urls := range [][]string{{"foreign"}, {"dead", "foreign"}, {"foreign", "dead"}} {
+		_, err := Ask(t.Context(), &Client{Transport: &replicas{}, URLs: urls}, Ping, wire.Empty{})
+		require.Equal(t, wire.OtherStore, wire.ErrorOf(err).Code, urls)
+	}
+}

@@ -57,6 +57,8 @@ func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 		}
 	case len(m.times) == 1 && bytes > room.Cap(0):
 		return wire.ErrorOf(summary.OverBytes(m.summary, r.tier, max(own, room.Cap(0))))
+	case bytes > room.Cap(0):
+		return wire.Errorf(wire.TooLarge, "an %s cannot merge %d panes of %s at once", r.tier, len(m.times), m.summary.Input)
 	}
-	return wire.Errorf(wire.TooLarge, "an %s has no room just now to merge %d panes of %s", r.tier, len(m.times), m.summary.Input)
+	return wire.Errorf(wire.NoRoom, "an %s has no room just now to merge %d panes of %s", r.tier, len(m.times), m.summary.Input)
 }

@@ -148,7 +148,7 @@ func (r *jointRead) next(query int) storage.Series {
 		if r.earlyBytes > maxEarlyBytes {
 			r.err = wire.Errorf(wire.TooLarge, "over %d MiB arrived for one selector before its turn", maxEarlyBytes>>20)
 		} else if err := r.charged.Cover(int64(r.earlyBytes)); err != nil {
-			r.err = wire.Errorf(wire.TooLarge, "%v", err)
+			r.err = wire.Errorf(wire.MemoryCode(err), "%v", err)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package storeapi
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -55,7 +56,17 @@ func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 	}
 	parts := split(layout, w.Series)
 	logs := slices.Sorted(maps.Keys(parts))
-	err = eachLog(logs, func(_, log int) error { return c.appendPart(ctx, w, log, parts[log]) })
+	// A failure that a retry could mend comes before one that is final, which would make the sender drop the whole write.
+	final := make([]error, len(logs))
+	err = eachLog(logs, func(place, log int) error {
+		err := c.appendPart(ctx, w, log, parts[log])
+		if wire.Is(err, wire.TooLarge) {
+			final[place] = err
+			return nil
+		}
+		return err
+	})
+	err = cmp.Or(err, cmp.Or(final...))
 	appended := Appended{Verdicts: map[int]objectlog.Verdict{}}
 	for _, log := range logs {
 		p := parts[log]

@@ -67,7 +67,7 @@ func (a *cpuBudget) charge(cost time.Duration) float64 {
 }
 
 // spend runs an evaluation and counts it. It fails with errCPUBudgetSpent if too little is left to start,
-// and with wire.OverBudget if it had to stop the evaluation: one call can be minutes of work.
+// and with wire.Throttled if it had to stop the evaluation: one call can be minutes of work.
 func (a *cpuBudget) spend(ctx context.Context, evaluate func(context.Context)) error {
 	if a == nil {
 		evaluate(ctx)
@@ -116,11 +116,11 @@ func (a *cpuBudget) spend(ctx context.Context, evaluate func(context.Context)) e
 }
 
 func (a *cpuBudget) refusal() error {
-	return wire.Errorf(wire.OverBudget, "queries have used an agent's %.3g%% of a core in the last minute; try again shortly, "+
+	return wire.Errorf(wire.Throttled, "queries have used an agent's %.3g%% of a core in the last minute; try again shortly, "+
 		"narrow the query or add it to the plan, or raise the agents' --query-cores", 100*a.cores)
 }
 
-// retry calls try until it no longer fails with errCPUBudgetSpent. It fails with wire.OverBudget if that takes too long.
+// retry calls try until it no longer fails with errCPUBudgetSpent. It fails with wire.Throttled if that takes too long.
 func (a *cpuBudget) retry(ctx context.Context, try func() error) error {
 	if a != nil {
 		a.charge(callOverhead)

@@ -220,7 +220,7 @@ func (c *catalogLog) append(ctx context.Context, request storeapi.CatalogAppend)
 	}
 	if state.last().id == after {
 		if state.tailBytes()+len(request.Data) > maxCatalogTail {
-			return objectlog.Position{}, wire.Errorf(wire.OverBudget, "the catalog would have over %d MiB of records; store a snapshot first", maxCatalogTail>>20)
+			return objectlog.Position{}, wire.Errorf(wire.Busy, "the catalog would have over %d MiB of records; store a snapshot first", maxCatalogTail>>20)
 		}
 		err := c.write(ctx, catalogRecord{Version: catalogVersion, After: after, Data: request.Data})
 		if err != nil {

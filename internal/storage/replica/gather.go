@@ -112,7 +112,7 @@ func charge(share *memory.Share, s storage.Series) error {
 	const overhead = 400
 	err := share.Grow(overhead + 2*int64(s.Labels().ByteSize()) + int64(heldBytes(s)))
 	if err != nil {
-		return wire.Errorf(wire.TooLarge, "the replicas of these series do not fit in memory at once: %v", err)
+		return wire.Errorf(wire.MemoryCode(err), "the replicas of these series do not fit in memory at once: %v", err)
 	}
 	return nil
 }
