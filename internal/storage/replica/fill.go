@@ -70,10 +70,11 @@ func (o offer) wasMissedIn(leading term) bool {
 	}
 	// Replicas evaluate a rule at the very same times, whole seconds apart. Otherwise the leader has an interval, and some jitter.
 	_, hasBeat := leader.beatAt(o.t)
-	if hasBeat && last.T == o.t-o.interval() && o.interval()%1000 == 0 {
+	interval := max(o.interval(), recent.intervalAt(o.t)) // A follower may sample more often.
+	if hasBeat && last.T == o.t-interval && interval%1000 == 0 {
 		return o.isAloneSince(o.t)
 	}
-	return o.isAloneSince(o.t - o.interval()*5/4)
+	return o.isAloneSince(o.t - interval*5/4)
 }
 
 // hasLasted reports whether the copy alone has had the series for too long to be merely ahead of the leader, or behind it.

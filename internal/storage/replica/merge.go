@@ -140,7 +140,11 @@ func endings(copies []*copyOf, picks []pick) []pick {
 			}
 			due := s.T + lag
 			if i > 0 && c.samples[i-1].T >= s.T-lookback {
-				interval := s.T - c.samples[i-1].T
+				// A marker may come at any moment after the last sample, and the replicas' intervals may differ.
+				interval := max(s.T-c.samples[i-1].T, c.samples[:i].intervalAt(s.T))
+				if last.copy != nil {
+					interval = cmp.Or(last.copy.intervalAt(s.T), interval)
+				}
 				patience := interval * 5 / 4
 				if c.acrossTargets {
 					patience = 2 * interval // After an empty disk, a rule waits for a scrape.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -76,6 +77,17 @@ func (s samples) catchUpWith(earlier series.Sample) bool {
 func (s samples) wasAbove(later series.Sample) bool {
 	older := s.between(later.T-lookback, later.T-lag)
 	return len(older) > 0 && trendOf(older[len(older)-1], later) == falling
+}
+
+// intervalAt returns the interval of the live samples in the lookback of a time, or 0 if the last two are not both live.
+// It is the shorter of the last two gaps, since a sample may have been missed.
+func (s samples) intervalAt(t int64) (interval int64) {
+	recent := s.between(t-lookback, t)
+	for i := len(recent) - 1; i >= max(1, len(recent)-2) && isLive(recent[i]) && isLive(recent[i-1]); i-- {
+		gap := recent[i].T - recent[i-1].T
+		interval = min(cmp.Or(interval, gap), gap)
+	}
+	return interval
 }
 
 // overdue reports whether a further sample should have come by a time.
