@@ -1,0 +1,172 @@
+# The bugs of 0.4.0
+
+"Fixed" means merged, with its script passing at least once. No new tester has tried any fix, and no full CI run has passed with them.
+
+## CI fails
+
+One run on c1a7d8ca was stopped before the results of the simulations, the history checker and the upgrades.
+
+| Failure | State |
+|---|---|
+| Lint: a needless conversion at replica/handover_test.go:44 | Open |
+| `TestAStoreThatKeepsFailingPages` is unsteady | unmerged/ruler-follow-up.patch passes 100 of 100 |
+| `TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls` failed 2 of 5 runs outside CI | Not traced. 72f1785a, the fix of 1.8 and 1.9, is suspected. |
+
+## Patches that are not merged
+
+| In [unmerged](unmerged) | State |
+|---|---|
+| ruler-follow-up | Tested. It also corrects the manual and the journal, which overstate 2.2. |
+| error-codes-journal | The journal files of 1.4, 2.9 and 5.6 |
+| 1.6 | Partial: an import is refused by batch, not before it writes. Scripts pass; controls were not run. |
+| 2.13-2.14 | Scripts and controls pass. `clear-gap` still takes a failing resend for quiet. |
+| 5.1-5.2-5.4-5.5 | 5.1 is partial. Rerun its script and 5.2's, which passed only with 5.3's patch too. 5.4 adds catalog fields with no new version. 5.5 has no Go test. |
+| 2.3 | Unfit: it breaks `TestAnAgentLeavesAloneTheLogsThatItHasNoUseFor`. Try a flag on the existing `Confirm`. |
+| 5.3 | Unfit: it breaks nine tests. For one thing, `latePaneWait` exceeds its deadline. |
+| [3.2, beside its entry](handover-by-series.md) | Unfit: it passes one of the oracle's ceilings. |
+
+## What the merged fixes still owe
+
+- The new tests of 1.4, 1.5, 2.9, 6.3 and most of the ruler's were not seen to fail without their fix. The controls of 1.4, 2.9 and the ruler's rows with no star were not run.
+- Nobody has reviewed these changed tests: `TestRetentionDeletesOnlyWhatIsPastIt`, `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` (its old scene still takes 4 minutes to expire), columns/disk_test.go, and the planted bug of takeover.go.
+- Block descriptions gained key 13 with no new version. 0.4.0's data, wedged or not, is not in the upgrade tests.
+- No cost was measured. The changelog lacks the fixes and their upgrade steps. docs/known-issues.md still has its older list.
+- Open bugs with neither a script nor an earlier mark have no test. The scripts in test/faults/open have not been run from there.
+
+## Known bugs
+
+| Id | State | What happens |
+|---|---|---|
+| 1.1 ★ | fixed | A restart applies a remembered `--retention` over `store retention`, and deletes 17,400 of 28,800 samples. |
+| 1.2 ★ | fixed | An upgrade deletes all past 35 days, in two ways. |
+| 1.3 ★ | fixed | A restore takes the retention and quotas back, and deletes days that the backup has. |
+| 1.4 ★ | fixed | A passing shortage of memory becomes a 413, so senders drop good writes. |
+| 1.5 ★ | fixed | A flood within the limits leaves a tail that can never be cut. |
+| 1.6 ★ | open | An import or upgrade of many past pods stops all writes or summaries. |
+| 1.7 ★ | fixed | A blank `regex:` drops every sample, with 204. |
+| 1.8 ★ | fixed | At 0.6 s for a request to the bucket, a dead owner's logs never move. |
+| 1.9 ★ | fixed | With slow listings, one pause makes every later write list the bucket. |
+| 1.10 | open | Behind a proxy that chunks its replies, `repair-block` gives up sound blocks. |
+| 1.11 | open | `upgrade --salvage` drops samples with no gap. |
+| 1.12 | open | Old OTLP senders get 200, and nothing is stored. |
+| 1.13 | open | The fleet's flag beats a machine's own, so the wrong relabelling drops samples. |
+| 1.14 | open | At the end of retention a sum has only some logs' hosts: 5 for 16. |
+| 1.15 | open | One file with a read error closes a log, or cannot be repaired. |
+| 1.16 | open | A log that loses both copies of a roll-up's piece does not open. |
+| 1.17 | open | A flood of host names keeps real new hosts out, until retention. |
+| 1.18 | open | A takeover takes 49 to 207 s, partly untraced. |
+| 1.19 | open | A lost claim leaves two owners. |
+| 1.20 | open | One unanswered refresh of credentials, or a very long listing, stops a node. |
+| 2.1 ★ | open | `clear-gap` ends the warning while an agent is down. |
+| 2.2 ★ | open: the ruler holds only for the 2 minutes of refusal | Rules resolve alerts and record zeros over the hole. |
+| 2.3 ★ | open | A deposed owner confirms lost positions, so an agent resends 0 of 100 samples. |
+| 2.4 | open | Answers over the hole claim a fresh `as_of`. |
+| 2.5 | open | A second value takes an acknowledged sample's place. |
+| 2.6 | open | An agent that was full, or once emptied, cannot resend. |
+| 2.7 | open | After `repair-block` and resending, a pair shows the wrong replica for good: 68 hosts up, of 100. |
+| 2.8 | open | A restore's late DELETE stops the store. |
+| 2.9 | fixed | Aggregators ignore `--replace-store`, so summaries never return. |
+| 2.10 | fixed | A restore pages for resolved alerts, and stops all real pages for 2 minutes, unsaid. |
+| 2.11 | open | After a restore, a quota refuses active series. |
+| 2.12 | open | A raw node that started once on an empty disk refuses the restored store. |
+| 2.13 ★ | open | One damaged block stops the resend of other hosts, and `clear-gap` takes that for quiet: 60 of 360 samples, with no warning. |
+| 2.14 ★ | open | An agent that wipes damaged samples during a resend vouches for what it lacks. |
+| 2.15 | open | A backup of a half-done upgrade succeeds, and its restore lacks the history. |
+| 3.1 ★ | fixed | A follower's reload ends the healthy leader's series: a sum of 20 reads 4. |
+| 3.2 ★ | open | A change of leader doubles or loses a scrape, even with no fault. |
+| 3.3 ★ | open | After damage to an engine's disk, an old cached graph is served as fresh: 1 for 1,001. |
+| 3.4 ★ | open | No series equals its own maximum, for `deriv` and deviations of large values: 0 points for 60. |
+| 3.5 | open | Replicas that agree get a hole, a double or a torn histogram in 119 of 300 worlds with faults, and on another seed in 210 of 600. |
+| 3.6 | open | Samples that the leader lacks are not filled in. |
+| 3.7 | open | A gauge's spike is held for 90 s. |
+| 3.8 | open | A histogram has two replicas' buckets. |
+| 3.9 | open | A changed label counts twice. |
+| 3.10 | open | Two pairs with one target hide each other's new series for minutes, and nothing says so. |
+| 3.11 | open | A subquery across a renamed metric gives 0 for -1,000. |
+| 3.12 | open | A quantile loses the sign of zero. |
+| 3.13 | open | `sources_behind` and `sources_silent` miscount. |
+| 3.14 | open | Refreshes may go back once many panels have evicted their floors. |
+| 3.15 | open | Suspected: in one run with kills and a damaged agent, 3 of 1,895 summary answers lacked late histograms, despite their `as_of`. |
+| 3.16 | open | `absent(x{a!="1",a="1"})` has a label that Prometheus's lacks. |
+| 4.1 ★ | fixed | Groups that read each other record 450 for 600 at every evaluation, and their alerts never fire. |
+| 4.2 ★ | fixed | One ended `up` series holds back the pages of hosts that are still sending, for 266 s. |
+| 4.3 ★ | fixed | A stall of 55 s starts every `for` again, so a flaky link never pages. |
+| 4.4 ★ | open: fixed only for senders with `up` | A reboot pages falsely, resolves real alerts, and records zeros. |
+| 4.5 ★ | fixed | A dead man's switch outlives all engines by an hour. |
+| 4.6 ★ | fixed | A comment, a new folder or another rule's label resolves firing alerts. |
+| 4.7 ★ | fixed | A mistyped file or document is dropped with exit 0. |
+| 4.8 | fixed | A group is evaluated at a past time, or twice: sums double, and ended alerts page. |
+| 4.9 | fixed | A lost region's alerts resolve: the hold begins late, ends early, or never comes. |
+| 4.10 | fixed | The hold silences hosts outside its outage. |
+| 4.11 | open: an engine that reaches only Alertmanager is left | An engine keeps groups that it cannot run or deliver, or pages from stale state. |
+| 4.12 | fixed | Alerts do not resolve. |
+| 4.13 | open: the stuck edit is left | Rules or rollouts stop, and no alert says so. |
+| 4.14 | fixed | Under load, the list of alerts is a 200 with none, while 20,000 fire. |
+| 4.15 | open | A lost region's low sums are recorded for good, with no sign. |
+| 5.1 ★ | open | Queries that leave summaries stop the rounds, so all queries leave summaries. |
+| 5.2 ★ | open | One dead agent with many series stops all rounds, if the store's link is slow. |
+| 5.3 ★ | open | With no fault, overloaded queries get no reply in 30 s. |
+| 5.4 ★ | open | `plan abort` and `rollback` drop an active install, or another owner's. |
+| 5.5 ★ | open | `steps: [14s]` hangs its rollout, and every owner's `wait`. |
+| 5.6 ★ | open: a full disk is no longer growth; neither script was run | One engine's full disk takes everyone's queries off summaries, in two ways. |
+| 5.7 | open | A repair starts again whenever a shard moves, and never ends. |
+| 5.8 | open | A slow generation blocks its own rollback, and other owners' edits. |
+| 5.9 | open | An install that cannot fit is admitted. |
+| 5.10 | open | Requests that `plan check` calls `summary` go to raw. |
+| 5.11 | open | Graphs leave summaries, or are refused, after a very late sample, late hosts, a damaged tile, a kill in a checkpoint, or restarts while the store is down. |
+| 5.12 | open | Status says that the last serving aggregator can be stopped. |
+| 5.13 | open | One step of huge histograms outlasts its timeout by minutes. |
+| 5.14 | open | `terrace_engine_lag_seconds` reads 26 at most while a summary is over 200 s behind, so its alert misses a collapse. |
+| 5.15 | open | In an outage the console blames the wrong role, and says that writes go on. |
+| 5.16 | open | A repeated token gets another generation's number. |
+| 6.1 ★ | open | One scrape within the limits takes a default agent to 1,552 MiB of 1,024. |
+| 6.2 ★ | fixed | A storm of alerts takes an engine to twice its ceiling. |
+| 6.3 | fixed | Merges and look-ups of long labels pass a raw node's ceiling, and the merge fails each minute. |
+| 6.4 | open | So can the roll-up of one source's backlog. |
+| 6.5 | open | Stand-ins pass an aggregator's ceiling, by many series or long names. |
+| 6.6 | open | Twenty groups of paths are uncharged. |
+| 6.7 | open | In the soaks, a default raw node's memory, an agent's, and aggregators' files did not level off. |
+| 6.8 | open | Look-ups, and the repeat of a write that just fitted, can get 503 for good. |
+| 6.9 | open | Any agent's key writes any source, and then reads it. |
+| 6.10 ★ | open | One call with any agent's key gives a healthy store a gap over all its history, and queries fail. |
+| 6.11 ★ | open | An agent's key passes the limits on series and on future times, by saying that it is resending. |
+| 6.12 | open | A raw node's public port takes any number of connections. |
+| 7.1 ★ | open | An export loses samples at its receiver: with no fault, and half of them when it catches up. |
+| 7.2 ★ | open | An import by the manual doubles sums, or merges two servers' series, for good. |
+| 7.3 | open | An export's repeats raise VictoriaMetrics's sums by a third. |
+| 7.4 | open | Remote Read is empty for a Prometheus with `prometheus_replica`. |
+| 7.5 | open | Scrapes well within the limits keep failing, with nothing logged. |
+| 7.6 | open | A write within the limits gets a 413, which vmagent repeats for ever. |
+| 7.7 | open | A blank quota is 0, and `250.000` is 250. |
+| 7.8 | open | `store.logs` is refused for a folder. |
+| 7.9 | open | The scraper's spool trusts a second sync. |
+| 8.1 ★ | fixed | CI failed on unchanged main, on an idle machine. |
+| 8.2 | open | The whole history checker has never passed on a bucket, nor the soak on this store. |
+| 8.3 | open | Tests were eased after they failed: a pair's count, the pairs' ceilings, CI's idle machine, upgrades six at a time, the soak's cache, and more. |
+| 8.4 | open | The history checker excuses more than the guarantees allow, and never counts a pair's samples. |
+| 8.5 | open | Eight known issues have no test, and five marked tests no known issue. |
+| 8.6 | open | Promises were dropped from the manual, and its pages contradict each other in 16 places. |
+| 8.7 | open | Suspicions that nobody has traced. |
+| 8.8 | open | The outside checker once flagged 69 answers from generation 2 just after 4 became active. |
+
+## New finds
+
+Models testing the clients and the operator's tools found these on 3b452cf. The scripts are in test/faults/open/testdata.
+
+| Id | State | What happens | Cause | Script |
+|---|---|---|---|---|
+| 9.1 | open | `clear-gap` ends the warning while a restarted agent is still resending. | samplelog/transaction.go:374, storeapi/mending.go:22 | operator2/clear-gap-takes-a-repeated-resend-for-quiet.py |
+| 9.2 | open | An upgrade leaves hosts with no region, so a lost region's alerts resolve. | samplelog/import.go:295, append.go:330 | operator2/upgrade-strips-hosts-of-their-region.py |
+| 9.3 | open | Remote Read makes Prometheus count a series of over 1 MiB twice. | remoteread/server.go:158 | clients2/remote-read-counts-a-long-series-twice.py |
+| 9.4 | open | A default-size OTLP batch of histograms gets 413, and is dropped. | remotewrite/otlp.go:68 | clients2/collectors-default-batch-gets-413.py |
+| 9.5 | open | An upgrade carries no queries if the new nodes ran first. | controller/rules/void.go:37 | operator2/late-upgrade-drops-all-queries.py |
+| 9.6 | open | After a change of authority, a renewal lets the old keys back in. | certs/authority.go | operator2/renewal-brings-the-old-authority-back.py |
+| 9.7 | open | Running agents do not use added raw nodes when the first stops. | storeapi/route.go | operator2/grown-raw-nodes-are-unknown-to-running-agents.py |
+| 9.8 | open | A reload that relabels scraped series leaves doubles and holes. | scraper/clash.go:38 | clients2/reload-doubles-relabelled-series.py |
+| 9.9 | open | A planned drop-down lacks a value from before its `as_of`. | query/presence.go:93 | clients2/drop-down-lacks-a-value-before-its-as-of.py |
+| 9.10 | open | Removing the last scrape job keeps an agent from starting. | scraper/scraper.go:132 | clients2/removing-the-last-job-stops-the-agent.py |
+| 9.11 | open | A resend of two days can outlast the promised 5 minutes. | agent/resend.go; one run, on shared cores | operator2/resend-of-two-days-outlasts-five-minutes.py |
+| 9.12 | open | Metadata can list an old description first. | storeapi/querier.go:223 | clients2/metadata-lists-the-old-description-first.py |
+
+A model testing the core found no loss or wrong answer under 151 faults on a folder. It judged only some promises, and no bucket, restore or quota. Eight of its checker's flags were not traced.
+Its best lead: under failing system calls and full disks, 3 of 4 agents deleted their samples as damaged.

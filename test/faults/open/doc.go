@@ -1,0 +1,5 @@
+// Package open has a script for each open bug that has no Go test. The README lists those bugs.
+//
+// A script uses the real programs. It exits 1 if its bug shows, 0 if it does not, and 2 if it cannot set its scene.
+// With the argument "control" it leaves the trigger out. A fix replaces its script with a quick Go test.
+package open
