@@ -9,7 +9,7 @@
 | An engine with old rules took groups that it lacked. | With no controller, all engines ranked alike. | Those with the newest install then go first. | `TestAnEngineWithOldRulesGetsNoGroups` |
 | An engine that was cut off from Alertmanager kept its groups. | Delivery was no part of its rank. | It is, and the engine probes with an empty list. | `TestAnEngineThatCannotDeliverLeavesItsGroups` |
 | `keep_firing_for` never ended in a slow group. | Each missed evaluation replaced the state by the store's. | Only newer samples change it. | `TestKeepFiringForEndsInAGroupThatMissesEvaluations` |
-| A store in a crash loop stopped all rules, unsaid. | Each answer ended the finding. | A second outage before rules have run keeps it. | `TestAStoreThatKeepsFailingPages` |
+| A store in a crash loop stopped all rules, unsaid. | Each answer ended the finding. | A second outage before rules have run keeps it. It fires once they have rested for a minute: a `for` was lost whenever the group moved. | `TestAStoreThatKeepsFailingPages` |
 | A rule whose values were all thrown away was healthy. | Every clash was taken for another engine's write. | One within a group, or three in a row, fails the rule. | `TestARuleWhoseValuesAreThrownAwayFails` |
 
 A claim in the store for each group and time would give exactly one recorder. It was set aside for its extra write and series.

@@ -13,4 +13,5 @@ Readers wait only for a gap. For any other failure they go on as in Prometheus, 
 
 **Test.** `TestNothingLastingComesFromAGap`, `TestAnAlertThatOnlyARestoredStoreHasDoesNotPage`. In `no-page-and-no-warning-after-a-restore.py` the page took 5 s.
 
-**Cost.** A rule with a long window stays blind until the gap is mended or given up, and its recorded series keeps that hole.
+**Left.** 2.2 is still open. The store does not say when a gap is mended, so the refusal and the alert both end two minutes after the gap is written.
+`rulerStore.Check`, in `role/engine/rules.go`, is where the ruler learns of it.

@@ -112,3 +112,12 @@ func TestHostsThatAreAboutToFallSilentAreMissingOnce(t *testing.T) {
 	require.Equal(t, Shortfall{Behind: 6, Of: 100}, shortfall)
 	require.False(t, shortfall.IsOutage())
 }
+
+func TestASilentHostThatRulesStillWriteCountsOnce(t *testing.T) {
+	sources := append(stopping(11, noon-minute, 0, "up"), make([]Source, 89)...)
+	for i := range sources {
+		sources[i].Live = true
+	}
+	shortfall := New(Shard{Report: NewReport(nil, sources)}).Shortfalls(noon, named("up"))[0]
+	require.Equal(t, Shortfall{Silent: 11, Of: 100}, shortfall)
+}

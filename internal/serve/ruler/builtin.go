@@ -52,7 +52,9 @@ func (r *Ruler) findings(name string, v view) (found []finding, complete bool) {
 	case name == storeDownAlert && v.storeErr != nil:
 		return []finding{{summary: fmt.Sprintf("No rule is evaluated, and firing alerts are held: %v", v.storeErr)}}, true
 	case name == storeDownAlert && r.catchUp.storeFlaps() && !v.othersRun:
-		return []finding{{summary: "No rule is evaluated, and firing alerts are held: the raw store keeps failing before senders have caught up."}}, true
+		// The group may move at each of the store's returns, and a pending alert does not move with it.
+		isOld := r.env.Now().Sub(r.ownHealth().ranUntil()) >= time.Minute
+		return []finding{{summary: "No rule is evaluated, and firing alerts are held: the raw store keeps failing before senders have caught up.", urgent: isOld}}, true
 	case name == storeGapAlert && v.gap != "":
 		return []finding{{summary: "Rules that read the gap record nothing, and their alerts are held as they were: " + v.gap}}, true
 	case name == storeDownAlert, name == storeGapAlert:

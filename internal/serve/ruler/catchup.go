@@ -60,6 +60,12 @@ func (c *catchUp) update(storeDown bool) (waiting bool) {
 	return waiting
 }
 
+func (c *catchUp) isOver() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ended.IsZero()
+}
+
 // wasLately reports whether rules have waited so lately that the last hosts may still be catching up.
 func (c *catchUp) wasLately() bool {
 	c.mu.Lock()
@@ -83,6 +89,24 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 	if ended.IsZero() {
 		return
 	}
+	lacking, unheard, err := r.judgeBacklogs(ctx, began, ended)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil || !c.ended.Equal(ended) {
+		return
+	}
+	c.judged, c.lacking = true, lacking
+	// After a short break no host is overdue yet, so rules run, but they stop again if many then fall overdue.
+	if !lacking && !unheard {
+		c.ended = time.Time{}
+	}
+}
+
+// judgeBacklogs reports whether many of the hosts from before a break are missing, and whether many have not sent since it.
+func (r *Ruler) judgeBacklogs(ctx context.Context, began, ended time.Time) (lacking, unheard bool, _ error) {
+	if r.anotherIsCaughtUp() {
+		return false, false, nil
+	}
 	now := r.env.Now()
 	began = later(began, r.othersRanUntil())
 	if began.IsZero() || began.After(now.Add(time.Minute)) {
@@ -91,15 +115,5 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 	call, err := callRoll(ctx, r.env.Fleet, began.Add(-r.settings.QueryOffset), r.sealed())
 	back := r.sealed().Add(-time.Since(ended))
 	isUnheard := func(p pulse) bool { return !p.ended && p.last.Before(back) }
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err != nil || !c.ended.Equal(ended) {
-		return
-	}
-	c.judged, c.lacking = true, call.count(call.hosts, call.isMissing).IsLarge()
-	// After a short break no host is overdue yet, so rules run, but they stop again if many then fall overdue.
-	if !c.lacking && !call.count(call.hosts, isUnheard).IsLarge() {
-		c.ended = time.Time{}
-	}
+	return call.count(call.hosts, call.isMissing).IsLarge(), call.count(call.hosts, isUnheard).IsLarge(), err
 }

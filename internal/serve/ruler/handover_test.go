@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const watchdog = `{alert: Watchdog, expr: vector(1)}`
@@ -100,5 +101,16 @@ func TestTheListOfAlertsIsWholeOrRefused(t *testing.T) {
 		require.ErrorContains(w.t, err, "did not list them")
 		w.stop(runner)
 		require.Len(w.t, w.status("g").Rules[0].Alerts, 1)
+	})
+}
+
+func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
+	xfail.Always(t, "an engine that reaches only Alertmanager cannot tell that from the loss of the store and all its peers")
+	inWorld(t, 2, func(w *world) {
+		w.scrape(1, "broken", oneFor(90*time.Second, 0))
+		w.install(time.Minute, groupOf("g", `{alert: Broken, expr: broken == 1}`))
+		w.engines[w.status("g").Engine].alone.Store(true)
+		time.Sleep(3 * time.Minute)
+		w.requirePages("Broken 0 resolved")
 	})
 }

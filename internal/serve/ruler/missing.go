@@ -118,11 +118,29 @@ func (m missing) lookUp(ctx context.Context, fleet Fleet, at time.Time, alerts [
 			continue
 		}
 		silent := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Region != region || !pulses[h.Source].last.IsZero() })
-		since, err := readPulses(ctx, fleet, silent, o.stopped, at)
+		since, err := o.readSince(ctx, fleet, silent, at)
 		if err != nil {
 			return nil, nil, err
 		}
 		maps.Copy(pulses, since)
 	}
 	return hosts, pulses, nil
+}
+
+// readSince returns the pulses of those that have sent since the outage, of some hosts that have not for a lookback.
+func (o outage) readSince(ctx context.Context, fleet Fleet, silent []Host, at time.Time) (map[plan.Source]pulse, error) {
+	silent = slices.DeleteFunc(silent, func(h Host) bool {
+		until, isMember := o.members.Load(h.Source)
+		return isMember && at.Sub(until.(time.Time)) < dialect.Lookback
+	})
+	pulses, err := readPulses(ctx, fleet, silent, o.stopped, at)
+	if err != nil {
+		return nil, err
+	}
+	for _, host := range silent {
+		if !pulses[host.Source].last.After(o.stopped) {
+			o.members.Store(host.Source, at)
+		}
+	}
+	return pulses, nil
 }

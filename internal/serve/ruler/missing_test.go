@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const (
@@ -139,5 +141,18 @@ func TestNothingLastingComesFromAGap(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.requirePages("Busy 0", "Paced", "TerraceRawStoreUnmended resolved")
 		w.requireRecorded("copy", w.installed.Add(30*time.Second), 2)
+	})
+}
+
+func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
+	xfail.Always(t, "recording rules go on during a region's outage, and their points are never repaired")
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", `{record: total, expr: "round(sum(rate(work[1m])))"}`))
+		w.set(faults{stalled: true})
+		time.Sleep(2 * time.Minute)
+		w.set(faults{})
+		time.Sleep(2 * time.Minute)
+		w.requireRecorded("total", time.Time{}, 12)
 	})
 }

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -32,6 +33,8 @@ type outage struct {
 	stopped time.Time
 	// seen is when the outage was last counted.
 	seen time.Time
+	// members has the hosts that were found to have sent nothing since, up to what time. Rules share it, as the read is long.
+	members *sync.Map
 }
 
 // outages follows the regions' outages over time.
@@ -123,6 +126,10 @@ func (r *Ruler) confirm(ctx context.Context, last Census, s census.Shortfall, at
 func (o *outages) set(open map[string]outage, possible bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	for region, present := range open {
+		present.members = cmp.Or(o.recent[region].members, new(sync.Map))
+		open[region] = present
+	}
 	recent := maps.Clone(open)
 	for region, earlier := range o.recent {
 		if _, isOpen := open[region]; !isOpen && time.Since(earlier.seen) < holdAfter {

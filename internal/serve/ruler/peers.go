@@ -33,6 +33,8 @@ type health struct {
 	Willing, ReachesStore bool
 	// Mute is set if no Alertmanager takes its alerts.
 	Mute bool
+	// CaughtUp is set unless it is still watching senders after a break.
+	CaughtUp bool
 	// Started tells its process from an earlier one.
 	Started int64
 	// These are Unix milliseconds. Installed is the time of the newest rules that it has. Up to RanUntil it has begun
@@ -74,6 +76,19 @@ func (r *Ruler) othersRanUntil() (latest time.Time) {
 		latest = later(latest, last.ranUntil())
 	}
 	return latest
+}
+
+// anotherIsCaughtUp reports whether an engine that is running rules knows of no break.
+func (r *Ruler) anotherIsCaughtUp() bool {
+	now := r.env.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, last := range r.heard {
+		if last.CaughtUp && now.Sub(last.ranUntil()) < goneAfter {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Ruler) unmendedGap() string {
@@ -159,6 +174,7 @@ func (r *Ruler) survey(now time.Time) view {
 		r.catchUp.noteBreak(own.ranUntil())
 	}
 	v := view{candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, waiting: r.catchUp.update(storeDown), gap: r.gap}
+	own.CaughtUp = r.catchUp.isOver()
 	if own.ReachesStore && !v.waiting {
 		own.RanUntil = clock.Add(r.storeAnswered.Sub(now)).UnixMilli()
 	}

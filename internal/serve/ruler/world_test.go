@@ -271,7 +271,9 @@ type engine struct {
 	disk       *Disk
 	handlers   map[string]wire.Handler
 	mute, down atomic.Bool
-	stop       func()
+	// alone is set while it reaches only Alertmanager.
+	alone atomic.Bool
+	stop  func()
 }
 
 // kept is a file.
@@ -308,11 +310,24 @@ func (e *engine) Send(alerts ...*notifier.Alert) {
 	}
 }
 
-func (w *world) RoundTrip(ctx context.Context, to wire.Peer, method string, body []byte) ([]byte, error) {
+// reach is a world as one engine reaches it.
+type reach struct {
+	*world
+	from *engine
+}
+
+func (w reach) Check(ctx context.Context) (string, error) {
+	if w.from.alone.Load() {
+		return "", errDown
+	}
+	return w.world.Check(ctx)
+}
+
+func (w reach) RoundTrip(ctx context.Context, to wire.Peer, method string, body []byte) ([]byte, error) {
 	w.mu.Lock()
 	e := w.engines[to.ID]
 	w.mu.Unlock()
-	if e.down.Load() || method == w.wrong().lostMethod {
+	if e.down.Load() || e.alone.Load() || w.from.alone.Load() || method == w.wrong().lostMethod {
 		return nil, errDown
 	}
 	return e.handlers[method](ctx, body)
@@ -320,7 +335,7 @@ func (w *world) RoundTrip(ctx context.Context, to wire.Peer, method string, body
 
 func (w *world) newEngine(id string, now func() time.Time) *engine {
 	e := &engine{w: w, handlers: map[string]wire.Handler{}, disk: &Disk{&kept[[]SentAlert]{}, &kept[int64]{}}}
-	env := Env{ID: id, Query: w.query, Store: w, Fleet: w, Now: now, SealDelay: 5 * time.Second, Log: discard, Server: e, Transport: w}
+	env := Env{ID: id, Query: w.query, Store: reach{w, e}, Fleet: w, Now: now, SealDelay: 5 * time.Second, Log: discard, Server: e, Transport: reach{w, e}}
 	env.Ready = func() bool { return false } // There is no controller.
 	env.Peers = func() (peers []wire.Peer) {
 		w.mu.Lock()

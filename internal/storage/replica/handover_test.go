@@ -41,7 +41,7 @@ func TestEachSeriesHasEachRoundOnceAtAChangeOfLeader(t *testing.T) {
 			for g := range intervals {
 				interval := usualIntervals[r.IntN(len(usualIntervals))]
 				intervals[g] = interval
-				first := samples(rounds(start+r.Int64N(interval), end, interval, 1))
+				first := rounds(start+r.Int64N(interval), end, interval, 1)
 				name := fmt.Sprintf(`up{instance="i",path="%d",__replica__=`, g)
 				s.write(name+`"a"}`, slices.Concat(first.between(start, stop), first.between(back, 2*end))...)
 				s.write(name+`"b"}`, rounds(r.Int64N(interval), end, interval, 1)...)
