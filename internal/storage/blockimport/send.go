@@ -12,6 +12,9 @@ import (
 // batchBytes is the size at which a batch is sent. Tests lower it.
 var batchBytes = 16 << 20
 
+// batchSources is how many sources a batch may have. Its log's owner needs memory for each.
+const batchSources = 4096
+
 // sender reads series of one log, and sends them in batches.
 // A batch has the beats for its own samples, so a replica's samples never show without them.
 type sender struct {
@@ -21,15 +24,22 @@ type sender struct {
 	// sent is called after each batch, with the number of places that were finished.
 	sent func(places int, result Result)
 
-	batch  samplelog.Batch
-	places int
+	batch   samplelog.Batch
+	places  int
+	sources int
 	// beats has those of the batch, by the bytes of their labels.
 	beats     map[string]series.Series
 	beatBytes int
 }
 
 func (s *sender) sendAll(ctx context.Context, entries []*entry) error {
-	for _, e := range entries {
+	for i, e := range entries {
+		if i == 0 || e.source != entries[i-1].source {
+			err := s.beginSource(ctx)
+			if err != nil {
+				return err
+			}
+		}
 		samples, err := s.reader.read(ctx, e)
 		if err != nil {
 			return err
@@ -41,6 +51,14 @@ func (s *sender) sendAll(ctx context.Context, entries []*entry) error {
 		s.places += len(e.places)
 	}
 	return s.flush(ctx)
+}
+
+func (s *sender) beginSource(ctx context.Context) (err error) {
+	if s.sources == batchSources {
+		err = s.flush(ctx)
+	}
+	s.sources++
+	return err
 }
 
 func (s *sender) add(ctx context.Context, one series.Series) error {
@@ -94,7 +112,7 @@ func (s *sender) flush(ctx context.Context) error {
 	s.sent(s.places, result)
 	s.reader.result = Result{}
 	s.batch = samplelog.Batch{}
-	s.places, s.beatBytes = 0, 0
+	s.places, s.sources, s.beatBytes = 0, 0, 0
 	clear(s.beats)
 	return nil
 }

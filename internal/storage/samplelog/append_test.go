@@ -181,7 +181,7 @@ func TestHeadersStaySmallThoughEachWriteHasOtherMetrics(t *testing.T) {
 			time.Sleep(15 * time.Second)
 		}
 		w.must(w.RollUp)
-		require.Less(w.t, w.current().tableBytes, int64(32<<10))
+		require.Less(w.t, w.current().sources.tableBytes, int64(32<<10))
 	})
 }
 

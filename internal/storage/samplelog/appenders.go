@@ -118,6 +118,14 @@ func (l *Log) evictAppenders() {
 	}
 }
 
+// dropIfIdle drops the appender of a silent source at once.
+func (l *Log) dropIfIdle(a *appender) {
+	_, locked := l.lockUnlessIdle(a)
+	if locked {
+		l.unlockAppender(a)
+	}
+}
+
 // lockUnlessIdle locks an appender that is not in use, unless its source is silent. Then it drops the appender.
 func (l *Log) lockUnlessIdle(a *appender) (_ view, locked bool) {
 	l.mu.Lock()

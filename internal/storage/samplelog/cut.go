@@ -117,7 +117,7 @@ func windowStarts(s *state, period uint32, width int64) []int64 {
 // parts yields each source's part of a period.
 func (s *state) parts(period uint32) iter.Seq[*part] {
 	return func(yield func(*part) bool) {
-		for _, src := range s.sources.all() {
+		for _, src := range s.sources.written() {
 			if p := src.part(period); p != nil && !yield(p) {
 				return
 			}

@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -25,11 +26,11 @@ func (s *Snapshot) SourcesOf(selectors [][]*labels.Matcher) (names []plan.Source
 	return s.Only(names...).only
 }
 
-func (s *Snapshot) sourceNames() (names []plan.Source) {
-	for src := range s.candidates() {
-		names = append(names, src.name)
+func (s *Snapshot) sourceNames() []plan.Source {
+	if s.confined {
+		return slices.Clone(s.only)
 	}
-	return names
+	return s.state.sources.names()
 }
 
 // Read returns the series of some sources, or with nil those of all. Some may have no samples.
@@ -55,7 +56,7 @@ func (s *Snapshot) ChangedSince(ctx context.Context, positions []objectlog.Posit
 	// No sample is older, and arithmetic on this time does not overflow.
 	const earliest = -1 << 50
 	changed := pane.Changes{}.Merge(pane.Change{Spans: pane.Set(pane.Span{From: earliest, To: max(s.state.Forgotten, earliest) - 1})})
-	for src := range s.candidates() {
+	for src := range s.sourcesAfter(oldest, anyShard) {
 		for _, e := range src.history[src.history.after(oldest):] {
 			changed = changed.Merge(e.written...).Merge(pane.Change{Spans: e.revised})
 		}

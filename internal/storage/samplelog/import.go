@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -38,7 +39,7 @@ var errOvertaken = fmt.Errorf("%w: writes keep adding samples at the times of th
 
 // Import adds series straight to blocks, and appends a header for each of their sources. All of it shows, or none.
 // Series come in the order that blocks.Store.Write asks for, and are best all from one blocks.Day. Those of HA replicas
-// must bring their beats. No limit refuses them, and running it again adds nothing.
+// must bring their beats. Only a lack of room for new sources refuses them, and running it again adds nothing.
 // A caller that knows all their sources may name them, which saves listing the stored series of the others.
 func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error], sources ...plan.Source) (ImportResult, error) {
 	result, err := l.importBlocks(ctx, all, sources...)
@@ -236,9 +237,49 @@ func (b *importBatch) overtaken(src *source, u *update) bool {
 	return false
 }
 
+// adoptedSourceBytes is about what a source takes while a batch is adopted: its header, its part of the record and its appender.
+const adoptedSourceBytes = 1536
+
+// ImportedSourceBytes returns about what a new source takes of Resources.ImportRoom, if others have its metrics.
+func ImportedSourceBytes(name plan.Source) int64 {
+	const spanBytes = 16
+	return packedSource{}.bytes(name) + spanBytes
+}
+
+// checkRoom refuses a batch whose new sources the node could not keep.
+func (b *importBatch) checkRoom(ctx context.Context) error {
+	var needed int64
+	for name := range b.sources {
+		if !b.snapshot.state.sources.has(name) {
+			needed += ImportedSourceBytes(name)
+		}
+	}
+	if needed > b.log.resources.ImportRoom() {
+		return fmt.Errorf("%w: the raw node is at its limit of imported sources; import less history, or raise its --max-memory", ErrInvalid)
+	}
+	return memory.HoldOf(ctx).Add(adoptedSourceBytes * int64(len(b.sources)))
+}
+
+// homeOfImported is homeOf for an import.
+func (l *Log) homeOfImported(a *appender) home {
+	if a.home != nil {
+		return *a.home
+	}
+	minShards := l.minShards(importer.Region)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := l.placement.chooseForImport(a.name, minShards)
+	l.placement.note(a.name, h)
+	return h
+}
+
 // adopt makes a batch visible. A checkpoint names its blocks first, so that they are there for whoever replays its record.
 func (l *Log) adopt(ctx context.Context, b *importBatch) error {
-	err := l.changeArchive(ctx, func(a *archive) { a.Staged = slices.Concat(a.Staged, b.blocks) })
+	err := b.checkRoom(ctx)
+	if err != nil {
+		return err
+	}
+	err = l.changeArchive(ctx, func(a *archive) { a.Staged = slices.Concat(a.Staged, b.blocks) })
 	if err != nil {
 		return err
 	}
@@ -246,6 +287,7 @@ func (l *Log) adopt(ctx context.Context, b *importBatch) error {
 	unlock := func() {
 		for _, a := range appenders {
 			l.unlockAppender(a)
+			l.dropIfIdle(a)
 		}
 	}
 	pending, err := l.queueAdoption(ctx, b, &appenders)
@@ -291,8 +333,7 @@ func (l *Log) queueAdoption(ctx context.Context, b *importBatch, appenders *[]*a
 		}
 	}
 	for i, a := range *appenders {
-		// Each source counts as a writer, or one shard would get a whole fleet.
-		r.updates[i].home = l.homeOf(a, header.Writer{ID: importer.ID + "/" + string(a.name)})
+		r.updates[i].home = l.homeOfImported(a)
 		a.built = false
 		a.watch = nil
 	}

@@ -312,7 +312,7 @@ func TestScatteredSamplesNeverFillTheNodeWithHeaders(t *testing.T) {
 			time.Sleep(20 * time.Second)
 		}
 		w.restart()
-		require.Less(w.t, w.current().tableBytes, int64(600<<10))
+		require.Less(w.t, w.current().sources.tableBytes, int64(600<<10))
 		w.requireCovered(w.headersAfter(objectlog.Position{}), sent)
 	})
 }

@@ -86,7 +86,7 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 	if err != nil {
 		return err
 	}
-	for _, src := range s.sources.all() {
+	for _, src := range s.sources.written() {
 		src = src.copy()
 		src.noteBlocks(s.Cut)
 		src.thin(s.applied.Time, loader.resources)
@@ -196,7 +196,7 @@ func (l *rowLoader) load(r row) error {
 // put must be called with l.mu held.
 func (l *rowLoader) put(src *source) {
 	l.state.put(src)
-	l.resources.update(&l.reported, usage{all: l.state.tailBytes + l.state.tableBytes, table: l.state.tableBytes})
+	l.resources.update(&l.reported, usage{all: l.state.sources.tailBytes + l.state.sources.tableBytes, table: l.state.sources.tableBytes, packed: l.state.sources.packedBytes})
 }
 
 func (s *source) thin(now int64, resources *Resources) {

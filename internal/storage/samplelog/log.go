@@ -177,7 +177,7 @@ func (l *Log) begin(s *state) {
 	l.placement = newPlacement(l.number, l.logs, s)
 	l.rooms = map[int]header.Room{}
 	l.period = s.Cut + 1
-	for _, src := range s.sources.all() {
+	for _, src := range s.sources.written() {
 		l.noteIfNeedsMerge(src)
 		for i := range src.parts {
 			l.period = max(l.period, src.parts[i].period)
@@ -224,7 +224,7 @@ func (l *Log) change(edit func(*state)) {
 // report must be called with l.mu held.
 func (l *Log) report() {
 	s := l.state
-	now := usage{all: s.tailBytes + s.tableBytes + int64(s.families.bytes) + l.queuedBytes, tail: s.tailBytes, table: s.tableBytes}
+	now := usage{all: s.sources.tailBytes + s.sources.tableBytes + int64(s.families.bytes) + l.queuedBytes, tail: s.sources.tailBytes, table: s.sources.tableBytes, packed: s.sources.packedBytes}
 	if l.closed {
 		now = usage{}
 	}
@@ -267,10 +267,10 @@ type Stats struct {
 func (l *Log) Stats() Stats {
 	s := l.current()
 	stats := Stats{
-		Sources: s.sources.count, TailBytes: s.tailBytes, Blocks: len(s.Blocks),
+		Sources: s.sources.count(), TailBytes: s.sources.tailBytes, Blocks: len(s.Blocks),
 		Appended: l.appended.Load(), Repeated: l.repeated.Load(), Refused: l.refused.Load(), BlockReads: l.blockReads.Load(),
 	}
-	for _, src := range s.sources.all() {
+	for _, src := range s.sources.written() {
 		most := 0
 		for i := range src.parts {
 			most = max(most, src.parts[i].dictionary.len())
@@ -283,7 +283,7 @@ func (l *Log) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	stats.RollUps = l.rollUps
-	stats.MemoryBytes = l.reported.all
+	stats.MemoryBytes = l.reported.all + min(l.reported.packed, l.resources.percent(packedPercent))
 	var active int64
 	for _, a := range l.appenders {
 		stats.MemoryBytes += a.reported.all

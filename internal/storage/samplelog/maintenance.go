@@ -60,7 +60,7 @@ func (l *Log) cutLoop(ctx context.Context) {
 	mostRollUps := int(l.config.CutEvery/l.config.RollUpEvery) + 15
 	l.repeat(ctx, min(time.Second, l.config.CutEvery), func() error {
 		l.mu.Lock()
-		tail, rollUps := l.state.tailBytes, l.rollUps
+		tail, rollUps := l.state.sources.tailBytes, l.rollUps
 		unfinished := l.period > l.state.Cut+1
 		l.mu.Unlock()
 		old := tail > 0 && time.Since(last) >= l.config.CutEvery

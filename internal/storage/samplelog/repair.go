@@ -100,7 +100,22 @@ func (l *Log) invalidatePanes(ctx context.Context, times pane.Spans) error {
 		if len(u.written) > 0 {
 			updates = append(updates, u)
 		}
+		if len(updates) < announcedAtOnce {
+			continue
+		}
+		err := l.announce(ctx, updates)
+		if err != nil {
+			return err
+		}
+		updates = nil
 	}
+	return l.announce(ctx, updates)
+}
+
+// announcedAtOnce bounds the headers that wait in memory.
+const announcedAtOnce = 64 * sourcesPerAnnouncement
+
+func (l *Log) announce(ctx context.Context, updates []update) error {
 	for some := range slices.Chunk(updates, sourcesPerAnnouncement) {
 		_, err := l.enqueue(&record{writer: importer, updates: some}, anyPeriod)
 		if err != nil {

@@ -33,7 +33,7 @@ type ResourceConfig struct {
 type Resources struct {
 	config ResourceConfig
 	// These are the sums of each usage.
-	used, tails, tables, backlogs, series atomic.Int64
+	used, tails, tables, packed, backlogs, series atomic.Int64
 	// active has the counts for each open log. The slice is never changed in place, and mu guards its replacement.
 	mu     sync.Mutex
 	active []*activeCounts
@@ -54,6 +54,8 @@ const (
 	// A series counts once more for each labelBytesPerWeight of its labels.
 	labelBytesPerWeight = 256
 	tablePercent        = 25
+	// packedPercent is the room of the sources that only imports have written. They keep no live source out.
+	packedPercent = 30
 	// A source that is being written counts as at least liveSourceBytes, which is about what its headers grow to.
 	liveSourceBytes = 12 << 10
 	coarsePercent   = 35
@@ -92,13 +94,20 @@ func NewResources(config ResourceConfig) *Resources {
 }
 
 // Bytes returns about what the logs keep in memory.
-func (r *Resources) Bytes() int64 { return r.used.Load() }
+func (r *Resources) Bytes() int64 { return r.used.Load() + r.packedBytes() }
+
+// packedBytes counts packed sources only up to their room. An upgrade, or a move to a smaller node, may bring more.
+// Those take the memory of requests, since writes would otherwise stop for good.
+func (r *Resources) packedBytes() int64 { return min(r.packed.Load(), r.percent(packedPercent)) }
+
+// ImportRoom returns the bytes that are left for sources that only imports have written.
+func (r *Resources) ImportRoom() int64 { return r.percent(packedPercent) - r.packedBytes() }
 
 // Series returns about how many series have a sample in the last hour. Those with long labels count several times.
 func (r *Resources) Series() int64 { return r.series.Load() }
 
 // MaxSeries is the limit on Series.
-func (r *Resources) MaxSeries() int64 { return r.config.Bytes / bytesPerSeries }
+func (r *Resources) MaxSeries() int64 { return (r.config.Bytes - r.packedBytes()) / bytesPerSeries }
 
 func (r *Resources) addLog(t *activeCounts) {
 	r.mu.Lock()
@@ -146,11 +155,14 @@ func (r *Resources) maxMetadataBytes() int {
 	return int(min(r.percent(metadataPercent)/int64(max(len(r.logs()), 1)), maxMetadataBytes))
 }
 
-func (r *Resources) isFilling() bool { return r.used.Load() > r.percent(cutPercent) }
+func (r *Resources) isFilling() bool { return r.Bytes() > r.percent(cutPercent) }
 
 // admitLoading ends a takeover that has passed the room. A node that kept such a log could never cut it.
 func (r *Resources) admitLoading() error {
-	if r.used.Load()-r.config.Bytes <= r.percent(loadingSlackPercent) {
+	if r.packed.Load() > r.config.Bytes {
+		return fmt.Errorf("%w: the sources of the log's imported history do not fit; raise --max-memory", memory.ErrShort)
+	}
+	if r.Bytes()-r.config.Bytes <= r.percent(loadingSlackPercent) {
 		return nil
 	}
 	r.refused.Store(true)
@@ -169,7 +181,7 @@ func (r *Resources) admit(recordBytes, percent int64) error {
 	switch {
 	case recordBytes > r.percent(50):
 		return fmt.Errorf("%w: %w: send smaller batches, or raise --max-memory", memory.ErrShort, memory.ErrTooLarge)
-	case r.used.Load()+recordBytes > r.percent(percent):
+	case r.Bytes()+recordBytes > r.percent(percent):
 		r.refused.Store(true)
 		return fmt.Errorf("%w: it must move samples to blocks first; retry", memory.ErrShort)
 	}
@@ -182,6 +194,8 @@ func (r *Resources) percent(percent int64) int64 { return r.config.Bytes / 100 *
 type usage struct {
 	// all is its bytes. Of those, tail is what a cut frees, and table is what its sources count towards their limit.
 	all, tail, table int64
+	// packed is what its packed sources take. It is no part of all.
+	packed int64
 	// backlog is the part of all that counts old series.
 	backlog int64
 	// series is the weight of its active series, and active their number.
@@ -193,6 +207,7 @@ func (r *Resources) update(reported *usage, now usage) {
 	r.used.Add(now.all - reported.all)
 	r.tails.Add(now.tail - reported.tail)
 	r.tables.Add(now.table - reported.table)
+	r.packed.Add(now.packed - reported.packed)
 	r.backlogs.Add(now.backlog - reported.backlog)
 	r.series.Add(now.series - reported.series)
 	*reported = now

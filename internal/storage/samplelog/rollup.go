@@ -149,10 +149,11 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 	if r.Metadata {
 		upload(metadataName, s.families.encode())
 	}
-	for _, src := range s.sources.all() {
-		if !r.Full && src.newest().Seq <= l.saved.through.Seq {
-			continue
-		}
+	after := l.saved.through.Seq
+	if r.Full {
+		after = 0
+	}
+	for _, src := range s.sources.after(after, anyShard) {
 		err := ctx.Err()
 		if err != nil {
 			return nil, err
@@ -169,7 +170,9 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 			}
 		}
 		piece.add(rolled.row)
-		all = append(all, rolled)
+		if !src.isPackable() {
+			all = append(all, rolled)
+		}
 		if len(piece.data) >= pieceBytes {
 			flush()
 		}

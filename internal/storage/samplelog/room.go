@@ -71,7 +71,7 @@ func (l *Log) mayFill(writer header.Writer, shard int, filled float64) bool {
 // arrivalOf returns the time by which some fraction of a shard's sources had come, or 0 if it has none.
 func (s *state) arrivalOf(shard int, fraction float64) int64 {
 	var times []int64
-	for _, src := range s.sources.all() {
+	for _, src := range s.sources.written() {
 		if shard == wholeNode || src.home.shard == shard {
 			times = append(times, src.first.Time)
 		}

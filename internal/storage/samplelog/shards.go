@@ -1,6 +1,9 @@
 package samplelog
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -10,6 +13,8 @@ const (
 	shardWriters = 125
 	// A region has at least defaultMinShards in the whole store, so that a failed aggregator's load can spread.
 	defaultMinShards = 4
+	// maxImportShards is how many shards of a log imports may make: enough for its share of live hosts. Past pods need none.
+	maxImportShards = 20
 )
 
 // placement chooses the shards of new sources. A source goes to the home shard of its first writer, and never moves.
@@ -21,7 +26,7 @@ type placement struct {
 	homes map[founder]int
 	// writers counts each shard's writers, by region and then by shard.
 	writers map[string]map[int]int
-	// bytes has the sum of header.SourceBytes for each shard.
+	// bytes has the sum of header.SourceBytes for each shard. Imported sources are left out, so that history keeps no new host out.
 	bytes map[int]int64
 	// founded counts the sources that each writer was the first to write.
 	founded map[founder]int
@@ -76,8 +81,23 @@ func (p *placement) choose(w header.Writer, minShards int) home {
 	return chosen
 }
 
+// chooseForImport returns the home of a source that an import brings. Each counts as a writer, or one shard would get a whole fleet.
+func (p *placement) chooseForImport(name plan.Source, minShards int) home {
+	chosen := p.choose(header.Writer{ID: importFounder(name)}, minShards)
+	shards := p.writers[chosen.region]
+	if chosen.shard != p.next || len(shards) < maxImportShards || len(shards)*p.logs < minShards {
+		return chosen
+	}
+	chosen.shard = slices.MinFunc(slices.Sorted(maps.Keys(shards)), func(a, b int) int { return shards[a] - shards[b] })
+	return chosen
+}
+
 // note takes in a new source.
 func (p *placement) note(name plan.Source, h home) {
+	if h.founder == importFounder(name) {
+		p.addWriters(h.region, h.shard, 1) // That founder has no other source, so it need not be remembered.
+		return
+	}
 	p.bytes[h.shard] += header.SourceBytes(name)
 	p.founded[founder{h.founder, h.region}]++
 	writers := 0

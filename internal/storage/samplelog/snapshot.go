@@ -103,7 +103,7 @@ func (s *Snapshot) source(name plan.Source) *source {
 	return s.state.sources.get(name)
 }
 
-// candidates yields the sources that may have series which pass some matchers, in no fixed order.
+// candidates yields the sources that may have series in the tail which pass some matchers, in no fixed order.
 func (s *Snapshot) candidates(matchers ...*labels.Matcher) iter.Seq[*source] {
 	return func(yield func(*source) bool) {
 		names, pinned := pinnedSources(s.log.sourceLabels, matchers)
@@ -111,7 +111,7 @@ func (s *Snapshot) candidates(matchers ...*labels.Matcher) iter.Seq[*source] {
 			names = s.only
 		}
 		if !pinned && !s.confined {
-			for _, src := range s.state.sources.all() {
+			for _, src := range s.state.sources.written() {
 				if !yield(src) {
 					return
 				}
@@ -125,15 +125,29 @@ func (s *Snapshot) candidates(matchers ...*labels.Matcher) iter.Seq[*source] {
 	}
 }
 
+// sourcesAfter yields the sources of some shards that have a record after seq, in no fixed order.
+func (s *Snapshot) sourcesAfter(seq uint64, inShard func(int) bool) iter.Seq[*source] {
+	return func(yield func(*source) bool) {
+		if !s.confined {
+			s.state.sources.after(seq, inShard)(func(_ plan.Source, src *source) bool { return yield(src) })
+			return
+		}
+		for src := range s.candidates() {
+			if inShard(src.home.shard) && src.newest().Seq > seq && !yield(src) {
+				return
+			}
+		}
+	}
+}
+
 // inShards returns the sources of some shards, or of all if none is given, that have a record after seq. They are sorted.
 func (s *Snapshot) inShards(shards []int, seq uint64) (found []*source) {
 	shards = slices.Sorted(slices.Values(shards))
-	for src := range s.candidates() {
-		_, wanted := slices.BinarySearch(shards, src.home.shard)
-		if (wanted || len(shards) == 0) && src.newest().Seq > seq {
-			found = append(found, src)
-		}
+	inShard := func(shard int) bool {
+		_, wanted := slices.BinarySearch(shards, shard)
+		return wanted || len(shards) == 0
 	}
+	found = slices.Collect(s.sourcesAfter(seq, inShard))
 	slices.SortFunc(found, func(a, b *source) int { return cmp.Compare(a.name, b.name) })
 	return found
 }

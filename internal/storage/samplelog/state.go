@@ -14,15 +14,13 @@ import (
 type state struct {
 	// applied is the last record that it reflects.
 	applied  objectlog.RecordID
-	sources  table[plan.Source, *source]
+	sources  sourceTable
 	shards   []shard
 	families families
 	archive
 	// adopted has the blocks that records have adopted since the last roll-up, oldest first.
 	adopted []blocks.Meta
 
-	// tailBytes and tableBytes are the sums of source.bytes.
-	tailBytes, tableBytes int64
 	// removals counts the sources that were removed since the log was opened.
 	removals int
 }
@@ -63,11 +61,7 @@ func (s *state) edit(name plan.Source, h home) *source {
 }
 
 func (s *state) put(src *source) {
-	if old := s.sources.get(src.name); old != nil {
-		s.count(old, -1)
-	}
-	s.count(src, 1)
-	s.sources.set(src.name, src)
+	s.sources.set(src)
 	if len(src.history) == 0 {
 		return
 	}
@@ -82,15 +76,8 @@ func (s *state) put(src *source) {
 }
 
 func (s *state) remove(src *source) {
-	s.count(src, -1)
 	s.sources.delete(src.name)
 	s.removals++
-}
-
-func (s *state) count(src *source, sign int64) {
-	tail, table := src.bytes()
-	s.tailBytes += sign * tail
-	s.tableBytes += sign * table
 }
 
 // apply is the only step that adds to what reads show. It is the same for a new record and for a replayed one.
@@ -124,6 +111,9 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 		src.note(id, r.writer, e)
 		if len(r.adopted) > 0 {
 			src.noteBlocks(s.Cut)
+		}
+		if src.isPackable() {
+			src.history = src.history.thinned(id.Time) // Roll-ups leave packed sources as they are.
 		}
 		s.put(src)
 	}

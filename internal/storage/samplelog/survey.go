@@ -43,9 +43,9 @@ const surveyRowBytes = 96
 func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
 	state := l.current()
 	l.active.mu.Lock()
-	rows := len(l.active.metrics) + len(l.active.teams) + state.sources.count
+	rows := len(l.active.metrics) + len(l.active.teams) + state.sources.count()
 	l.active.mu.Unlock()
-	err := memory.HoldOf(ctx).Add(min(cardinality.SurveyBytes, 2*state.tailBytes) + surveyRowBytes*int64(rows))
+	err := memory.HoldOf(ctx).Add(min(cardinality.SurveyBytes, 2*state.sources.tailBytes) + surveyRowBytes*int64(rows))
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
 	s.Metrics, s.Teams = l.active.metrics.byName(), l.active.teams.byName()
 	l.active.mu.Unlock()
 	var chains []chain
-	for _, src := range state.sources.all() {
+	for _, src := range state.sources.written() {
 		d := src.fullestDictionary()
 		chains = d.appendChains(chains[:0])
 		for id, c := range chains {

@@ -15,7 +15,7 @@ func (s *Snapshot) Writers(within time.Duration) map[int]header.ShardWriters {
 	regions := map[int]string{}
 	sources := map[int]int{}
 	agents := map[int]map[string]header.Agent{}
-	for _, src := range s.state.sources.all() {
+	for _, src := range s.state.sources.written() {
 		if src.newest().Time < since {
 			continue
 		}
