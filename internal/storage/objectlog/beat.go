@@ -48,7 +48,12 @@ func (s *Store) beatLoop(ctx context.Context, log int, epoch, count uint64, take
 		}
 		count++
 		began := time.Now()
-		_ = s.writeBeat(ctx, s.logBucket(log), beatKey(epoch), count) // Silence is what a failure should cause.
+		err := s.writeBeat(ctx, s.logBucket(log), beatKey(epoch), count)
+		if err != nil {
+			// An outage is no steady delay. A rest as long as the outage would cost the log once the bucket is back.
+			writes = steadyDelay{}
+			continue
+		}
 		// An owner whose writes are very slow thus seems silent, but only to a node whose own are much faster.
 		await.Sleep(ctx, writes.of(time.Since(began)))
 	}

@@ -227,6 +227,26 @@ func TestAnOwnerBeatsWhileItIsCalledAndItsWritesWork(t *testing.T) {
 	})
 }
 
+func TestAnOwnerBeatsAtItsUsualPaceAfterAStall(t *testing.T) {
+	for stall := time.Second; stall < time.Minute; stall += time.Second {
+		inWorld(t, func(t *testing.T, w *world) {
+			o := w.take()
+			callFor := func(length time.Duration) {
+				for start := time.Now(); time.Since(start) < length; time.Sleep(100 * time.Millisecond) {
+					o.Beat()
+				}
+			}
+			o.path.Pause()
+			callFor(stall)
+			o.path.Resume()
+			callFor(time.Second)
+			before := w.peek().Beat
+			callFor(2 * time.Second)
+			assert.NotEqual(t, before, w.peek().Beat, "after a stall of %s", stall)
+		})
+	}
+}
+
 // Two nodes that cannot reach each other would otherwise depose each other's replays for ever.
 func TestALongReplayIsNotSilent(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
