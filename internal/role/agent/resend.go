@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -27,12 +28,13 @@ const watchInterval = storeapi.CheckInterval
 func (a *Agent) watchLog(ctx context.Context, log int) {
 	a.waitUntilNeeded(ctx, log)
 	complaints := rate.Sometimes{Interval: time.Minute}
+	var failed resendFailures
 	for ctx.Err() == nil {
 		err := a.checkLog(ctx, log)
 		a.setLogFailure(log, err)
 		busy := false
 		if err == nil {
-			busy, err = a.resendOwed(ctx, log)
+			busy, err = a.resendOwed(ctx, log, &failed)
 		}
 		switch {
 		case err != nil && ctx.Err() == nil:
@@ -106,6 +108,12 @@ func (a *Agent) checkLog(ctx context.Context, log int) error {
 	}
 }
 
+// reachOwner fails unless the log's owner answers, and can read its bucket.
+func (a *Agent) reachOwner(ctx context.Context, log int) error {
+	_, _, err := a.confirm(ctx, log, objectlog.Position{}, nil)
+	return err
+}
+
 func (a *Agent) checkLogOnce(ctx context.Context, log int) (settled bool, _ error) {
 	inDoubt := func(h *holding) bool { return h.Journal.hasUnconfirmed() }
 	a.mu.Lock()
@@ -173,19 +181,50 @@ func isLost(err error) bool {
 	return wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten)
 }
 
+// resendFailures is what a log that answers has failed to take back. It is set aside until all else has been resent.
+type resendFailures struct {
+	spans map[plan.Source]pane.Spans
+	first error
+}
+
+func (f *resendFailures) add(source plan.Source, spans pane.Spans, err error) {
+	if f.spans == nil {
+		f.spans = map[plan.Source]pane.Spans{}
+	}
+	f.spans[source] = f.spans[source].Union(spans)
+	f.first = cmp.Or(f.first, err)
+}
+
+// resend is one attempt to append an hour of the copy to a log again.
+type resend struct {
+	*Agent
+	log int
+	// held has the holdings that described the samples before they were read. A wipe replaces them.
+	held map[plan.Source]*holding
+	// failures has why the log did not take a source's samples.
+	failures map[plan.Source]error
+}
+
 // resendOwed appends again the newest hour of what is owed to a log. It reports whether anything was.
-func (a *Agent) resendOwed(ctx context.Context, log int) (bool, error) {
+// Once only failures are left, it returns the first, and the next call tries them again.
+func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures) (bool, error) {
+	r := &resend{Agent: a, log: log, held: map[plan.Source]*holding{}, failures: map[plan.Source]error{}}
 	a.mu.Lock()
-	owed := a.holdings.newestOwed(log, a.now())
+	owed := a.holdings.newestOwed(log, a.now(), failed.spans)
+	for source := range owed {
+		r.held[source] = a.holdings.Sources[source]
+	}
 	a.mu.Unlock()
 	if len(owed) == 0 {
-		return false, nil
+		err := failed.first
+		*failed = resendFailures{}
+		return false, err
 	}
 	var all pane.Spans
 	for _, spans := range owed {
 		all = pane.Set(all.Union(spans).Hull())
 	}
-	out := seriesBatcher{take: func(batch []series.Series) error { return a.resendBatch(ctx, batch) }}
+	out := seriesBatcher{take: func(batch []series.Series) error { return r.send(ctx, batch) }}
 	err := a.local.use(func(store Samples) error {
 		return eachSeries(ctx, store, all.Hull(), func(s storage.Series) error {
 			spans := owed[a.layout.SourceLabels.Of(s.Labels())]
@@ -206,25 +245,30 @@ func (a *Agent) resendOwed(ctx context.Context, log int) (bool, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for source, spans := range owed {
-		held := a.holdings.Sources[source]
-		if held != nil {
-			held.Owed = held.Owed.Subtract(spans)
+		if r.failures[source] != nil {
+			failed.add(source, spans, r.failures[source])
+			continue
 		}
+		held := r.held[source]
+		held.Owed = held.Owed.Subtract(spans)
 	}
 	return true, nil
 }
 
-// newestOwed returns what each source of a log owes of the newest hour in which any does.
-func (h *holdings) newestOwed(log int, now int64) map[plan.Source]pane.Spans {
+// newestOwed returns what each source of a log owes of the newest hour in which any does, apart from some times.
+func (h *holdings) newestOwed(log int, now int64, except map[plan.Source]pane.Spans) map[plan.Source]pane.Spans {
 	sources := h.sourcesInLog(log, func(held *holding) bool { return len(held.Owed) > 0 })
 	end := int64(-endOfTime)
 	for _, source := range sources {
-		end = max(end, h.Sources[source].Owed.Hull().To)
+		spans := h.Sources[source].Owed.Subtract(except[source])
+		if len(spans) > 0 {
+			end = max(end, spans.Hull().To)
+		}
 	}
 	slice := pane.Spans{{From: min(end, now) - hour, To: end}}
 	owed := map[plan.Source]pane.Spans{}
 	for _, source := range sources {
-		spans := h.Sources[source].Owed.Intersect(slice)
+		spans := h.Sources[source].Owed.Subtract(except[source]).Intersect(slice)
 		if len(spans) > 0 {
 			owed[source] = spans
 		}
@@ -232,8 +276,50 @@ func (h *holdings) newestOwed(log int, now int64) map[plan.Source]pane.Spans {
 	return owed
 }
 
-// resendBatch appends samples of the copy again. They need no place in the write-ahead log: after a crash they are owed again.
-func (a *Agent) resendBatch(ctx context.Context, batch []series.Series) error {
+// send appends a batch. If that fails though the log answers, it tries each source alone, and notes those that fail.
+func (r *resend) send(ctx context.Context, batch []series.Series) error {
+	bySource := map[plan.Source][]series.Series{}
+	var rest []series.Series
+	for _, s := range batch {
+		source := r.layout.SourceLabels.Of(s.Labels)
+		if r.failures[source] == nil {
+			bySource[source] = append(bySource[source], s)
+			rest = append(rest, s)
+		}
+	}
+	failure := r.appendBatch(ctx, rest)
+	if failure == nil {
+		return nil
+	}
+	err := r.reachOwner(ctx, r.log)
+	if err != nil {
+		return err
+	}
+	sources := slices.Sorted(maps.Keys(bySource))
+	if len(sources) == 1 {
+		r.failures[sources[0]] = failure
+		return nil
+	}
+	for _, source := range sources {
+		err := r.send(ctx, bySource[source])
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holdingOf returns nil if the copy no longer has the samples that were read of a source. The caller holds mu.
+func (r *resend) holdingOf(source plan.Source) *holding {
+	if r.holdings.Sources[source] != r.held[source] {
+		return nil
+	}
+	return r.held[source]
+}
+
+// appendBatch appends samples of the copy again. They need no place in the write-ahead log: after a crash they are owed again.
+func (r *resend) appendBatch(ctx context.Context, batch []series.Series) error {
+	a := r.Agent
 	reply, err := a.append(ctx, batch, true)
 	if err != nil {
 		return err
@@ -245,14 +331,14 @@ func (a *Agent) resendBatch(ctx context.Context, batch []series.Series) error {
 	defer a.mu.Unlock()
 	for _, receipt := range reply.Receipts {
 		confirmed := a.confirmReceipt(reply, receipt)
-		held := a.holdings.Sources[receipt.Source]
+		held := r.holdingOf(receipt.Source)
 		if held != nil {
 			a.holdings.addEntry(held, receipt.Position, stats[receipt.Source].spans(), confirmed)
 			held.applyReceipt(receipt)
 		}
 	}
 	for _, refusal := range reply.Refusals {
-		held := a.holdings.Sources[sources[refusal.Series]]
+		held := r.holdingOf(sources[refusal.Series])
 		if held == nil || len(refusal.Times) == 0 {
 			continue
 		}
