@@ -142,7 +142,8 @@ func (p *progress) review() (time.Duration, error) {
 	// To refuse a request throws its work away, so it may wait as long as that took.
 	patience := max(longestWait, (p.running+p.ended.took)/time.Duration(min(max(p.sources, 1), p.node.workers)))
 	switch {
-	case p.within > 0 && estimate.Work > 0 && estimate.Wall > p.within:
+	// Only the query's own work can send it to the agents. If its wait could, an overload here would spread to them.
+	case p.within > 0 && estimate.Work/cores > p.within && wait <= patience:
 		return 0, estimate
 	case wait > patience || late && estimate.Wall-wait <= timeLeft:
 		return 0, wire.Errorf(wire.Busy, "the raw store is overloaded: the query needs about %v of processor time there, and would wait %v for earlier ones. "+

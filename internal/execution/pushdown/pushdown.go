@@ -8,6 +8,7 @@ package pushdown
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -44,8 +45,22 @@ type Node struct {
 // NewNode returns the Node of a process with so many cores. Long queries leave a quarter of them to writes and short queries.
 func NewNode(cores int) *Node {
 	long, short := max(2, cores*3/4), max(1, cores/4)
-	lanes := []schedule.Lane{{Slots: long}, {Slots: short, Limit: shortQuery}}
+	queries := []schedule.Priority{schedule.Query}
+	lanes := []schedule.Lane{
+		{Slots: long, WhileLive: short, Serves: queries},
+		{Slots: short, Limit: shortQuery, Serves: queries},
+		{Slots: math.MaxInt, Serves: []schedule.Priority{schedule.Urgent, schedule.Live}},
+	}
 	return &Node{turns: schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: lanes}}).Processor, cores: long, workers: min(long+short, cores)}
+}
+
+// MakeRoom keeps queries to half of the cores until the turn is left, if the context's work is for a round or for live panes.
+// It never waits. For other work it returns a nil turn.
+func (n *Node) MakeRoom(ctx context.Context) (*schedule.Turn, error) {
+	if schedule.PriorityOf(ctx) > schedule.Live {
+		return nil, nil
+	}
+	return n.turns.Enter(ctx, schedule.Work{})
 }
 
 // Evaluate returns one block for each want. It fails with a *pull.Estimate if the request asked for one, with wire.Busy

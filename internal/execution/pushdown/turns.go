@@ -53,7 +53,7 @@ func (t *turns) take() error {
 			}
 		}
 	}
-	t.held, err = t.progress.node.turns.Enter(t.ctx, work)
+	t.held, err = t.progress.node.turns.Enter(schedule.With(t.ctx, schedule.Query), work)
 	t.began = time.Now()
 	began.Store(new(t.began))
 	return err

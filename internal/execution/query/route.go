@@ -17,6 +17,7 @@ import (
 
 // What summaries cannot serve is split as the planner would split it, and evaluated by the raw nodes beside their samples.
 // If they find that it would take long, and the agents would be much quicker and have time to spare, it goes to the agents.
+// A planned query never does: all of them leave their summaries together, just when the agents are needed to bring those back.
 // What cannot be split is evaluated here, by the Prometheus engine, on samples from the store.
 // A refusal for overload is final, so that the load does not move to a costlier way. See journal/queries-on-raw-nodes.md.
 
@@ -42,6 +43,9 @@ func (r *request) fromRaw(ctx context.Context, expr parser.Expr, s steps) (parse
 	defer r.watchForRecovery(ctx)()
 	if r.mayAskAllAgents() {
 		return r.preferAgents(ctx, expr, s)
+	}
+	if r.reader.planned.Load() {
+		return r.fromRawNodes(ctx, expr, s)
 	}
 	value, err := r.onRawNodes(ctx, expr, s, slowOnRawNodes)
 	estimate, slow := errors.AsType[*pull.Estimate](err)
@@ -151,8 +155,8 @@ func (r *request) onRawNodes(ctx context.Context, expr parser.Expr, s steps, wit
 
 // askRawNodes is send for the raw nodes, which have their own queues.
 func (r *request) askRawNodes(ctx context.Context, request pull.LogPanesRequest) ([]pull.Result, pull.Stats, error) {
-	if !r.reader.waitUntil.IsZero() {
-		turn, err := r.reader.wait(ctx, r.awayCalls, "the raw store", schedule.Work{})
+	if r.reader.planned.Load() {
+		turn, err := r.reader.wait(ctx, r.fallbackCalls, "the raw store", schedule.Work{})
 		if err != nil {
 			return nil, pull.Stats{}, r.reader.whyQueueIsFull(err)
 		}

@@ -20,6 +20,8 @@ var errSilent error = failure{Unavailable, storewatch.ErrSilent}
 type rawAvailability struct {
 	// whole is the context of all the request's attempts.
 	whole context.Context
+	// planned is set once the query is bound to a plan that serves it.
+	planned atomic.Bool
 	// unwatch is set once the store is watched, and silent once it is found so.
 	unwatch func() bool
 	silent  atomic.Bool

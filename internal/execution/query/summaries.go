@@ -38,6 +38,9 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 			reason: "no plan is active yet; if `terrace status` shows one being built, wait for it with `terrace wait`, and otherwise install one with `terrace plan install`",
 		}
 	}
+	if r.prepared.Agents || !r.alwaysRaw() {
+		r.reader.planned.Store(true)
+	}
 	r.loadFloor()
 	if r.prepared.Agents {
 		err = r.narrowScope(ctx)

@@ -36,6 +36,8 @@ type Owner struct {
 	Install Install `json:"install,omitzero"`
 	// Active is set once active generations have had all its queries. Until then it can be aborted.
 	Active bool `json:"active"`
+	// Reached is the ID of the last earlier install that became active only after Install was made, or 0.
+	Reached uint64 `json:"reached,string,omitempty"`
 	// Unfit is set if the small plan could not take its new queries, which then wait for a fold.
 	Unfit bool `json:"unfit,omitempty"`
 	// Lost is a later one that the catalog had lost and an engine has handed back, unless the owner has installed any since.

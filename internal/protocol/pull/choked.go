@@ -16,7 +16,7 @@ const (
 	// echoBytes is more than a jumbo frame.
 	echoBytes = 16 << 10
 	// echoTimeout is what a dead aggregator costs.
-	echoTimeout = minHedgeDelay
+	echoTimeout = MinHedgeDelay
 	// echoAfter is how long a call waits first.
 	echoAfter = time.Second
 	// echoEvery is the least time between two echoes of one aggregator.

@@ -14,9 +14,9 @@ import (
 // for dead. An engine therefore judges aggregators by the rounds that they complete. journal/partial-cuts.md has the reasons.
 
 const (
-	// minHedgeDelay is how long a round waits for one aggregator before it asks the next as well.
+	// MinHedgeDelay is how long a round waits for one aggregator before it asks the next as well.
 	// A wire.Watcher takes as long to give up a dead one.
-	minHedgeDelay = 3 * time.Second
+	MinHedgeDelay = 3 * time.Second
 	// trialTimeout bounds a trial. One that is too slow to pass still warms its aggregator for the next.
 	trialTimeout = 30 * time.Second
 	// A shard has stalled once a call for its changes takes stalledAfter, and has recovered once one takes under promptWithin.
@@ -49,7 +49,7 @@ func (s *shardRoute) restartPulls() {
 }
 
 // hedgeDelay grows when rounds are slow, so that an overloaded fleet is not asked everything twice.
-func (s *shardRoute) hedgeDelay() time.Duration { return max(minHedgeDelay, s.took+s.took/2) }
+func (s *shardRoute) hedgeDelay() time.Duration { return max(MinHedgeDelay, s.took+s.took/2) }
 
 // routeOf needs mu.
 func (r *Router) routeOf(shard int) *shardRoute {

@@ -20,7 +20,7 @@ import (
 const (
 	// backlogSearch bounds what a census spends on those reads. A backlog that it has no time for counts until a later one has.
 	backlogSearch = time.Second
-	// searchAtOnce is how many sources are read between looks at the clock.
+	// searchAtOnce is how many sources one read has.
 	searchAtOnce = 8
 	// maxBacklogQueues is how many of a source's late queues are followed.
 	maxBacklogQueues = 8
@@ -146,13 +146,10 @@ func (s *shard) takeBacklogCandidates(fresh map[*source]*pane.Progress, fromAgen
 
 // addBacklogs adds to some sources' fresh progress the backlogs that it does not show.
 func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, fromAgent map[*source]bool, now int64) {
-	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, backlogSearch)
+	defer cancel()
 	for batch := range slices.Chunk(s.takeBacklogCandidates(fresh, fromAgent, now), searchAtOnce) {
-		var found map[plan.Source]*pane.Progress
-		err := context.DeadlineExceeded
-		if time.Since(began) < backlogSearch {
-			found, err = s.readBacklogs(ctx, cut, batch, now)
-		}
+		found, err := s.readBacklogs(ctx, cut, batch, now)
 		s.mu.Lock()
 		for _, src := range batch {
 			switch {

@@ -3,14 +3,18 @@ package aggregator
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -20,6 +24,8 @@ import (
 // asked when its series are next due. No cursor or pane depends on the answer.
 
 const (
+	// censusWait is how long a round waits for calls for progress. It ends before the engine would ask another aggregator.
+	censusWait = pull.MinHedgeDelay - 250*time.Millisecond
 	// progressTimeout bounds a call for progress. It goes on after a stand-in has answered, to learn that the agent is back.
 	progressTimeout = 30 * time.Second
 	// An agent that is asked nothing else is called every probeEvery, or every restingProbeEvery once it has been silent for restAfter.
@@ -32,6 +38,11 @@ const (
 type sourceProgress struct {
 	// moved means that it has records which progress does not reflect.
 	moved bool
+	// uncounted means that its last call for progress is still open, or has failed. counted is when one last succeeded.
+	uncounted bool
+	counted   int64
+	// calling is set while a call is open for it. It gets no other meanwhile.
+	calling bool
 	// progress is nil once the source has ended, or has long been silent.
 	progress *pane.Progress
 	// written has the times of its samples since the last census.
@@ -54,23 +65,31 @@ type progressCall struct {
 	sources []*source
 	size    batchSize
 
+	// ended is closed once the fields below are final.
+	ended chan struct{}
+	err   error
 	// reply is nil unless the agent answered.
 	reply *pull.ProgressReply
 	// found has the progress of the sources, from the agent or from the store.
 	found []pane.Progress
 }
 
-// takeCensus brings the progress of all sources up to the roster's cut.
-func (s *shard) takeCensus(ctx context.Context) error {
+// takeCensus brings the progress of sources up to the table's cut, as far as that can be done in censusWait.
+// A call that takes longer goes on, and a later census takes it in. One that fails is made again. Neither fails the round.
+//
+// It returns the sources that are behind at some time up to through, and those that are silent.
+func (s *shard) takeCensus(ctx context.Context, through int64) (census.Report, error) {
 	ctx = schedule.With(ctx, schedule.Urgent)
+	waiting, cancel := context.WithTimeout(ctx, censusWait)
+	defer cancel()
 	err := s.counting.Enter(ctx)
 	if err != nil {
-		return err
+		return census.Report{}, err
 	}
 	defer s.counting.Leave()
 	turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
 	if err != nil {
-		return err
+		return census.Report{}, err
 	}
 	defer turn.Leave()
 
@@ -78,16 +97,36 @@ func (s *shard) takeCensus(ctx context.Context) error {
 	calls, cut := s.progressCalls(now)
 	agents := &hedgeGroup{delay: progressHedgeDelay}
 	s.probe(ctx, agents)
-	err = each(ctx, len(calls), func(ctx context.Context, i int) error { return s.runProgressCall(ctx, agents, calls[i]) })
-	if err != nil {
-		s.postpone(calls)
-		return err
+	for _, call := range calls {
+		s.startProgressCall(ctx, agents, call)
 	}
-	fresh, fromAgent := s.noteReplies(calls)
+	for _, call := range calls {
+		select {
+		case <-call.ended:
+		case <-waiting.Done():
+		}
+	}
+	s.openCalls = append(s.openCalls, calls...)
+	fresh, fromAgent := s.noteReplies(s.takeEndedCalls())
 	s.addBacklogs(ctx, cut, fresh, fromAgent, now)
 	s.silences.note(s.noteProgress(fresh, now), now)
-	s.silences.lookUp(ctx)
-	return nil
+	s.silences.lookUp(waiting)
+	return s.census(through), nil
+}
+
+// takeEndedCalls removes the calls that have ended from those that are open. The caller holds s.counting.
+func (s *shard) takeEndedCalls() (ended []*progressCall) {
+	var open []*progressCall
+	for _, call := range s.openCalls {
+		select {
+		case <-call.ended:
+			ended = append(ended, call)
+		default:
+			open = append(open, call)
+		}
+	}
+	s.openCalls = open
+	return ended
 }
 
 // progressCalls returns the calls for the sources that have new records, or that another agent might now answer for.
@@ -105,13 +144,17 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.P
 		return e
 	}
 	for _, src := range s.table.sources {
+		if src.calling {
+			continue
+		}
 		moved := src.moved
-		src.moved = false
+		src.moved, src.uncounted = false, false
 		if max(src.newest.Time, src.span.To) < now-progressLasts {
 			continue
 		}
 		candidate := src.candidate()
 		if moved || candidate != src.asked || src.backlog.isDue(now) {
+			src.calling, src.uncounted = true, true
 			e := errandOf(candidate)
 			e.sources = append(e.sources, src)
 			e.size.add(src.name)
@@ -126,17 +169,6 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.P
 	return calls, s.table.cursor
 }
 
-// postpone leaves calls to the next census.
-func (s *shard) postpone(calls []*progressCall) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, e := range calls {
-		for _, src := range e.sources {
-			src.moved = true
-		}
-	}
-}
-
 // probe calls the agents that have had nothing to say lately, without waiting for them. That tells which are silent, or back.
 func (s *shard) probe(ctx context.Context, agents *hedgeGroup) {
 	s.mu.Lock()
@@ -148,9 +180,18 @@ func (s *shard) probe(ctx context.Context, agents *hedgeGroup) {
 		}
 		if time.Since(a.called) >= every {
 			a.called = time.Now()
-			go s.runProgressCall(context.WithoutCancel(ctx), agents, &progressCall{agent: a, request: pull.ProgressRequest{Agent: a.id}}) //nolint:errcheck // With no sources it cannot fail.
+			s.startProgressCall(ctx, agents, &progressCall{agent: a, request: pull.ProgressRequest{Agent: a.id}})
 		}
 	}
+}
+
+// startProgressCall runs a call in the background. It outlives the round that began it.
+func (s *shard) startProgressCall(ctx context.Context, agents *hedgeGroup, e *progressCall) {
+	e.ended = make(chan struct{})
+	go func() {
+		defer close(e.ended)
+		e.err = guard.Run(func() error { return s.runProgressCall(context.WithoutCancel(ctx), agents, e) })
+	}()
 }
 
 // runProgressCall asks the call's agent, and the store for what the agent does not give.
@@ -165,19 +206,33 @@ func (s *shard) runProgressCall(ctx context.Context, agents *hedgeGroup, e *prog
 		found []pane.Progress
 	}
 	answers := e.agent.quiet.answers()
-	first, v := firstOf(ctx, agents, &e.agent.quiet, func(ctx context.Context) (outcome, error) {
-		reply, err := s.askProgress(ctx, e)
-		return outcome{&reply, reply.Progress}, err
-	}, func(ctx context.Context) (outcome, error) {
+	markSilent := func() {
 		isNew := e.agent.quiet.begin(answers)
 		if isNew {
 			s.log.Info("standing in", "agent", e.agent.id)
+		}
+	}
+	// All the work of a silent agent goes to the raw store at once. So one that is slow, and answers a ping, is not marked.
+	var alive atomic.Bool
+	ping := time.AfterFunc(progressHedgeDelay.least/4, func() {
+		alive.Store(s.answersPing(ctx, e.agent, progressTimeout))
+	})
+	defer ping.Stop()
+	first, v := firstOf(ctx, agents, &e.agent.quiet, func(ctx context.Context) (outcome, error) {
+		reply, err := s.askProgress(ctx, e)
+		if err != nil {
+			markSilent()
+		}
+		return outcome{&reply, reply.Progress}, err
+	}, func(ctx context.Context) (outcome, error) {
+		if !alive.Load() {
+			markSilent()
 		}
 		found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, sources), s.now())
 		return outcome{found: found}, err
 	})
 	if !v.answered() {
-		return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", e.agent.id, v.agent, v.standIn)
+		return errors.Join(v.agent, v.standIn)
 	}
 	e.reply, e.found = first.reply, first.found
 	if e.reply == nil {
@@ -188,6 +243,14 @@ func (s *shard) runProgressCall(ctx context.Context, agents *hedgeGroup, e *prog
 	found, err := s.standIns.progress(ctx, s.scope(e.request.Cut, rest), s.now())
 	e.found = slices.Concat(e.found, found)
 	return err
+}
+
+// answersPing reports whether an agent answers a ping within some time.
+func (s *shard) answersPing(ctx context.Context, a *agent, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	_, err := wire.Ping.Call(ctx, s.direct, a.peer(), wire.Empty{})
+	return err == nil
 }
 
 func (s *shard) askProgress(ctx context.Context, e *progressCall) (pull.ProgressReply, error) {
@@ -218,6 +281,11 @@ func (s *shard) noteReplies(calls []*progressCall) (_ map[*source]*pane.Progress
 	for _, e := range calls {
 		found := bySource(e.found)
 		for _, src := range e.sources {
+			src.calling = false
+			if e.err != nil {
+				src.moved = true
+				continue
+			}
 			fresh[src] = found[src.name]
 		}
 		if e.reply == nil {
@@ -248,12 +316,14 @@ func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (obser
 		progress, refreshed := fresh[src]
 		if refreshed {
 			src.progress = progress
+			src.uncounted, src.counted = false, now
 		}
 		if max(src.newest.Time, src.span.To) < now-progressLasts {
 			src.progress, src.backlog = nil, nil
 		}
 		seen := observation{source: src.name, inherited: src.inherited, metrics: src.metrics, removed: src.isRemoved(catalog)}
-		if !src.moved {
+		seen.uncounted = src.uncounted
+		if !src.moved && !src.uncounted {
 			seen.changed, src.written = src.written, nil
 		}
 		if src.progress != nil {
@@ -271,12 +341,30 @@ func (s *shard) census(through int64) census.Report {
 	s.mu.Lock()
 	var overdue []pane.Progress
 	for _, src := range s.table.sources {
-		if src.progress != nil {
+		switch {
+		case src.uncounted:
+			overdue = append(overdue, pane.Through([]pane.Progress{src.progressByHeaders()}, through)...)
+		case src.progress != nil:
 			overdue = append(overdue, pane.Through([]pane.Progress{*src.progress}, through)...)
 		}
 	}
 	s.mu.Unlock()
 	return s.silences.report(overdue)
+}
+
+// progressByHeaders stands for the progress of an uncounted source. What was overdue at its last count still is,
+// and all its metrics are overdue one usual interval after its newest sample.
+func (src *source) progressByHeaders() pane.Progress {
+	progress := pane.Progress{Source: string(src.name), Labels: pane.LabelValues{Open: true}}
+	if src.progress != nil {
+		progress.Labels = src.progress.Labels
+		for _, earlier := range pane.Through([]pane.Progress{*src.progress}, src.counted) {
+			progress.Lags = earlier.Lags
+		}
+	}
+	overdue := pane.Span{From: src.span.To + dialect.UsualInterval, To: src.span.To + census.BehindFor - 1}
+	progress.Lags = append(progress.Lags, pane.Lag{Spans: pane.Set(overdue), Metrics: src.metrics})
+	return progress
 }
 
 // activeAgents returns the agents that are asked for a source with samples in the last day. The caller holds the lock.

@@ -77,6 +77,8 @@ type observation struct {
 	metrics   pane.Metrics
 	// removed means that its agent is gone for good.
 	removed bool
+	// uncounted means that progress is out of date, so that the round has learned nothing.
+	uncounted bool
 }
 
 // note takes in a round. Its observations have all the shard's sources that may be live or silent.
@@ -86,6 +88,12 @@ func (s *silences) note(observations []observation, now int64) {
 	next := make(map[plan.Source]*sourceActivity, len(observations))
 	for _, seen := range observations {
 		h := s.sources[seen.source]
+		if seen.uncounted {
+			if h != nil {
+				next[seen.source] = h
+			}
+			continue
+		}
 		if h == nil {
 			h = &sourceActivity{silent: map[pane.Metric]int64{}, unread: nothingUnread}
 			if seen.hasUnseenEnd(now) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/pellucid-freight/terrace/internal/execution/pushdown"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
@@ -24,10 +25,12 @@ const readBacklog = 4096
 //   - Heads, headers and confirmations take no turn.
 //   - Writes may decode and judge on every core. They give up their place while they wait for the bucket.
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
+//   - Queries that are evaluated here keep to half of the cores while a round or a live pane is being read.
 //   - Cuts and merges each have a quarter of the cores, and imports and reports of cardinality half.
 type admission struct {
 	writes, imports, reports await.Gate
 	reads                    *schedule.Queue
+	queries                  *pushdown.Node
 	server                   *remoteread.Server
 }
 
@@ -40,13 +43,16 @@ func newAdmission(folder bool, logger *slog.Logger) *admission {
 	reads := schedule.New(schedule.Config{Store: schedule.Resource{Backlog: readBacklog, Lanes: []schedule.Lane{
 		// Rounds and the newest panes keep a lane that queries and history cannot fill.
 		{Slots: max(1, cores/4), Serves: []schedule.Priority{schedule.Urgent, schedule.Live}},
-		{Slots: readers},
+		// Queries have a lane of their own, so no read for a summary ever waits behind one.
+		{Slots: readers, Serves: []schedule.Priority{schedule.Urgent, schedule.Live, schedule.Repair, schedule.Staged, schedule.History, schedule.Background}},
+		{Slots: readers, Serves: []schedule.Priority{schedule.Query}},
 	}}}).Store
 	return &admission{
 		writes:  await.NewGate(cores),
 		imports: await.NewGate(max(1, cores/2)),
 		reports: await.NewGate(max(1, cores/2)),
 		reads:   reads,
+		queries: pushdown.NewNode(cores),
 		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
 	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"runtime"
 
 	"github.com/pellucid-freight/terrace/internal/execution/pushdown"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -16,7 +15,7 @@ import (
 // serveQueries registers the methods by which engines have queries evaluated here.
 func (n *Node) serveQueries(s wire.HTTPServer) {
 	n.metrics.calls.WithLabelValues("panes", string(wire.Busy)) // An alert must see its first rise.
-	queries := evaluator{pushdown.NewNode(runtime.GOMAXPROCS(0))}
+	queries := evaluator{n.admission.queries}
 	serve(n, s, pull.LogPanes, withLog(n, n.sampleLog, queries.panes))
 	serve(n, s, pull.LogChanges, withLog(n, n.sampleLog, changes))
 }

@@ -103,6 +103,11 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	room, err := n.admission.queries.MakeRoom(ctx)
+	if err != nil {
+		return err
+	}
+	defer room.Leave()
 	return n.admission.server.Answer(ctx, &prefaced{w, view}, request, snapshot)
 }
 

@@ -79,18 +79,48 @@ func (c *Change) Install(e Edit) error {
 		owner.Lost = plan.Install{}
 		return c.setOwner(owner)
 	}
-	w.Fold, w.Before = last.Fold, last.Before
+	w.Fold, w.Before = last.Fold, c.before(owner)
 	if e.Folds {
 		w.Fold = c.Catalog().Installs + 1
 	}
 	if owner.Active {
 		w.Before = owner.Install.ID
 	}
-	w.Previous = w.Before
-	if c.Wanted(w.Before).sameEffect(&w) {
-		w.Previous = c.Wanted(w.Before).Previous
-	}
+	w.Previous = c.previous(w.Before, &w)
+	w.Overtaken = c.underWay(owner)
 	return c.record(e.Owner, e.ID, w)
+}
+
+// before returns the ID of the install that an abort of an owner's last returns to: the newest earlier one that became active.
+func (s *State) before(owner plan.Owner) uint64 {
+	return cmp.Or(owner.Reached, s.Wanted(owner.Install.ID).Before)
+}
+
+// previous returns the ID of the install that a rollback of w returns to, given that which was active before it.
+func (s *State) previous(before uint64, w *Wanted) uint64 {
+	if s.Wanted(before).sameEffect(w) {
+		return s.Wanted(before).Previous
+	}
+	return before
+}
+
+// underWay returns the IDs of an owner's installs that are not active, and may yet be, oldest first.
+func (s *State) underWay(owner plan.Owner) (ids []uint64) {
+	if owner.Active || owner.Install.ID == 0 {
+		return nil
+	}
+	for _, id := range s.unreached(owner) {
+		if s.generationWith(owner.Name, id).State == plan.Staged {
+			ids = append(ids, id)
+		}
+	}
+	return append(ids, owner.Install.ID)
+}
+
+// unreached returns those of the installs that an owner's last has overtaken which are newer than any active one.
+func (s *State) unreached(owner plan.Owner) []uint64 {
+	overtaken := s.Wanted(owner.Install.ID).Overtaken
+	return overtaken[slices.Index(overtaken, owner.Reached)+1:]
 }
 
 // record makes w an owner's last install.
@@ -144,6 +174,9 @@ func (s *State) ownersInstalls() map[uint64]bool {
 		for _, id := range [...]uint64{o.Install.ID, o.Lost.ID, w.Before, w.Previous, s.Wanted(w.Before).Previous} {
 			ids[id] = true
 		}
+		for _, id := range w.Overtaken {
+			ids[id], ids[s.Wanted(id).Previous] = true, true
+		}
 	}
 	return ids
 }
@@ -167,7 +200,12 @@ func (c *Change) setOwner(owner plan.Owner) error {
 // or else the last with other queries that became active.
 func (s *State) RollbackTo(name string, generation uint64) (_ *Wanted, reason string, _ error) {
 	owner := s.Catalog().Owner(name)
-	id := cmp.Or(owner.Lost.ID, s.Wanted(owner.Install.ID).Previous)
+	last := s.Wanted(owner.Install.ID)
+	previous := last.Previous
+	if owner.Reached != 0 {
+		previous = s.previous(owner.Reached, last)
+	}
+	id := cmp.Or(owner.Lost.ID, previous)
 	g := s.Installed(generation)
 	switch {
 	case generation == 0 && id == 0:
@@ -200,7 +238,22 @@ func (s *State) generationWith(owner string, id uint64) plan.Generation {
 // Abort takes back an owner's installs that are not active yet, by an install with the given ID. It returns the generation that
 // it gave up with them, or 0. Anyone who names a large generation that the controller has staged gives up just that.
 // An owner who is alone need not name it.
-func (c *Change) Abort(name string, named, id uint64) (aborted uint64, _ error) {
+//
+// It fails if it would leave a named generation staged. The change must then be dropped.
+func (c *Change) Abort(name string, named, id uint64) (uint64, error) {
+	aborted, err := c.takeBack(name, named, id)
+	if err != nil || named == 0 {
+		return aborted, err
+	}
+	g, _ := c.Catalog().Numbered(named)
+	if g.State != plan.Aborted {
+		return 0, wire.Errorf(wire.Invalid, "an abort by the owner %q would not give up generation %d, so nothing was changed; "+
+			"give that generation's owner with --owner, or leave the number out to take back this owner's install", name, named)
+	}
+	return named, nil
+}
+
+func (c *Change) takeBack(name string, named, id uint64) (aborted uint64, _ error) {
 	owner := c.Catalog().Owner(name)
 	staged, _ := c.Catalog().Numbered(c.Basis(plan.Large).Staged)
 	if named != 0 && named == staged.Number && staged.Owner == "" {
@@ -215,8 +268,8 @@ func (c *Change) Abort(name string, named, id uint64) (aborted uint64, _ error) 
 		return staged.Number, nil
 	}
 	given := c.Wanted(owner.Install.ID)
-	back := *c.Wanted(given.Before)
-	back.Before = given.Before
+	back := *c.Wanted(c.before(owner))
+	back.Before, back.Overtaken = c.before(owner), nil
 	err := c.record(name, id, back)
 	if err != nil {
 		return 0, err

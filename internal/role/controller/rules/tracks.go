@@ -92,6 +92,11 @@ func (c *Change) review() {
 				await(need.Since)
 			}
 		}
+		for _, id := range c.unreached(*o) {
+			if !o.Active && c.isReached(o.Name, id, large, small, active) {
+				o.Reached = id
+			}
+		}
 		o.Active, o.Unfit = o.Active || active, o.Unfit && !active
 		anyLost = anyLost || o.Lost.ID != 0
 	}
@@ -103,6 +108,18 @@ func (c *Change) review() {
 	if !anyLost {
 		catalog.Lost = 0
 	}
+}
+
+// isReached reports whether an install that a later one has overtaken is active. If the later one is active too,
+// only a generation that was made from this very install counts.
+func (s *State) isReached(owner string, id uint64, large, small rollout, laterIsActive bool) bool {
+	w := s.Wanted(id)
+	lacked := func(need Need) bool { return !large.active.has(need) && !small.active.has(need) }
+	if slices.ContainsFunc(w.Needs, lacked) {
+		return false
+	}
+	madeFrom := func(g *Installed) bool { return g != nil && g.Installs[owner] == id }
+	return madeFrom(large.active) || madeFrom(small.active) || !laterIsActive && w.Fold <= large.active.through()
 }
 
 // Intent returns what a generation of the large plan is made from: the queries of all owners.
