@@ -22,7 +22,7 @@ type Write struct {
 	Writer header.Writer
 	// Series are distinct. One without samples carries only metadata.
 	Series []series.Series
-	// Mending says that the store acknowledged these samples once, and has lost them. No limit or age then refuses them.
+	// Mending says that the store acknowledged these samples once, and has lost them. At the times of a log's gaps, no limit or age then refuses them.
 	Mending bool
 	// Newest has the newest position that each log has given the caller. Each log that is written to checks its own.
 	Newest Cut

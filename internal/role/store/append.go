@@ -2,9 +2,12 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -33,9 +36,23 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 	if err != nil {
 		return reply, err
 	}
+	if request.Mending && meetsALimit(reply.Refusals, pending.Outcomes) {
+		return storeapi.AppendReply{}, errNoGap
+	}
 	reply.Outcomes, reply.Refs = pending.Outcomes, relayed.ByOrigin(pending.Refs)
 	reply.Refusals = relayed.Refusals(reply.Refusals)
 	return reply, nil
+}
+
+// errNoGap is not final, since the gap may be yet to come, and an agent never resends a sample that was refused.
+var errNoGap = wire.Errorf(wire.Unavailable, "a limit refuses resent samples, since the log has no gap at their times; "+
+	"if this store replaces another, give the engines and controllers --replace-store too")
+
+// meetsALimit reports whether a write has any refusal that a gap would lift.
+func meetsALimit(refusals []series.Refusal, outcomes []samplelog.Outcome) bool {
+	byLimit := func(r series.Refusal) bool { return r.Kind != series.KindInvalid && r.Kind != series.KindConflict }
+	inOutcome := func(o samplelog.Outcome) bool { return slices.ContainsFunc(o.Refusals, byLimit) }
+	return slices.ContainsFunc(refusals, byLimit) || slices.ContainsFunc(outcomes, inOutcome)
 }
 
 // judge decodes a write and queues its records. Only as many writes as there are cores are ever held decoded.
@@ -54,6 +71,9 @@ func (n *Node) judge(ctx context.Context, log *samplelog.Log, request storeapi.A
 	write := samplelog.Write{
 		Writer: request.Writer, Series: relayed.TakeSeries(), Continuations: request.Continuations,
 		Mending: request.Mending, Yield: n.admission.yieldWrite,
+	}
+	if request.Mending {
+		write.Lost = log.LostTimes()
 	}
 	if request.Clock != 0 {
 		write.Clock = time.UnixMilli(request.Clock)

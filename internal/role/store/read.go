@@ -89,7 +89,7 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if envelope.Replaces {
+	if envelope.Replaces && mayDeclareLoss(ctx) {
 		err := log.Objects().NoteReplacement(ctx)
 		if err != nil {
 			return err

@@ -24,6 +24,13 @@ func checkWriter(ctx context.Context, request storeapi.AppendRequest) error {
 	return wire.CheckURL(request.Writer.Address)
 }
 
+// mayDeclareLoss reports whether the caller's word, with no signed position, can give a log a gap.
+// The keys of agents and aggregators lie on too many machines for that.
+func mayDeclareLoss(ctx context.Context) bool {
+	caller, _ := wire.Caller(ctx)
+	return caller.Role != wire.Agent && caller.Role != wire.Aggregator
+}
+
 // visibleSnapshot returns a snapshot of some sources, or of all if none is named, that reflects a position.
 // An agent's key lies on a monitored host, so an agent must name sources that it has written.
 func visibleSnapshot(ctx context.Context, log *samplelog.Log, atLeast objectlog.Position, named []plan.Source) (*samplelog.Snapshot, error) {

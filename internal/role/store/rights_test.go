@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -121,5 +124,52 @@ func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
 				assert.Equal(t, !slices.Contains(allowed, role), wire.Is(err, wire.Denied), "%s by %s: %v", method, role, err)
 			}
 		}
+	})
+}
+
+func TestOnlyTheCoreCanSayThatAStoreReplacesAnother(t *testing.T) {
+	for role, gaps := range map[wire.Role]int{wire.Agent: 0, wire.Aggregator: 0, wire.Engine: 1, wire.Controller: 1} {
+		inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+			layout, err := w.admin().Layout(t.Context())
+			require.NoError(t, err)
+			binding, err := storeapi.LoadBinding(t.TempDir(), layout.Store)
+			require.NoError(t, err)
+			caller := w.net.Client(wire.Identity{Role: role, ID: "caller"})
+			client, err := storeapi.NewClient(storeapi.Config{Addresses: w.addresses, HTTP: caller, Binding: binding})
+			require.NoError(t, err)
+
+			_, _ = read(t.Context(), client, everything) // An agent may not read that.
+			require.Len(t, w.gaps(), gaps, role)
+			_, err = client.Confirm(t.Context(), 0, storeapi.ConfirmRequest{})
+			require.NoError(t, err)
+			require.Len(t, w.gaps(), gaps, role)
+		})
+	}
+}
+
+func TestAResendPassesLimitsOnlyAtTheTimesOfAGap(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		require.NoError(t, w.admin().SetLimits(t.Context(), cardinality.Limits{SeriesPerTeam: 10}))
+		a := w.agent("agent")
+		resend := func(sent ...series.Series) error {
+			reply, err := a.Append(t.Context(), storeapi.Write{Writer: a.writer, Series: sent, Mending: true})
+			require.Empty(t, reply.Refusals)
+			return err
+		}
+		week := (7 * 24 * time.Hour).Milliseconds()
+		many, old, future := users("cart", "h", 0, 20), point("h", now()-week, 1), point("h", now()+week, 1)
+		requireCode(t, wire.Unavailable, resend(many...))
+		requireCode(t, wire.Unavailable, resend(old))
+
+		_, err := objectlog.Restore(t.Context(), w.backUp(), w.bucket, objectlog.RestoreOptions{Replace: true})
+		require.NoError(t, err)
+		for _, gap := range w.gaps() {
+			require.NoError(t, w.admin().ClearGap(t.Context(), gap))
+		}
+		require.NoError(t, resend(many...))
+		require.NoError(t, resend(old))
+		requireCode(t, wire.Unavailable, resend(future))
+		time.Sleep(2 * objectlog.GapAfter)
+		requireCode(t, wire.Unavailable, resend(users("cart", "h", 20, 40)...))
 	})
 }

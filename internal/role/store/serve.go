@@ -89,7 +89,7 @@ func withLog[Log, Request, Reply any](
 		if !e.Unheard {
 			n.beat(ctx, e.Store, e.Log)
 		}
-		if e.Replaces {
+		if e.Replaces && mayDeclareLoss(ctx) {
 			err := n.noteReplacement(ctx, e.Store, e.Log)
 			if err != nil {
 				return reply, err

@@ -132,6 +132,16 @@ func (l *Log) openGaps() []Gap {
 	return open
 }
 
+// AllGaps returns the durable gaps, cleared or not.
+func (l *Log) AllGaps() (all []Gap) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, g := range l.gaps {
+		all = append(all, g.Gap)
+	}
+	return all
+}
+
 // Repairs returns the gaps that WriteGap has written, cleared or not. No position shows those losses.
 func (l *Log) Repairs() (repairs []Gap) {
 	l.mu.Lock()

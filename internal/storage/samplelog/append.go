@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -23,8 +24,10 @@ type Write struct {
 	Series []series.Series
 	// Continuations are of distinct sources of this log.
 	Continuations []Continuation
-	// Mending marks samples that the store once had. No limit or age refuses those.
+	// Mending marks samples that the store once had.
 	Mending bool
+	// Lost is the times at which no limit or age refuses a sample.
+	Lost pane.Spans
 	// Clock is the writer's time, or zero. See ErrClock.
 	Clock time.Time
 	// Yield, if set, is called before the write waits for a block or for another write, and resume after.

@@ -36,7 +36,7 @@ func TestAgeRefusesOnlyWhatBothClocksRefuse(t *testing.T) {
 		require.ErrorIs(w.t, err, ErrClock)
 		w.requireStored(floats(`cpu`, 1, at-105*hour, at+9*minute))
 
-		require.Empty(w.t, w.send(Write{Series: sent, Mending: true}).Refusals)
+		require.Empty(w.t, w.send(Write{Series: sent, Mending: true, Lost: anyTime}).Refusals)
 		w.requireStored(sent...)
 	})
 }
@@ -50,7 +50,7 @@ func TestWhatNoBlockCouldHoldIsRefusedAlone(t *testing.T) {
 		for _, pairs := range [][]string{nil, {"a", ""}, {"a", "\xff"}, {"a", "1", "a", "2"}} {
 			sent = append(sent, series.Series{Labels: labels.FromStrings(pairs...), Samples: good.Samples})
 		}
-		refusals := w.send(Write{Series: sent, Mending: true}).Refusals
+		refusals := w.send(Write{Series: sent, Mending: true, Lost: anyTime}).Refusals
 		require.Len(w.t, refusals, len(sent)-1)
 		for i, refusal := range refusals {
 			require.Equal(w.t, series.KindInvalid, refusal.Kind)
@@ -63,7 +63,7 @@ func TestWhatNoBlockCouldHoldIsRefusedAlone(t *testing.T) {
 func TestMendedSamplesThatAreYearsApartMakeFewBlocks(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		scattered := floats(`cpu`, 1, every(100*hour, 0, 20_000*hour)...)
-		w.send(Write{Series: []series.Series{scattered}, Mending: true})
+		w.send(Write{Series: []series.Series{scattered}, Mending: true, Lost: anyTime})
 		w.must(w.Cut)
 		require.LessOrEqual(w.t, w.Stats().Blocks, maxCutBlocks)
 		w.requireStored(scattered)

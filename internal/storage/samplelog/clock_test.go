@@ -17,7 +17,7 @@ func TestASampleFromAClockThatWasAheadLetsNoSecondValueIn(t *testing.T) {
 				const name = `cpu{host="h"}`
 				times, future := []int64{now()}, now()+ahead.Milliseconds()
 				require.Empty(w.t, w.write(floats(name, 1, times...)))
-				require.Empty(w.t, w.send(Write{Series: []series.Series{floats(name, 1, future)}, Mending: true}).Refusals)
+				require.Empty(w.t, w.send(Write{Series: []series.Series{floats(name, 1, future)}, Mending: true, Lost: anyTime}).Refusals)
 				w.inEveryForm(func() {
 					time.Sleep(time.Minute)
 					times = append(times, now())

@@ -328,3 +328,6 @@ func every(step, from, to int64) (times []int64) {
 	}
 	return times
 }
+
+// anyTime lifts the limits from all samples of a write.
+var anyTime = pane.Spans{storableTimes}

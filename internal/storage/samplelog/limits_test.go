@@ -40,7 +40,7 @@ func TestLimitsNameTheOffenderAndSpareTheRest(t *testing.T) {
 		require.Contains(w.t, refusals[1].Cause, `the source "host=h" is at its series limit of 3`)
 		w.requireStored(sent[0], sent[1], sent[3], sent[5])
 
-		require.Empty(w.t, w.send(Write{Series: sent, Mending: true}).Refusals)
+		require.Empty(w.t, w.send(Write{Series: sent, Mending: true, Lost: anyTime}).Refusals)
 		w.inEveryForm(func() {
 			w.requireStored(sent...)
 			require.EqualValues(w.t, 2, w.look().Sources()[0].Mended)

@@ -175,7 +175,7 @@ func TestABackupHasEveryFormAndMendingFillsItsGap(t *testing.T) {
 		_, err := w.SnapshotAt(w.ctx, lost.Position)
 		require.ErrorIs(w.t, err, objectlog.ErrLacking)
 
-		reply := w.send(Write{Writer: agent("a"), Series: all, Mending: true})
+		reply := w.send(Write{Writer: agent("a"), Series: all, Mending: true, Lost: anyTime})
 		require.Empty(w.t, reply.Refusals)
 		require.Equal(w.t, kept.Position, reply.Receipts[0].Previous)
 		w.inEveryForm(func() {

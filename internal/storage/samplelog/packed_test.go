@@ -48,7 +48,7 @@ func TestPastPodsKeepNoLiveHostOut(t *testing.T) {
 			require.Equal(w.t, spansOf([]int64{past.Samples[0].T}), row.Spans)
 		})
 		rival := series.Series{Labels: past.Labels, Samples: []series.Sample{{T: past.Samples[0].T, F: 2}}}
-		w.send(Write{Writer: agent("a"), Series: []series.Series{rival}, Mending: true})
+		w.send(Write{Writer: agent("a"), Series: []series.Series{rival}, Mending: true, Lost: anyTime})
 		w.requireStored(stored...)
 	})
 }

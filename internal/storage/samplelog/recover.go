@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -76,7 +77,7 @@ func (s *salvager) write(data []byte) (Write, error) {
 	if err != nil {
 		return Write{}, err
 	}
-	w := Write{Writer: r.writer, Mending: true}
+	w := Write{Writer: r.writer, Mending: true, Lost: pane.Spans{storableTimes}}
 	for _, u := range r.updates {
 		a := u.addition
 		if a.segment == nil {

@@ -73,7 +73,7 @@ func TestOnlySamplesThatAreKeptGetBeatsAndNoLimitCountsThem(t *testing.T) {
 		forged := replica.Beats([]series.Series{copyOf(`up{host="h",replica="c"}`, 1, at)})[0]
 		refusals := w.write(second, copyOf(`up{host="h",job="1",replica="b"}`, 1, at), copyOf(`up{host="h",job="1",replica="a"}`, 1, at+hour), forged)
 		require.Equal(w.t, []series.RefusalKind{series.KindLimit, series.KindAge, series.KindInvalid}, kinds(refusals))
-		require.Empty(w.t, w.send(Write{Series: []series.Series{forged}, Mending: true}).Refusals)
+		require.Empty(w.t, w.send(Write{Series: []series.Series{forged}, Mending: true, Lost: anyTime}).Refusals)
 		require.EqualValues(w.t, 2, w.resources.Series())
 		require.EqualValues(w.t, 2, w.Stats().Appended)
 		w.inEveryForm(func() { w.requireStored(withBeats(first, second)...) })

@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,6 +18,8 @@ type rules struct {
 	resources    *Resources
 	sourceLabels plan.SourceLabels
 	mending      bool
+	// lost is the times at which no limit applies.
+	lost pane.Spans
 	// lackOfRoom returns why the writer may not add a source, or nil.
 	lackOfRoom func(plan.Source) *limitViolation
 	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
@@ -36,11 +39,15 @@ func (l *Log) rulesFor(w Write) *rules {
 		r.clockLead = min(max(now.Sub(w.Clock), 0), limits.Past).Milliseconds()
 		r.now -= r.clockLead
 	}
-	if w.Mending {
-		r.byOwner = storableTimes
-	}
+	r.lost = w.Lost.Intersect(pane.Spans{storableTimes})
 	return r
 }
+
+func (r *rules) isLost(t int64) bool {
+	return slices.ContainsFunc(r.lost, func(span pane.Span) bool { return span.Has(t) })
+}
+
+func (r *rules) acceptsTime(t int64) bool { return r.byOwner.Has(t) || r.isLost(t) }
 
 // isRecent reports whether a sample at a time makes its series active.
 func (r *rules) isRecent(t int64) bool { return t >= r.now-activeFor.Milliseconds() }
@@ -67,7 +74,7 @@ func (t *transaction) refuseForAge(index int, at int64) error {
 // admit counts a series towards the limits, given its newest sample, unless it would pass one.
 func (t *transaction) admit(s *knownSeries, name labels.Labels, newest int64, isNew bool) *limitViolation {
 	a, r := t.appender, t.rules
-	if r.mending || s.isBeat {
+	if r.isLost(newest) || s.isBeat {
 		return nil
 	}
 	if a.home == nil && !t.askedForRoom {
@@ -88,7 +95,7 @@ func (t *transaction) admit(s *knownSeries, name labels.Labels, newest int64, is
 // fillPercent returns how much of the node's memory may be taken once the transaction's record is added.
 func (t *transaction) fillPercent() int64 {
 	switch {
-	case 2*t.old > len(t.kept) && !t.rules.mending && t.rules.resources.isFilling():
+	case 2*t.old > len(t.kept) && len(t.rules.lost) == 0 && t.rules.resources.isFilling():
 		return historyPercent
 	case len(t.appender.series) > len(t.knownBefore):
 		return newSeriesPercent

@@ -264,7 +264,7 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 			}
 		case taken:
 			t.refuse(index, series.KindConflict, series.Conflict, sample.T)
-		case t.rules.byOwner.Has(sample.T) && sample.T >= t.view.Forgotten:
+		case t.rules.acceptsTime(sample.T) && sample.T >= t.view.Forgotten:
 			kept = append(kept, sample)
 		default:
 			err := t.refuseForAge(index, sample.T)

@@ -37,6 +37,9 @@ type rawNodes struct {
 
 func newRawNodes(t *testing.T) *rawNodes {
 	n := &rawNodes{fleet: &fleet{t: t, now: untidyEnd}, store: storetest.Start(t, store.Config{Logs: 3})}
+	restore := n.store.Backup() // Its gap lets write give samples of any age.
+	restore()
+	n.store.ClearGaps()
 	n.client = n.store.Client(wire.Engine, "engine")
 	n.answerer = query.New(n, replica.View(n.client), query.Limits{}, nil)
 	n.room = pull.NewRoom(plan.Engine, 1<<30, n.answerer.Scheduler.Processor)
