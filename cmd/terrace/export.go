@@ -17,7 +17,7 @@ import (
 
 type exportCommand struct {
 	storeFlags
-	To         string `required:"" placeholder:"URL" help:"A Remote Write endpoint. It must take samples again, and out of order."`
+	To         string `required:"" placeholder:"URL" help:"A Remote Write endpoint. It should take samples out of order."`
 	HTTPConfig string `name:"http-config" type:"path" placeholder:"FILE" help:"Credentials, TLS and headers for it, in the form of Prometheus's http_config."`
 	Cursors    string `required:"" type:"path" placeholder:"DIR" help:"Folder that records how far the export has come. With an empty one, it begins at the present."`
 }
@@ -37,6 +37,7 @@ func (c exportCommand) Run(ctx context.Context) error {
 	}
 	return export.Export{
 		Store: store, URL: c.To, HTTP: receiver, Log: slog.Default(),
+		Ledger: statefile.File[[]byte](filepath.Join(c.Cursors, "sent-v1")),
 		Cursor: func(log int) statefile.Keeper[objectlog.Position] {
 			return statefile.File[objectlog.Position](filepath.Join(c.Cursors, fmt.Sprint("log-", log)))
 		},

@@ -79,10 +79,11 @@ func samplesOf(count int, age time.Duration, more ...string) series.Series {
 	return one
 }
 
-func newExport(t *testing.T, raw *storetest.Store, to *receiver) Export {
+func newExport(t *testing.T, raw *storetest.Store, to http.RoundTripper) Export {
 	dir := t.TempDir()
 	return Export{
 		Store: raw.Admin(), URL: "http://receiver/write", HTTP: &http.Client{Transport: to}, Log: slog.New(slog.DiscardHandler),
+		Ledger: statefile.File[[]byte](filepath.Join(dir, "sent")),
 		Cursor: func(log int) statefile.Keeper[objectlog.Position] {
 			return statefile.File[objectlog.Position](filepath.Join(dir, fmt.Sprint(log)))
 		},
@@ -93,7 +94,9 @@ func TestAReceiverThatLimitsItsRateGetsEachSampleOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{Logs: 1}), &receiver{room: make(chan struct{}, 10)}
 		e := newExport(t, raw, to)
-		go func() { _ = e.Run(t.Context()) }()
+		var running sync.WaitGroup
+		running.Go(func() { _ = e.Run(t.Context()) })
+		t.Cleanup(running.Wait)
 		to.after(0)
 		var all []series.Series
 		want := map[string]int{}

@@ -1,0 +1,115 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+const (
+	// stretchLength is how far one source may be ahead of another. Prometheus and its kin allow an hour.
+	stretchLength = 5 * time.Minute
+	// shardsAtOnce is how many shards' headers a raw node must hold in memory for one call.
+	shardsAtOnce = 4
+)
+
+// backlog is what the logs have after their cursors.
+type backlog struct {
+	heads storeapi.Cut
+	// moved are the logs whose heads are not their cursors.
+	moved []int
+	// written has the times that are still to be sent. No entry is empty.
+	written map[plan.Source]pane.Spans
+}
+
+// readBacklog needs every log. If the others went ahead of one, the receiver might refuse its samples as too old.
+func (e Export) readBacklog(ctx context.Context) (backlog, error) {
+	heads, err := e.Store.Heads(ctx)
+	if err != nil {
+		return backlog{}, err
+	}
+	b := backlog{heads: storeapi.Cut{}, written: map[plan.Source]pane.Spans{}}
+	for log, head := range heads {
+		b.heads[log] = head.Position
+		cursor, err := e.loadCursor(log, head.Position)
+		if err != nil {
+			return backlog{}, err
+		}
+		if cursor == head.Position {
+			continue
+		}
+		b.moved = append(b.moved, log)
+		for _, shards := range shardGroups(head) {
+			headers, err := e.Store.Headers(ctx, log, storeapi.HeadersRequest{Shards: shards, After: cursor, UpTo: head.Position})
+			if err != nil {
+				return backlog{}, err
+			}
+			b.add(headers)
+		}
+	}
+	return b, nil
+}
+
+// loadCursor puts a cursor at the head if there is none.
+func (e Export) loadCursor(log int, head objectlog.Position) (objectlog.Position, error) {
+	cursor, err := e.Cursor(log).Load()
+	if errors.Is(err, fs.ErrNotExist) {
+		return head, e.Cursor(log).Save(head)
+	}
+	if err != nil {
+		return cursor, fmt.Errorf("%w: %w", err, errCursor)
+	}
+	return cursor, nil
+}
+
+// shardGroups returns at least one group, so that a log with no shards checks the cursor too.
+func shardGroups(head header.Head) [][]int {
+	if len(head.Shards) == 0 {
+		return [][]int{nil}
+	}
+	var ids []int
+	for _, shard := range head.Shards {
+		ids = append(ids, shard.ID)
+	}
+	return slices.Collect(slices.Chunk(ids, shardsAtOnce))
+}
+
+func (b backlog) add(headers []header.Header) {
+	for _, h := range headers {
+		if times := h.Written.Times(); len(times) > 0 {
+			b.written[h.Source] = b.written[h.Source].Union(times)
+		}
+	}
+}
+
+// takeOldest removes and returns the stretch that begins at the oldest time.
+func (b backlog) takeOldest() map[plan.Source]pane.Spans {
+	from := int64(math.MaxInt64)
+	for _, spans := range b.written {
+		from = min(from, spans[0].From)
+	}
+	length := stretchLength.Milliseconds()
+	times := pane.Spans{{From: from, To: min(from, math.MaxInt64-length) + length}}
+	stretch := map[plan.Source]pane.Spans{}
+	for source, spans := range b.written {
+		if !times.Has(spans[0].From) {
+			continue
+		}
+		stretch[source] = spans.Intersect(times)
+		b.written[source] = spans.Subtract(times)
+		if len(b.written[source]) == 0 {
+			delete(b.written, source)
+		}
+	}
+	return stretch
+}

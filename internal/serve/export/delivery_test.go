@@ -1,0 +1,266 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/support/storetest"
+)
+
+// strict has the harshest habit of each real receiver. Like Prometheus, it stores nothing of a request with a sample that is
+// bad, out of order, or an hour behind its newest. Like Cortex, it drops a request whose first series is of the replica "a".
+// Like VictoriaMetrics, it keeps repeats.
+type strict struct {
+	mu       sync.Mutex
+	maxBytes int
+	newest   int64
+	last     map[string]int64
+	counts   map[string]int
+	requests int
+}
+
+func (r *strict) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, _ := io.ReadAll(request.Body)
+	status, reason := r.take(body)
+	response := httptest.NewRecorder()
+	http.Error(response, reason, status)
+	time.Sleep(10 * time.Millisecond)
+	return response.Result(), request.Context().Err()
+}
+
+func (r *strict) take(body []byte) (status int, reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.requests++
+	if len(body) > r.maxBytes {
+		return http.StatusRequestEntityTooLarge, "too large"
+	}
+	var write prompb.WriteRequest
+	plain, _ := snappy.Decode(nil, body)
+	_ = write.Unmarshal(plain)
+	last, counts := map[string]int64{}, map[string]int{}
+	for i, one := range write.Timeseries {
+		name := one.ToLabels(&labels.ScratchBuilder{}, nil)
+		if i == 0 && name.Get(replica.ShownLabel) == "a" {
+			return http.StatusAccepted, "replicas did not match"
+		}
+		var times []int64
+		for _, s := range one.Samples {
+			times = append(times, s.Timestamp)
+		}
+		for _, h := range one.Histograms {
+			times = append(times, h.Timestamp)
+		}
+		key := name.String()
+		for _, t := range times {
+			switch {
+			case t < r.newest-time.Hour.Milliseconds():
+				return http.StatusBadRequest, "out of bounds"
+			case name.Has("bad") || t < max(last[key], r.last[key]):
+				return http.StatusBadRequest, "out of order sample"
+			}
+			last[key] = t
+			counts[key]++
+		}
+	}
+	for key, t := range last {
+		r.last[key] = t
+		r.counts[key] += counts[key]
+		r.newest = max(r.newest, t)
+	}
+	return http.StatusOK, ""
+}
+
+// scene is a running export from a store to a strict receiver.
+type scene struct {
+	*testing.T
+	raw    *storetest.Store
+	to     *strict
+	export Export
+	stop   func()
+	want   map[string]int
+}
+
+func inScene(t *testing.T, play func(*scene)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scene{T: t, raw: storetest.Start(t, store.Config{Logs: 2}), want: map[string]int{}}
+		s.to = &strict{maxBytes: 1 << 20, last: map[string]int64{}, counts: map[string]int{}}
+		s.export = newExport(t, s.raw, s.to)
+		s.start()
+		defer func() { s.stop() }()
+		time.Sleep(time.Minute)
+		play(s)
+	})
+}
+
+func (s *scene) start() {
+	ctx, cancel := context.WithCancel(s.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- s.export.Run(ctx) }()
+	s.stop = func() {
+		cancel()
+		require.NoError(s, <-ended)
+	}
+}
+
+// write stores samples that must arrive.
+func (s *scene) write(all ...series.Series) {
+	for _, one := range all {
+		s.want[one.Labels.String()] += len(one.Samples)
+	}
+	s.raw.Write(all...)
+}
+
+// check returns the number of requests so far.
+func (s *scene) check() int {
+	time.Sleep(2 * time.Minute)
+	s.to.mu.Lock()
+	defer s.to.mu.Unlock()
+	require.Equal(s, s.want, s.to.counts)
+	return s.to.requests
+}
+
+// eachMinute has samples from one age, up to but not including another.
+func eachMinute(from, to time.Duration, more ...string) series.Series {
+	one := samplesOf(0, 0, more...)
+	for age := from; age > to; age -= time.Minute {
+		one.Samples = append(one.Samples, series.Sample{T: time.Now().Add(-age).UnixMilli()})
+	}
+	return one
+}
+
+func TestCatchingUpLeavesNoSourceBehind(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		for host := range 20 {
+			s.write(eachMinute(3*time.Hour, 0, "host", fmt.Sprint(host)))
+		}
+		s.start()
+		s.check()
+	})
+}
+
+func TestARefusedSampleTakesNoOtherWithIt(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		s.raw.Write(samplesOf(3, 0, "host", "h", "bad", "1"))
+		for n := range 30 {
+			s.write(samplesOf(3, 0, "host", "h", "n", fmt.Sprint(n)))
+		}
+		s.start()
+		s.check()
+	})
+}
+
+func TestABacklogLosesOnlyWhatIsTooOldAndInFewRequests(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		s.to.newest = time.Now().UnixMilli()
+		const hosts, tooOld = 100, 100 * 60
+		var old, recent []series.Series
+		for host := range hosts {
+			old = append(old, eachMinute(2*time.Hour+2*time.Minute, time.Hour, "host", fmt.Sprint(host)))
+			recent = append(recent, eachMinute(time.Hour, 55*time.Minute, "host", fmt.Sprint(host)))
+		}
+		s.raw.Write(slices.Concat(old, recent)...)
+		s.write(recent...)
+		s.start()
+		require.Less(s, s.check(), tooOld/3)
+	})
+}
+
+func TestABatchThatIsTooLargeIsSplit(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		s.to.maxBytes = 500
+		s.write(samplesOf(1000, time.Minute, "host", "h"))
+		s.start()
+		s.check()
+	})
+}
+
+func TestARequestHasOneReplica(t *testing.T) {
+	inScene(t, func(s *scene) {
+		var all []series.Series
+		for _, name := range []string{"a", "b"} {
+			one := samplesOf(1, 0, "host", "h", replica.ShownLabel, name)
+			one.Labels = replica.Scheme{Replica: []string{replica.ShownLabel}}.Stored(one.Labels)
+			all = append(all, one)
+		}
+		s.raw.Write(append(all, samplesOf(1, 0, "host", "h", "plain", "1"))...)
+		s.want = map[string]int{`{__name__="m", __replica__="b", host="h"}`: 1, `{__name__="m", host="h", plain="1"}`: 1}
+		s.check()
+	})
+}
+
+func TestFloatsAndHistogramsOfASeriesStayInOrder(t *testing.T) {
+	inScene(t, func(s *scene) {
+		one := samplesOf(3, 0, "host", "h")
+		one.Samples[1].H = &histogram.FloatHistogram{Count: 1, ZeroCount: 1}
+		s.write(one)
+		s.check()
+	})
+}
+
+func TestScrapesThatComeInPartsAreSentOnceAcrossStops(t *testing.T) {
+	inScene(t, func(s *scene) {
+		random := rand.New(rand.NewPCG(7, 3))
+		for range 30 {
+			scraped := time.Now()
+			for _, n := range random.Perm(4) {
+				s.write(samplesOf(1, time.Since(scraped), "host", "h", "n", fmt.Sprint(n)))
+				for random.IntN(2) == 0 {
+					s.stop()
+					s.start()
+					time.Sleep(time.Duration(1+random.IntN(20)) * time.Millisecond)
+				}
+				time.Sleep(time.Duration(random.IntN(8)) * time.Second)
+			}
+		}
+		s.check()
+	})
+}
+
+type unreachable struct{}
+
+func (unreachable) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, errors.New("connection refused")
+}
+
+func TestTheLogHasNoPassword(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		var log bytes.Buffer
+		s.export.URL += "?u=me&p=secret"
+		s.export.HTTP = &http.Client{Transport: unreachable{}}
+		s.export.Log = slog.New(slog.NewTextHandler(&log, nil))
+		s.write(samplesOf(1, 0, "host", "h"))
+		ctx, cancel := context.WithTimeout(s.Context(), 2*time.Minute)
+		defer cancel()
+		require.NoError(s, s.export.Run(ctx))
+		s.stop = func() {}
+		require.Contains(s, log.String(), "connection refused")
+		require.NotContains(s, log.String(), "secret")
+	})
+}
