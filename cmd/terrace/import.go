@@ -21,6 +21,7 @@ type importCommand struct {
 	DryRun bool     `help:"Only say what would be read."`
 
 	Label         map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"An external label for every block. An empty value removes one."`
+	LabelClash    string            `enum:",own,external" default:"" placeholder:"own|external" help:"Which value a series gets if it has an external label's name. With external, its own stays as exported_NAME."`
 	ReplicaLabels []string          `placeholder:"LABEL" help:"As the agents have it (default __replica__,prometheus_replica)."`
 	TargetLabels  []string          `name:"replica-group-labels" placeholder:"LABEL" help:"As the agents have it."`
 	From          time.Time         `placeholder:"TIME" help:"Leave out samples before this time, such as 2026-01-31T00:00:00Z."`
@@ -58,7 +59,7 @@ func (c importCommand) Run(ctx context.Context) error {
 
 func (c importCommand) prepare(ctx context.Context) (*blockimport.Plan, error) {
 	found, err := blockimport.Prepare(ctx, c.Paths, blockimport.Options{
-		Labels: c.Label, ReplicaLabels: c.ReplicaLabels, TargetLabels: c.TargetLabels,
+		Labels: c.Label, Clash: blockimport.Clash(c.LabelClash), ReplicaLabels: c.ReplicaLabels, TargetLabels: c.TargetLabels,
 		From: c.From, Until: c.Until, Merge: c.Merge, Salvage: c.Salvage, Scratch: c.Scratch,
 		Reading: func(dir string) { progress("Reading the logs of %s.", dir) },
 	})

@@ -5,6 +5,7 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
@@ -20,7 +21,10 @@ var logged atomic.Int64
 // half done, so the caller must drop it.
 func Run(work func() error) (err error) {
 	defer func() {
-		if cause := recover(); cause != nil {
+		cause := recover()
+		if _, isFault := cause.(interface{ Addr() uintptr }); isFault { // See debug.SetPanicOnFault.
+			err = errors.New("a file could not be read: its disk or mount has failed, or it was cut short")
+		} else if cause != nil {
 			err = fmt.Errorf("internal error, which is a bug in Terrace: %.500s", fmt.Sprint(cause))
 			if logged.Add(1) <= maxLogged {
 				slog.Error("Some work was abandoned", "err", err, "stack", string(debug.Stack()))

@@ -22,6 +22,7 @@ type description struct {
 	Thanos struct {
 		Version    int               `json:"version"`
 		Labels     map[string]string `json:"labels"`
+		Source     string            `json:"source"`
 		Downsample struct {
 			Resolution int64 `json:"resolution"`
 		} `json:"downsample"`
@@ -173,6 +174,7 @@ func (p *Plan) addBlock(dir string, from origin) error {
 	}
 	from.tenant = meta.Thanos.Labels[tenantLabel]
 	block := p.describeBlock(dir, from, pane.Span{From: meta.MinTime, To: meta.MaxTime - 1}, meta.Thanos.Labels)
+	block.received = meta.Thanos.Source == "receive"
 	switch {
 	case block.Span.Empty():
 	case meta.Compaction.Deletable || markedForDeletion(dir) && !from.embedded:

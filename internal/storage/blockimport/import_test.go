@@ -133,7 +133,7 @@ func TestExternalLabelsKeepServersApart(t *testing.T) {
 	makeBlock(t, dir, `{"labels": {"host": "web-1"}}`, floats(`load{instance="localhost"}`, 1, 1))
 	// The label reverses the order of the first two series.
 	makeBlock(t, dir, `{"labels": {"host": "web-2", "gone": "x"}}`, floats(`load`, 1, 2), floats(`load{a="b"}`, 1, 3), floats(`load{host="own"}`, 1, 4))
-	got, _, _ := importAll(t, Options{Labels: map[string]string{"zone": "z", "gone": ""}}, dir, dir)
+	got, _, _ := importAll(t, Options{Labels: map[string]string{"zone": "z", "gone": ""}, Clash: KeepOwn}, dir, dir)
 	assert.Equal(t, linesOf(
 		floats(`load{host="web-1",instance="localhost",zone="z"}`, 1, 1),
 		floats(`load{host="web-2",zone="z"}`, 1, 2),

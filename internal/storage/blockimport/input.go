@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -31,7 +32,7 @@ type input struct {
 
 func open(block Block) (*input, error) {
 	in := &input{Block: block}
-	err := guard.Run(func() (err error) {
+	err := readMapped(func() (err error) {
 		in.block, err = tsdb.OpenBlock(nil, block.Dir, nil, nil)
 		return err
 	})
@@ -51,9 +52,16 @@ func (in *input) close() {
 	}
 }
 
+// readMapped runs a read of files that are mapped into memory. If their disk or mount fails, it returns an error.
+func readMapped(read func() error) error {
+	before := debug.SetPanicOnFault(true)
+	defer debug.SetPanicOnFault(before)
+	return guard.Run(read)
+}
+
 // guarded runs a read of the block, and names the block in its error.
 func (in *input) guarded(read func() error) error {
-	err := guard.Run(read)
+	err := readMapped(read)
 	if err != nil {
 		return blockError(in.Dir, err)
 	}

@@ -62,7 +62,7 @@ func (r *run) list(ctx context.Context, inputs []*input, day pane.Span, start st
 	for _, in := range inputs {
 		later, err := in.scan(ctx, day, func(ref storage.SeriesRef, own labels.Labels) {
 			if own.Get(model.MetricNameLabel) != markerName {
-				l.add(r.entryFor(withExternal(builder, own, in.Labels), in.origin), place{in, ref})
+				l.add(r.entryFor(r.plan.options.Clash.apply(builder, own, in.Labels), in.origin), place{in, ref})
 			}
 		})
 		if err != nil {
@@ -71,16 +71,6 @@ func (r *run) list(ctx context.Context, inputs []*input, day pane.Span, start st
 		l.nextTime = min(l.nextTime, later)
 	}
 	return l, nil
-}
-
-func withExternal(builder *labels.Builder, own, external labels.Labels) labels.Labels {
-	builder.Reset(own)
-	external.Range(func(l labels.Label) {
-		if own.Get(l.Name) == "" {
-			builder.Set(l.Name, l.Value)
-		}
-	})
-	return builder.Labels()
 }
 
 func (r *run) entryFor(sent labels.Labels, from origin) entry {

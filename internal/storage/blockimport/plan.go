@@ -34,6 +34,7 @@ var internalLabels = []string{tenantLabel, "__ingester_id__", "__shard_id__", "_
 type Options struct {
 	// Labels are set among each block's external labels. An empty value removes one.
 	Labels map[string]string
+	Clash  Clash
 	// ReplicaLabels and TargetLabels must be those of the agents: see replica.Scheme. If ReplicaLabels is nil,
 	// it is the agents' default, and an external label that looks like another replica label is refused.
 	ReplicaLabels, TargetLabels []string
@@ -81,7 +82,7 @@ func (o Options) externalLabels(own map[string]string) labels.Labels {
 // Block is a block of the input.
 type Block struct {
 	Dir string
-	// Labels are added to each series that lacks them, as Prometheus does when it sends one.
+	// Labels are added to each series. Options.Clash decides where a series has one of them.
 	Labels labels.Labels
 	// Span is the part of the block's time that is wanted.
 	Span pane.Span
@@ -91,6 +92,8 @@ type Block struct {
 	start int64
 	// described is set if meta.json was read. Otherwise only Dir is known.
 	described bool
+	// received is set if a Thanos receiver uploaded it.
+	received bool
 }
 
 // Folder returns that of the server or tenant whose block it is.
@@ -219,7 +222,7 @@ func (p *Plan) prepare(ctx context.Context, paths []string) error {
 			return err
 		}
 	}
-	return nil
+	return p.checkClashes(ctx)
 }
 
 // stream is the blocks that have the same external labels, in order of their start.
@@ -241,15 +244,14 @@ func (p *Plan) streams() map[string]stream {
 
 // check fails where the operator must decide, since an import cannot be undone.
 func (s stream) check(options Options) error {
-	err := s.blocks[0].Labels.Validate(func(l labels.Label) error {
-		if options.ReplicaLabels != nil || !strings.Contains(l.Name, "replica") || slices.Contains(options.replicaLabels(), l.Name) {
-			return nil
+	for _, block := range s.blocks {
+		err := cmp.Or(options.checkReplicaLabels(block), options.checkShipped(block))
+		if err != nil {
+			return err
 		}
-		return fmt.Errorf("the external label %q seems to tell replicas apart, and each would count by itself; "+
-			"give --replica-labels as the agents have it, with that label or without", l.Name)
-	})
-	if err != nil || options.Merge {
-		return err
+	}
+	if options.Merge {
+		return nil
 	}
 	return s.checkOrigins()
 }

@@ -129,7 +129,7 @@ func testIngesters(t *testing.T, binary string, flags ...string) {
 	t.Parallel()
 	bucket, ingester, sent := fillBucket(t, binary, flags...)
 	s := startStore(t, t.TempDir(), "--logs", "2")
-	require.NotContains(t, s.mustImport(t, "--merge", bucket, ingester), "differ")
+	require.NotContains(t, s.mustImport(t, "--merge", "--label", "tenant_id=", bucket, ingester), "differ")
 	s.requireExactly(t, sent)
 }
 
