@@ -39,7 +39,7 @@ func (r *reader) read(ctx context.Context, e *entry) ([]series.Sample, error) {
 			cause = admit(sample, r.newest)
 		}
 		if cause != nil {
-			r.result.addInvalid(Invalid{Cause: cause.Error(), Samples: 1, Example: e.labels})
+			r.result.addInvalid(Invalid{Cause: cause.Error(), Samples: 1, Times: pane.Span{From: sample.T, To: sample.T}, Example: e.labels})
 			continue
 		}
 		valid = append(valid, sample)

@@ -22,6 +22,8 @@ type Counts = samplelog.ImportResult
 type Invalid struct {
 	Cause   string
 	Samples int64
+	// Times covers them.
+	Times pane.Span
 	// Example is the series of one of them.
 	Example labels.Labels
 }
@@ -51,7 +53,9 @@ func (r *Result) addInvalid(invalid Invalid) {
 		r.Invalid = append(r.Invalid, invalid)
 		return
 	}
-	r.Invalid[i].Samples += invalid.Samples
+	known := &r.Invalid[i]
+	known.Samples += invalid.Samples
+	known.Times = pane.Span{From: min(known.Times.From, invalid.Times.From), To: max(known.Times.To, invalid.Times.To)}
 }
 
 // String is lines for the operator.

@@ -101,10 +101,18 @@ func (u Upgrade) runWith(ctx context.Context, catalog oldCatalog, flaws []flaw) 
 	}
 	defer input.Close()
 	u.Say(input.String())
-	flaws = append(flaws, lacking...)
-	err = u.refuse(flaws)
+	accepted, err := u.accept(append(flaws, lacking...))
 	if err != nil {
 		return err
+	}
+	return u.write(ctx, catalog, input, append(gaps, accepted...))
+}
+
+// accept is the one way past some flaws. It returns their gaps, unless it refuses them.
+func (u Upgrade) accept(flaws []flaw) (gaps []gap, _ error) {
+	err := u.refuse(flaws)
+	if err != nil {
+		return nil, err
 	}
 	for _, f := range flaws {
 		u.Say(fmt.Sprintf("Going on, though %s.\n", f.problem))
@@ -112,7 +120,7 @@ func (u Upgrade) runWith(ctx context.Context, catalog oldCatalog, flaws []flaw) 
 			gaps = append(gaps, gap{detail: f.problem, samples: *f.lacks})
 		}
 	}
-	return u.write(ctx, catalog, input, gaps)
+	return gaps, nil
 }
 
 func (u Upgrade) refuse(flaws []flaw) error {
@@ -228,12 +236,11 @@ func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog
 	if err != nil {
 		return err
 	}
-	if len(result.Invalid) > 0 {
-		err := u.refuse([]flaw{{problem: "some samples cannot be stored", remedy: "if they are ahead, check the clock"}})
-		if err != nil {
-			return err
-		}
+	leftOut, err := u.accept(flawsOf(result))
+	if err != nil {
+		return err
 	}
+	gaps = slices.Concat(gaps, leftOut)
 	for _, log := range stopped.Logs {
 		err := carryGaps(ctx, log, gaps)
 		if err != nil {
@@ -253,6 +260,15 @@ func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog
 	}
 	u.Say(fmt.Sprintf("Carrying over %s.\n", english.Plural(len(catalog.queries), "query", "queries")))
 	return u.CarryQueries(ctx, stopped.Store, catalog.queries, catalog.LastGeneration)
+}
+
+// flawsOf describes the samples that an import has left out.
+func flawsOf(result blockimport.Result) (flaws []flaw) {
+	for _, invalid := range result.Invalid {
+		problem := fmt.Sprintf("some samples from %s to %s cannot be stored (%.200s)", timeText(invalid.Times.From), timeText(invalid.Times.To), invalid.Cause)
+		flaws = append(flaws, flaw{problem: problem, remedy: "if they are ahead, check the clock", lacks: &invalid.Times})
+	}
+	return flaws
 }
 
 // carryGaps gives a log the gaps that it lacks.
