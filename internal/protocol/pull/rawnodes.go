@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,8 @@ type LogPanesRequest struct {
 	Calls float64 `cbor:",omitempty"`
 	// Within, unless it is 0, asks for an estimate in place of the panes if those calls would take longer.
 	Within time.Duration `cbor:",omitempty"`
+	// From, unless it is nil, hides the samples before it.
+	From *int64 `cbor:",omitempty"`
 }
 
 // LogPanesReply has either a result for each want, or an estimate.
@@ -85,6 +88,42 @@ type RawNodes struct {
 
 // Evaluate returns one block or an error for each want. It fails with an *Estimate if some log would not keep to request.Within.
 func (n *RawNodes) Evaluate(ctx context.Context, request LogPanesRequest) ([]Result, Stats, error) {
+	request.From = n.commonStart(request)
+	for {
+		results, stats, err := n.evaluateLogs(ctx, request)
+		from := n.commonStart(request)
+		if err != nil || from == nil || request.From != nil && *request.From == *from {
+			return results, stats, err
+		}
+		request.From = from
+	}
+}
+
+// commonStart returns the time from which all the logs still have their samples, as far as replies have shown. It returns
+// nil unless some have older ones that the request would read. Those would pass for the whole.
+func (n *RawNodes) commonStart(request LogPanesRequest) *int64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	earliest, latest := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, view := range n.views {
+		earliest = min(earliest, view.ForgottenBefore)
+		latest = max(latest, view.ForgottenBefore)
+	}
+	if earliest >= latest || !readBefore(request.Plan, request.Wants, latest) {
+		return nil
+	}
+	return &latest
+}
+
+// readBefore reports whether any of the wants reads samples before a time.
+func readBefore(p *plan.Plan, wants []Want, t int64) bool {
+	return slices.ContainsFunc(wants, func(want Want) bool {
+		s := p.Summary(want.Key)
+		return s.Grid.Next(want.Span.From-1)-s.Reach < t
+	})
+}
+
+func (n *RawNodes) evaluateLogs(ctx context.Context, request LogPanesRequest) ([]Result, Stats, error) {
 	ctx, stop := context.WithCancelCause(schedule.With(ctx, schedule.Query))
 	defer stop(nil)
 	var tally Tally

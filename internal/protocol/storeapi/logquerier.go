@@ -34,6 +34,8 @@ type logQuerier struct {
 
 	mu   sync.Mutex
 	gaps []objectlog.Gap
+	// forgotten is the latest ForgottenBefore of its views.
+	forgotten int64
 }
 
 // open finds out whether the log is local. That may wait for the bucket.
@@ -57,6 +59,7 @@ func (q *logQuerier) open(ctx context.Context) {
 
 func (q *logQuerier) saw(view View) {
 	q.mu.Lock()
+	q.forgotten = max(q.forgotten, view.ForgottenBefore)
 	for _, gap := range view.Gaps {
 		if !slices.Contains(q.gaps, gap) {
 			q.gaps = append(q.gaps, gap)
@@ -66,6 +69,12 @@ func (q *logQuerier) saw(view View) {
 	if q.observe != nil {
 		q.observe(q.request.Log, view)
 	}
+}
+
+func (q *logQuerier) forgottenBefore() int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.forgotten
 }
 
 func (q *logQuerier) seenGaps() []objectlog.Gap {

@@ -3,6 +3,7 @@ package storeapi
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -75,7 +76,7 @@ func (q *querier) route(ctx context.Context, matchers []*labels.Matcher) (logs [
 					request.Request.Shown = append(request.Request.Shown, p)
 				}
 			}
-			q.logs[log] = &logQuerier{client: q.client, request: request, from: q.from, to: q.to, observe: q.options.Observe}
+			q.logs[log] = &logQuerier{client: q.client, request: request, from: q.from, to: q.to, observe: q.options.Observe, forgotten: math.MinInt64}
 		}
 		logs = append(logs, log)
 		queriers = append(queriers, q.logs[log])
@@ -114,6 +115,8 @@ type unionSet struct {
 	hints    storage.SelectHints
 
 	begun bool
+	// clips means that hints.Start was raised to a time before which some of the logs still have samples.
+	clips bool
 	// sets are those that have not ended.
 	sets []storage.SeriesSet
 	err  error
@@ -126,6 +129,12 @@ func (s *unionSet) begin() {
 	}
 	s.begun = true
 	s.err = eachLog(s.logs, func(place, _ int) error { return s.sets[place].Err() })
+	// Each log deletes at times of its own. What only some of them still have would pass for the whole.
+	for _, q := range s.queriers {
+		if forgotten := q.forgottenBefore(); len(s.queriers) > 1 && forgotten > s.hints.Start {
+			s.hints.Start, s.clips = forgotten, true
+		}
+	}
 	if s.err == nil && s.sorted && len(s.sets) > 1 {
 		s.sets = []storage.SeriesSet{storage.NewMergeSeriesSet(s.sets, 0, storage.ChainedSeriesMerge)}
 	}
@@ -143,7 +152,12 @@ func (s *unionSet) Next() bool {
 	return false
 }
 
-func (s *unionSet) At() storage.Series { return s.sets[0].At() }
+func (s *unionSet) At() storage.Series {
+	if s.clips {
+		return clip(s.sets[0].At(), s.hints.Start)
+	}
+	return s.sets[0].At()
+}
 
 func (s *unionSet) Err() error {
 	s.begin()

@@ -29,6 +29,9 @@ func (e evaluator) panes(ctx context.Context, log *samplelog.Log, request pull.L
 		return reply, err
 	}
 	reply.View = viewOf(snapshot, nil)
+	if request.From != nil {
+		snapshot = snapshot.From(*request.From)
+	}
 	reply.Results, err = e.Evaluate(ctx, snapshot, request)
 	if estimate, ok := errors.AsType[*pull.Estimate](err); ok {
 		return pull.LogPanesReply{Estimate: estimate}, nil

@@ -6,11 +6,21 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memnet"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 type lockedFolder struct{ bucket.Bucket }
@@ -44,4 +54,47 @@ func TestOnlyAnAdminShortensAFoldersRetention(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReadOfSeveralLogsShowsNoTimeThatOnlySomeStillHave(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		const day = blocks.Day
+		first := blocks.WindowStart(now(), day) - 10*day
+		for log := range 2 {
+			for start := first; start < first+10*day; start += day {
+				if log == 1 && start > first+5*day { // Time without samples does not count towards the retention.
+					continue
+				}
+				var batch samplelog.Batch
+				one := point(w.hostIn(log), start, 1)
+				one.Samples = append(one.Samples, series.Sample{T: start + day/2, F: 1}, series.Sample{T: start + day - 1, F: 1})
+				batch.Add(one)
+				_, err := w.admin().Import(t.Context(), log, batch.Encode())
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, w.admin().SetRetention(t.Context(), 7*24*time.Hour))
+
+		stored, err := read(t.Context(), w.admin(), everything)
+		require.NoError(t, err)
+		oldest := stored[w.hostIn(0)][0].T
+		require.Greater(t, oldest, first+day)
+		assert.Equal(t, oldest, stored[w.hostIn(1)][0].T)
+
+		p := &plan.Plan{SourceLabels: plan.DefaultSourceLabels(), Summaries: []*plan.Summary{
+			{Kind: plan.Sum, Input: "m", Grid: pane.Grid{day / 2}, Reach: 300_000, Grouping: plan.Grouping{Labels: []string{"host"}}},
+		}}
+		p.SetGeneration(0)
+		processor := schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: []schedule.Lane{{Slots: 1}}}}).Processor
+		hostsAt := func(at int64) int {
+			nodes := &pull.RawNodes{Store: w.client(wire.Engine, "engine"), Room: pull.NewRoom(plan.Engine, 1<<30, processor), Logs: []int{0, 1}, Observe: func(int, storeapi.View) {}}
+			wants := []pull.Want{{Key: p.Summaries[0].Key, Span: pane.Span{From: at, To: at}}}
+			results, _, err := nodes.Evaluate(t.Context(), pull.LogPanesRequest{Plan: p, Wants: wants})
+			require.NoError(t, err)
+			require.Nil(t, results[0].Err)
+			return results[0].Blocks[0].Len()
+		}
+		assert.Equal(t, 0, hostsAt(oldest-day/2))
+		assert.Equal(t, 2, hostsAt(oldest+day/2))
+	})
 }

@@ -26,6 +26,14 @@ func (s *Snapshot) SourcesOf(selectors [][]*labels.Matcher) (names []plan.Source
 	return s.Only(names...).only
 }
 
+// From returns the same snapshot, as if retention had deleted the samples before a time.
+func (s *Snapshot) From(t int64) *Snapshot {
+	c, state := *s, *s.state
+	state.Forgotten = max(state.Forgotten, t)
+	c.state = &state
+	return &c
+}
+
 func (s *Snapshot) sourceNames() []plan.Source {
 	if s.confined {
 		return slices.Clone(s.only)
