@@ -23,6 +23,8 @@ type Binding struct {
 
 	mu sync.Mutex
 	id objectlog.StoreID
+	// successor is like replacement, but is a store that accounts for its own losses.
+	successor objectlog.StoreID
 }
 
 // LoadBinding returns the binding that a data directory keeps. If replacement is not empty, the node moves to the store
@@ -46,6 +48,13 @@ func (b *Binding) ID() objectlog.StoreID {
 	return b.id
 }
 
+// AllowReplacement lets the node move to the store with an id, once it meets it.
+func (b *Binding) AllowReplacement(id objectlog.StoreID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.successor = id
+}
+
 // Meet returns nil once a store is durably the node's own. Any other store gets wire.OtherStore.
 func (b *Binding) Meet(id objectlog.StoreID) error {
 	b.mu.Lock()
@@ -53,7 +62,7 @@ func (b *Binding) Meet(id objectlog.StoreID) error {
 	if id == b.id {
 		return nil
 	}
-	if b.id != "" && id != b.replacement {
+	if b.id != "" && id != b.replacement && id != b.successor {
 		return wire.Errorf(wire.OtherStore, "this node belongs to the raw store %s, and has met the store %s; check its settings, "+
 			"or give --replace-store=%s if the first is gone for good", b.id, id, id)
 	}

@@ -146,9 +146,9 @@ func (c *catalogLog) Load(ctx context.Context, checkpoint objectlog.Checkpoint, 
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		c.lost = errors.New("the catalog's snapshot is missing")
-	case err != nil:
+	case err != nil && !errors.Is(err, bucket.ErrUnreadable):
 		return err
-	case durable.Checksum(state) != saved.Checksum:
+	case err != nil, durable.Checksum(state) != saved.Checksum:
 		c.lost = errors.New("the catalog's snapshot is damaged")
 	default:
 		c.state.snapshot.data = state

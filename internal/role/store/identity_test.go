@@ -1,6 +1,7 @@
 package store
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -104,6 +105,26 @@ func TestARawNodeKeepsToItsStore(t *testing.T) {
 
 		w.bucket = other.bucket
 		require.ErrorContains(t, w.start("a").Wait(t.Context()), "--replace-store")
+	})
+}
+
+func TestARawNodeServesABackupThatIsRestoredOverItsEmptyStore(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, lost *world) {
+		lost.agent("agent").write(point("h", now(), 1))
+		w := newWorld(t, lost.net, buckettest.NewMemory(), 1, "new")
+		const query = "http://new/api/v1/query?query=m"
+		status, _ := w.request(wire.Admin, query, nil)
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		_, err := objectlog.Restore(t.Context(), lost.backUp(), w.bucket, objectlog.RestoreOptions{Replace: true})
+		require.NoError(t, err)
+		require.ErrorContains(t, w.nodes["new"].Wait(t.Context()), "start the node again")
+		w.nodes["new"].kill()
+		w.start("new")
+		time.Sleep(time.Minute)
+		require.NoError(t, w.nodes["new"].Ready())
+		_, answer := w.request(wire.Admin, query, nil)
+		assert.Contains(t, answer, `"host":"h"`)
+		assert.Len(t, w.gaps(), 2, "those of the restore, and no more")
 	})
 }
 

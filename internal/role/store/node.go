@@ -69,6 +69,8 @@ type Node struct {
 	// client reaches all logs for users' requests.
 	client      *storeapi.Client
 	useEvidence useEvidence
+	// hasServed is set once a store has been opened. Only run's goroutine uses it.
+	hasServed bool
 
 	// ctx ends when the node does. Its cause is the failure, if there was one.
 	ctx     context.Context
@@ -141,6 +143,7 @@ func (n *Node) run() {
 		store, err := n.openStore()
 		if err == nil {
 			reported = ""
+			n.hasServed = true
 			n.serve(store)
 			continue
 		}
@@ -189,11 +192,33 @@ func (n *Node) openStore() (*objectlog.Store, error) {
 	if err != nil {
 		return nil, fatal{err}
 	}
+	err = n.followRestore(store)
+	if err != nil {
+		return nil, err
+	}
 	err = n.binding.Meet(store.ID())
 	if err != nil {
 		return nil, fatal{err}
 	}
 	return store, nil
+}
+
+// followRestore lets the node serve a store that an admin has restored over its own, such as the empty one that it made on a new disk.
+func (n *Node) followRestore(store *objectlog.Store) error {
+	own := n.binding.ID()
+	if own == "" || own == store.ID() {
+		return nil
+	}
+	replaced, err := store.HasReplaced(n.ctx, own)
+	if !replaced {
+		return err
+	}
+	if n.hasServed {
+		// Its client and its evidence of use are those of the former store.
+		return fatal{fmt.Errorf("the store %s was restored over this node's store %s; start the node again", store.ID(), own)}
+	}
+	n.binding.AllowReplacement(store.ID())
+	return nil
 }
 
 // serve keeps a store's logs until the node stops or the store is restored.

@@ -67,6 +67,9 @@ func (r *reader) get(ctx context.Context, key string, offset, length int64, cons
 		defer body.Close()
 		err = consume(body)
 	}
+	if errors.Is(err, bucket.ErrUnreadable) {
+		return fmt.Errorf("%w: block %s: %w", ErrDamaged, r.meta.ID, err)
+	}
 	if err != nil {
 		return fmt.Errorf("block %s: read %d bytes at %d of %s: %w", r.meta.ID, length, offset, key, err)
 	}

@@ -59,3 +59,23 @@ func TestASalvageLosesOnlyWhatLiesInADamagedPage(t *testing.T) {
 	assert.Positive(t, lost)
 	assert.LessOrEqual(t, lost, segmentBytes/16+1)
 }
+
+func TestASalvageGivesUpAFileOnlyIfItIsUnreadable(t *testing.T) {
+	sound := buckettest.NewMemory()
+	s := newStore(t, sound)
+	meta := write(t, s, collect(tidy(3, 3, 1))...)[0]
+	salvageWith := func(failure error) error {
+		s.Bucket = buckettest.NewFaulty(sound, func(r buckettest.Request) buckettest.Fault {
+			if r.Key == meta.key(1) {
+				return buckettest.Fault{Err: failure}
+			}
+			return buckettest.Fault{}
+		})
+		for _, err := range cold(s).Salvage(t.Context(), meta) {
+			return err
+		}
+		return nil
+	}
+	assert.NoError(t, salvageWith(bucket.ErrUnreadable))
+	assert.ErrorIs(t, salvageWith(buckettest.ErrInjected), buckettest.ErrInjected)
+}

@@ -14,7 +14,9 @@ var (
 	ErrNotFound = errors.New("no such object")
 	// ErrTooShort means that an object ends before the range that was asked for. A broken connection never means that.
 	ErrTooShort = errors.New("the object is too short")
-	// ErrExists means that Create found the key taken.
+	// ErrUnreadable means that a disk which otherwise works keeps failing to read a part of the object.
+	ErrUnreadable = errors.New("the disk cannot read the object")
+	// ErrExists means that Create found the key taken, or Replace another content.
 	ErrExists = errors.New("the object exists")
 	// ErrFull means that the bucket has no room for the object.
 	ErrFull = errors.New("no space is left for the store")
@@ -35,7 +37,7 @@ type Object struct {
 // not at all. A write that returns nil is durable, and every Get and List that starts later sees it.
 //
 // A write or a deletion that fails may still take effect, at any later time. So a caller must never give a key a second
-// content, or use a key again after deleting it.
+// content but by Replace, or use a key again after deleting it.
 type Bucket interface {
 	// Put stores size bytes of body, and replaces any object that has the key. It takes objects of any size.
 	Put(ctx context.Context, key string, body io.ReaderAt, size int64) error
@@ -43,6 +45,10 @@ type Bucket interface {
 	// Create stores body only if no object has the key, and otherwise returns ErrExists. Of racing calls, at most one wins.
 	// A request can be repeated on its way, so the object that exists may be the caller's own.
 	Create(ctx context.Context, key string, body []byte) error
+
+	// Replace stores body only if the object's content is old, so a request that arrives late undoes no later one.
+	// Otherwise it returns ErrExists or ErrNotFound. As with Create, the object that exists may be the caller's own.
+	Replace(ctx context.Context, key string, old, body []byte) error
 
 	// Get reads length bytes from offset, or all that follow if length is ToEnd. It returns ErrNotFound if the object is
 	// absent. If the object ends before the range does, the error is ErrTooShort. Do not ask for no bytes.

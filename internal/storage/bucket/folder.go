@@ -37,12 +37,15 @@ type Folder struct {
 	lock    fileutil.Releaser // Nil for a guest.
 	ballast *ballast          // Nil for a guest.
 	sync    func(*os.File) error
+	readAt  func(*os.File, []byte, int64) (int, error)
 
 	// names is held shared from when an object gets its name until that is durable.
 	names  sync.RWMutex
 	closed bool
 	// mkdirs is held from when a directory is found missing until it is durable.
 	mkdirs sync.Mutex
+	// replacing is held from when Replace reads an object until it has written it.
+	replacing sync.Mutex
 	// unsynced means that some name may not be durable, since a process was killed or a sync failed.
 	unsynced atomic.Bool
 }
@@ -56,7 +59,7 @@ func openFolder(dir string, sync func(*os.File) error) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, sync: sync, ballast: &ballast{dir: filepath.Join(root, ballastDir)}}
+	f := &Folder{root: root, sync: sync, readAt: (*os.File).ReadAt, ballast: &ballast{dir: filepath.Join(root, ballastDir)}}
 	err = f.makeDirs(filepath.Join(root, tempDir))
 	if err != nil {
 		return nil, err
@@ -82,7 +85,7 @@ func VisitFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Folder{root: root, sync: (*os.File).Sync}, nil
+	return &Folder{root: root, sync: (*os.File).Sync, readAt: (*os.File).ReadAt}, nil
 }
 
 func (f *Folder) tidyAfterCrash() error {
@@ -143,6 +146,20 @@ func (f *Folder) Put(ctx context.Context, key string, body io.ReaderAt, size int
 // Create implements Bucket.
 func (f *Folder) Create(ctx context.Context, key string, body []byte) error {
 	return f.write(ctx, key, bytes.NewReader(body), int64(len(body)), os.Link)
+}
+
+// Replace implements Bucket. Only the process that has locked the folder may call it.
+func (f *Folder) Replace(ctx context.Context, key string, old, body []byte) error {
+	f.replacing.Lock()
+	defer f.replacing.Unlock()
+	present, err := ReadAll(ctx, f, key)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(present, old) {
+		return fmt.Errorf("%s: %w", key, ErrExists)
+	}
+	return PutBytes(ctx, f, key, body)
 }
 
 // nameFunc gives a temporary file its final name. os.Rename replaces a file of that name, and os.Link does not.

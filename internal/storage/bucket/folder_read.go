@@ -31,7 +31,7 @@ func (f *Folder) Get(ctx context.Context, key string, offset, length int64) (io.
 	if err != nil {
 		return nil, err
 	}
-	section, err := sectionOf(file, offset, length)
+	section, err := f.sectionOf(file, offset, length)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -41,7 +41,7 @@ func (f *Folder) Get(ctx context.Context, key string, offset, length int64) (io.
 	}{section, file}, nil
 }
 
-func sectionOf(file *os.File, offset, length int64) (io.Reader, error) {
+func (f *Folder) sectionOf(file *os.File, offset, length int64) (io.Reader, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func sectionOf(file *os.File, offset, length int64) (io.Reader, error) {
 	if offset+length > info.Size() {
 		return nil, fmt.Errorf("%s: %w", file.Name(), ErrTooShort)
 	}
-	return io.NewSectionReader(file, offset, length), nil
+	return io.NewSectionReader(objectFile{f, file}, offset, length), nil
 }
 
 // List implements Bucket.

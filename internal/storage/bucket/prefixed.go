@@ -25,6 +25,10 @@ func (p prefixed) Create(ctx context.Context, key string, body []byte) error {
 	return p.inner.Create(ctx, p.prefix+key, body)
 }
 
+func (p prefixed) Replace(ctx context.Context, key string, old, body []byte) error {
+	return p.inner.Replace(ctx, p.prefix+key, old, body)
+}
+
 func (p prefixed) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	return p.inner.Get(ctx, p.prefix+key, offset, length)
 }

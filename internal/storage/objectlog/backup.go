@@ -63,7 +63,7 @@ func (mark *backupMark) info() BackupInfo {
 // Backup copies the store, running or not, to an empty bucket, and verifies each object on the way. If it fails, the
 // copy is no backup, and a second call keeps what the first has copied.
 func (s *Store) Backup(ctx context.Context, to bucket.Bucket, progress Progress) (BackupInfo, error) {
-	err := checkBackupTarget(ctx, to)
+	err := cmp.Or(s.checkNotUpgrading(ctx), checkBackupTarget(ctx, to))
 	if err != nil {
 		return BackupInfo{}, err
 	}
@@ -75,11 +75,19 @@ func (s *Store) Backup(ctx context.Context, to bucket.Bucket, progress Progress)
 		}
 		mark.Logs = append(mark.Logs, saved)
 	}
-	err = s.CheckUnchanged(ctx)
+	err = cmp.Or(s.checkNotUpgrading(ctx), s.CheckUnchanged(ctx))
 	if err != nil {
 		return BackupInfo{}, err
 	}
 	return mark.info(), create(ctx, to, backupKey, encode(backupMagic, mark))
+}
+
+func (s *Store) checkNotUpgrading(ctx context.Context) error {
+	key, err := firstKey(ctx, s.root, UpgradingDir, "")
+	if err != nil || key == "" {
+		return err
+	}
+	return errors.New("the upgrade of this store has not finished, so a backup would lack history: wait for it, or run `terrace upgrade` again")
 }
 
 func checkBackupTarget(ctx context.Context, to bucket.Bucket) error {

@@ -331,7 +331,31 @@ func TestARestoreNeverTakesAPrefixThatHasHadAnOwner(t *testing.T) {
 	})
 }
 
-func TestARestoresLateDeletionStopsTheStoreAndLosesNothing(t *testing.T) {
+func TestNoLateRequestOfARestoreHarmsTheStore(t *testing.T) {
+	for held, more := int64(1), true; more; held++ {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.fill()
+			backup := w.backUp()
+			var changes atomic.Int64
+			path := buckettest.NewFaulty(w, func(r buckettest.Request) buckettest.Fault {
+				if (r.Writes() || r.Op == buckettest.Delete) && changes.Add(1) == held {
+					return buckettest.Fault{Late: time.Minute}
+				}
+				return buckettest.Fault{}
+			})
+			for range 2 {
+				_, err := objectlog.Restore(t.Context(), backup, path, replace)
+				require.NoError(t, err)
+			}
+			w.take().write(t, "c")
+			path.Wait()
+			assert.Equal(t, []string{"a", "b", "c"}, w.take().texts(), "request %d was late", held)
+			more = changes.Load() >= held
+		})
+	}
+}
+
+func TestARestoredStoreThatLosesItsTopObjectStopsAndLosesNothing(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.fill()
 		backup := w.backUp()

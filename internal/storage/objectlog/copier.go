@@ -51,8 +51,8 @@ func (c *copier) copy(f file) {
 	c.group.Go(func() error { return c.write(f, c.transfer) })
 }
 
-// copyAsFound copies a damaged object too, and leaves out a missing one. A store that has lost one object needs a backup
-// of the others all the more.
+// copyAsFound copies a damaged object too, and leaves out a missing or unreadable one. A store that has lost one object
+// needs a backup of the others all the more.
 func (c *copier) copyAsFound(f file) {
 	c.group.Go(func() error {
 		err := c.write(f, c.transfer)
@@ -69,7 +69,7 @@ func (c *copier) copyAsFound(f file) {
 			c.damaged = append(c.damaged, f.Key)
 			c.mu.Unlock()
 		}
-		if errors.Is(err, bucket.ErrNotFound) {
+		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrUnreadable) {
 			return nil
 		}
 		if err != nil {
@@ -127,6 +127,9 @@ func readVerified(ctx context.Context, b bucket.Bucket, f file, into io.Writer) 
 	found, err := readFile(ctx, b, f.Key, into)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return fmt.Errorf("%w: %s is missing", ErrDamaged, f.Key)
+	}
+	if errors.Is(err, bucket.ErrUnreadable) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err == nil && found != f {
 		return fmt.Errorf("%w: %s has a wrong checksum", ErrDamaged, f.Key)

@@ -88,6 +88,10 @@ func (d dataBucket) Get(ctx context.Context, key string, offset, length int64) (
 	return openStream(ctx, d.Bucket, key, offset, length)
 }
 
+func (d dataBucket) Replace(context.Context, string, []byte, []byte) error {
+	return errors.New("a log's objects never change")
+}
+
 func (d dataBucket) Delete(context.Context, ...string) error {
 	return errors.New("only the log deletes its objects: leave the folder out of a checkpoint")
 }

@@ -3,6 +3,7 @@ package objectlog
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -32,6 +33,8 @@ const (
 	checksumBytes = 4
 )
 
+var errUnknownVersion = errors.New("unknown: use the release of Terrace that wrote it, or a later one")
+
 // beginEnvelope returns a buffer to append a body of about size bytes to.
 func beginEnvelope(kind magic, size int) []byte {
 	buffer := make([]byte, 0, headerBytes+size+checksumBytes)
@@ -53,7 +56,7 @@ func openEnvelope(kind magic, object []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: wrong kind of object", ErrDamaged)
 	}
 	if version := object[len(kind)]; version != formatVersion {
-		return nil, fmt.Errorf("format version %d is unknown: use the release of Terrace that wrote it, or a later one", version)
+		return nil, fmt.Errorf("format version %d is %w", version, errUnknownVersion)
 	}
 	return object[headerBytes:end], nil
 }

@@ -210,7 +210,7 @@ func (s *Store) CheckUnchanged(ctx context.Context) error {
 // checkContent returns the error changed if an object is absent, or is not as expected.
 func checkContent(ctx context.Context, b bucket.Bucket, key string, expected []byte, changed error) error {
 	object, err := read(ctx, b, key)
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+	if err != nil && !isLost(err) {
 		return err
 	}
 	if !bytes.Equal(object, expected) {

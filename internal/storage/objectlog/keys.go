@@ -17,6 +17,10 @@ const (
 	storesDir    = "stores/"
 )
 
+// UpgradingDir, at the top of the bucket, has an object for each run of an upgrade since the last that ended well.
+// While it has any, the store may lack any part of its history.
+const UpgradingDir = "upgrading/"
+
 // Keys within one log.
 const (
 	claimDir    = "claim/"

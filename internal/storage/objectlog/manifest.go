@@ -176,15 +176,21 @@ func readNewestManifest(ctx context.Context, objects bucket.Bucket, known *manif
 	if known != nil && known.Name == newest {
 		return known, nil
 	}
-	var losses []error
+	var losses, failures []error
 	for index := range manifestCopies {
 		m, err := readManifestCopy(ctx, objects, newest, index)
-		if !isLost(err) {
-			return m, err
+		switch {
+		case err == nil:
+			return m, nil
+		case isLost(err):
+			losses = append(losses, err)
+		case errors.Is(err, errUnknownVersion):
+			return nil, err
+		default:
+			failures = append(failures, err)
 		}
-		losses = append(losses, err)
 	}
-	return nil, errors.Join(losses...)
+	return nil, cmp.Or(errors.Join(failures...), errors.Join(losses...))
 }
 
 func readManifestCopy(ctx context.Context, objects bucket.Bucket, n name, index int) (*manifest, error) {

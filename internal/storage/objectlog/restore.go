@@ -76,23 +76,44 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 		return RestoreInfo{}, fmt.Errorf("%w; what was copied stays under %s for a second try", err, d.Prefix)
 	}
 	inherited := options.Inherit != nil && mark.inheritFrom(ctx, to, options.Inherit)
-	if options.Replace {
-		// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
-		err := retry(ctx, func(ctx context.Context) error { return to.Delete(ctx, storeKey) })
-		if err != nil {
-			return RestoreInfo{}, err
-		}
+	// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
+	placeholder, err := withdrawStore(ctx, to, restoreMark{Backup: mark.Nonce, Prefix: d.Prefix}, options)
+	if err != nil {
+		return RestoreInfo{}, err
 	}
 	err = store.beginRestoredLogs(ctx, mark)
 	if err != nil {
 		return RestoreInfo{}, err
 	}
-	err = store.publish(ctx)
+	err = store.publish(ctx, placeholder)
 	if err != nil {
 		return RestoreInfo{}, err
 	}
 	_ = to.Delete(ctx, restoringKey) // It means nothing beside a store.
 	return RestoreInfo{Backup: mark.info(), Store: d.ID, Unused: unused, Inherited: inherited}, nil
+}
+
+// withdrawStore puts a restore's mark in the place of any object `store`. It returns what that then holds, or nil.
+// It deletes nothing, since a deletion that arrived late would remove the restored store.
+func withdrawStore(ctx context.Context, b bucket.Bucket, mark restoreMark, options RestoreOptions) ([]byte, error) {
+	placeholder := encode(restoreMagic, mark)
+	present, err := read(ctx, b, storeKey)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil, nil
+	case err != nil && !errors.Is(err, bucket.ErrUnreadable):
+		return nil, err
+	case !options.Replace && !isRestoreMark(present):
+		return nil, ErrStoreExists
+	case err != nil:
+		return placeholder, bucket.PutBytes(ctx, b, storeKey, placeholder) // It is a folder, where no write is late.
+	}
+	return placeholder, replace(ctx, b, storeKey, present, placeholder)
+}
+
+func isRestoreMark(object []byte) bool {
+	_, err := openEnvelope(restoreMagic, object)
+	return err == nil
 }
 
 // markRestoring returns the prefix to restore under. That of an earlier try serves if the try got no further than
@@ -126,6 +147,24 @@ func otherPrefixes(ctx context.Context, b bucket.Bucket, own string) ([]string, 
 		}
 		after = max(key, prefix+storeKey) // That is the last key of a store.
 	}
+}
+
+// HasReplaced reports whether a restore has put the store in the place of another, whose objects are still there.
+func (s *Store) HasReplaced(ctx context.Context, former StoreID) (bool, error) {
+	prefixes, err := otherPrefixes(ctx, s.root, s.descriptor.Prefix)
+	if err != nil {
+		return false, err
+	}
+	for _, prefix := range prefixes {
+		d, err := load[descriptor](ctx, s.root, storeMagic, prefix+storeKey)
+		if err != nil && !isLost(err) {
+			return false, err
+		}
+		if err == nil && d.ID == former {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func readBackupMark(ctx context.Context, backup bucket.Bucket) (*backupMark, error) {

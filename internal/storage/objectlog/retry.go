@@ -66,12 +66,25 @@ func read(ctx context.Context, b bucket.Bucket, key string) (object []byte, err 
 		object, err = bucket.ReadAll(ctx, b, key)
 		return err
 	})
+	if errors.Is(err, bucket.ErrUnreadable) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	return object, err
 }
 
-// list goes on where a failed attempt left off, so that a long listing ends too.
-func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, err error) {
-	after := ""
+// list goes on for as long as its attempts bring keys, so that a listing of any length ends.
+func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, _ error) {
+	for after := ""; ; after = keys[len(keys)-1] {
+		more, err := listAfter(ctx, b, prefix, after)
+		keys = append(keys, more...)
+		if err == nil || len(more) == 0 {
+			return keys, err
+		}
+	}
+}
+
+// listAfter returns the keys that it got, even if it then failed.
+func listAfter(ctx context.Context, b bucket.Bucket, prefix, after string) (keys []string, err error) {
 	err = pacesOf(b).listings.retry(ctx, 0, func(ctx context.Context) error {
 		for object, err := range b.List(ctx, prefix, after) {
 			if err != nil {
@@ -104,7 +117,18 @@ func create(ctx context.Context, b bucket.Bucket, key string, object []byte) err
 
 // createOnce is one attempt of create. A request that is repeated on its way is refused because of its own first copy.
 func createOnce(ctx context.Context, b bucket.Bucket, key string, object []byte) error {
-	refusal := b.Create(ctx, key, object)
+	return unlessOwn(ctx, b, key, object, b.Create(ctx, key, object))
+}
+
+// replace gives an object a new content, if it has the old one or has the new one already.
+func replace(ctx context.Context, b bucket.Bucket, key string, old, object []byte) error {
+	return retry(ctx, func(ctx context.Context) error {
+		return unlessOwn(ctx, b, key, object, b.Replace(ctx, key, old, object))
+	})
+}
+
+// unlessOwn returns the outcome of a conditional write, or nil if that was refused because of its own object.
+func unlessOwn(ctx context.Context, b bucket.Bucket, key string, object []byte, refusal error) error {
 	if !errors.Is(refusal, bucket.ErrExists) {
 		return refusal
 	}

@@ -79,7 +79,7 @@ func newStore(root bucket.Bucket, d descriptor) *Store {
 // Open returns the store in a bucket, or ErrNoStore.
 func Open(ctx context.Context, b bucket.Bucket) (*Store, error) {
 	object, err := read(ctx, b, storeKey)
-	if errors.Is(err, bucket.ErrNotFound) {
+	if errors.Is(err, bucket.ErrNotFound) || isRestoreMark(object) {
 		return nil, ErrNoStore
 	}
 	if err != nil {
@@ -137,7 +137,7 @@ func createStore(ctx context.Context, b bucket.Bucket, settings Settings) error 
 	if err != nil {
 		return err
 	}
-	err = store.publish(ctx)
+	err = store.publish(ctx, nil)
 	if errors.Is(err, bucket.ErrExists) {
 		// Another node was first, so nothing will ever read this prefix.
 		return deleteAll(ctx, b, store.descriptor.Prefix)
@@ -212,10 +212,14 @@ func (s *Store) beginLog(ctx context.Context, log int, m *manifest) error {
 }
 
 // publish writes the object `store`, which makes the logs under its prefix the store. A copy stays with them.
-func (s *Store) publish(ctx context.Context) error {
+// former is what the object must hold until then, or nil if there must be none.
+func (s *Store) publish(ctx context.Context, former []byte) error {
 	err := create(ctx, s.root, s.descriptor.Prefix+storeKey, s.object)
 	if err != nil {
 		return err
+	}
+	if former != nil {
+		return replace(ctx, s.root, storeKey, former, s.object)
 	}
 	return create(ctx, s.root, storeKey, s.object)
 }

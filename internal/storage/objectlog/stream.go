@@ -55,7 +55,7 @@ func (s *stream) Read(into []byte) (int, error) {
 		if n > 0 {
 			return n, nil // The next read meets any error again.
 		}
-		if err == nil || errors.Is(err, io.EOF) || attempt == attempts || s.ctx.Err() != nil {
+		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, bucket.ErrUnreadable) || attempt == attempts || s.ctx.Err() != nil {
 			return 0, err
 		}
 		_ = s.Close()

@@ -258,7 +258,7 @@ func (r rollUp) read(ctx context.Context, data bucket.Bucket, name string) ([]by
 	failure := fmt.Errorf("%w: %s, and its copy in %s; put one back, or restore the store from a backup", ErrDamaged, key, r.Folders[1])
 	for _, folder := range r.Folders {
 		object, err := bucket.ReadAll(ctx, data, folder+name)
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrUnreadable) {
 			failure = err
 		}
 		if body, ok := verifyChecksum(key, object); ok {

@@ -18,19 +18,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-const (
-	// unfinishedPrefix has an object for each run since the last that ended well.
-	unfinishedPrefix = "upgrading/"
-	// receiptFile, in the folder of an embedded store, says which store has its samples.
-	receiptFile = "upgraded"
-)
+// receiptFile, in the folder of an embedded store, says which store has its samples.
+const receiptFile = "upgraded"
 
 // ErrNeeded means that a store lacks what an earlier release has stored.
 var ErrNeeded = errors.New("the upgrade from an earlier release has not been finished")
 
 // Check fails with ErrNeeded if raw nodes with the data folders dirs must not serve, or make, the store in a bucket.
 func Check(ctx context.Context, b bucket.Bucket, dirs ...string) error {
-	unfinished, err := bucket.ListAll(ctx, b, unfinishedPrefix)
+	unfinished, err := bucket.ListAll(ctx, b, objectlog.UpgradingDir)
 	if err != nil {
 		return err
 	}
@@ -95,11 +91,11 @@ func writeReceipt(dir string, store objectlog.StoreID) error {
 }
 
 func markUnfinished(ctx context.Context, b bucket.Bucket) error {
-	return bucket.PutBytes(ctx, b, unfinishedPrefix+rand.Text(), []byte("terrace-upgrading 1\n"))
+	return bucket.PutBytes(ctx, b, objectlog.UpgradingDir+rand.Text(), []byte("terrace-upgrading 1\n"))
 }
 
 func markFinished(ctx context.Context, b bucket.Bucket) error {
-	marks, err := bucket.ListAll(ctx, b, unfinishedPrefix)
+	marks, err := bucket.ListAll(ctx, b, objectlog.UpgradingDir)
 	if err != nil {
 		return err
 	}

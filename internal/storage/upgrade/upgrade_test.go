@@ -148,6 +148,11 @@ func TestAfterAKillAtAnyWriteNoNodeServesUntilTheNextRunHasEnded(t *testing.T) {
 				if allowed > 0 {
 					require.ErrorIs(t, Check(t.Context(), b), ErrNeeded, "on another machine")
 				}
+				half, err := objectlog.Open(t.Context(), b)
+				if err == nil {
+					_, err = half.Backup(t.Context(), buckettest.NewMemory(), nil)
+					require.ErrorContains(t, err, "upgrade of this store has not finished")
+				}
 				u.To = b
 				require.NoError(t, u.runWith(t.Context(), catalog, nil))
 			}
@@ -192,6 +197,19 @@ func TestAClockThatIsBehindCostsNoSample(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.NoError(t, u.runWith(t.Context(), oldCatalog{}, nil))
 		require.Equal(t, map[string]int{`{__name__="load", host="a"}`: 2}, contentsOf(t, b).samples)
+	})
+}
+
+func TestSamplesThatASalvageLeavesOutBecomeAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := buckettest.NewMemory()
+		u := upgradeOf(t, embedded(t, load("a", 0), load("a", -time.Hour), load("b", -2*time.Hour)), b)
+		lost := pane.Span{From: ago(-time.Hour), To: ago(-2 * time.Hour)}
+		u.Salvage = true
+		for range 2 {
+			require.NoError(t, u.runWith(t.Context(), oldCatalog{}, nil))
+			require.Equal(t, []pane.Span{lost, lost}, contentsOf(t, b).gaps)
+		}
 	})
 }
 

@@ -27,6 +27,7 @@ func Conformance(t *testing.T, open func(*testing.T) bucket.Bucket) {
 		{"ranges", ranges},
 		{"a short body stores nothing", shortBody},
 		{"one of racing creators wins", racingCreators},
+		{"a replacement needs the old content", replacement},
 		{"listings are in byte order", listingOrder},
 		{"long listings and deletions", longListing},
 		{"a large object", largeObject},
@@ -66,6 +67,17 @@ func objectsComeBack(t *testing.T, b bucket.Bucket) {
 	_, err = bucket.ReadAll(ctx, b, key)
 	assert.ErrorIs(t, err, bucket.ErrNotFound)
 	assert.Empty(t, keysOf(t, b, "", ""))
+}
+
+func replacement(t *testing.T, b bucket.Bucket) {
+	replace := func(old, body string) error { return b.Replace(t.Context(), "key", []byte(old), []byte(body)) }
+	require.ErrorIs(t, replace("first", "second"), bucket.ErrNotFound)
+	require.NoError(t, b.Create(t.Context(), "key", []byte("first")))
+	require.NoError(t, replace("first", "second"))
+	require.ErrorIs(t, replace("first", "third"), bucket.ErrExists)
+	got, err := bucket.ReadAll(t.Context(), b, "key")
+	require.NoError(t, err)
+	assert.Equal(t, "second", string(got))
 }
 
 func ranges(t *testing.T, b bucket.Bucket) {

@@ -239,6 +239,14 @@ func (f *Faulty) Create(ctx context.Context, key string, body []byte) error {
 	})
 }
 
+// Replace implements bucket.Bucket. To a Plan it is a Put.
+func (f *Faulty) Replace(ctx context.Context, key string, old, body []byte) error {
+	old, body = bytes.Clone(old), bytes.Clone(body)
+	return f.send(ctx, f.faultOf(Request{Op: Put, Key: key, Reserve: bucket.UsesReserve(ctx)}), func(ctx context.Context) error {
+		return f.inner.Replace(ctx, key, old, body)
+	})
+}
+
 // Get implements bucket.Bucket.
 func (f *Faulty) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	var data []byte

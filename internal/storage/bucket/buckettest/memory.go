@@ -64,6 +64,25 @@ func (m *Memory) Create(ctx context.Context, key string, body []byte) error {
 	return nil
 }
 
+// Replace implements bucket.Bucket.
+func (m *Memory) Replace(ctx context.Context, key string, old, body []byte) error {
+	err := ctx.Err()
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	present, found := m.objects[key]
+	if !found {
+		return fmt.Errorf("%s: %w", key, bucket.ErrNotFound)
+	}
+	if !bytes.Equal(present, old) {
+		return fmt.Errorf("%s: %w", key, bucket.ErrExists)
+	}
+	m.objects[key] = bytes.Clone(body)
+	return nil
+}
+
 // Get implements bucket.Bucket.
 func (m *Memory) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	err := ctx.Err()

@@ -8,12 +8,18 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 )
 
 // rereadInterval is how soon a change of the credentials file takes effect.
 const rereadInterval = time.Minute
+
+// refreshTimeout bounds a request for keys. All of a node's requests wait for that one, and the SDK takes their deadlines
+// off it. Tests lower it.
+var refreshTimeout = 10 * time.Second
 
 // Any other source of credentials is a file.
 const (
@@ -32,7 +38,9 @@ func credentialsFrom(ctx context.Context, source, region string) (aws.Credential
 		return credentials.NewStaticCredentialsProvider(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
 	case fromAWS:
 		// The SDK's own search, which ends at the roles of a pod or a machine.
-		found, err := config.LoadDefaultConfig(ctx, config.WithRegion(region))
+		client := awshttp.NewBuildableClient().WithTimeout(refreshTimeout)
+		found, err := config.LoadDefaultConfig(ctx, config.WithRegion(region), config.WithHTTPClient(client),
+			config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }))
 		return found.Credentials, err
 	default:
 		cached := aws.NewCredentialsCache(credentialsFile(source))

@@ -9,7 +9,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -127,14 +126,33 @@ func (b *Bucket) Get(ctx context.Context, key string, offset, length int64) (io.
 
 // checkObject refuses a reply that is not the part of an object that was asked for.
 func checkObject(output *s3.GetObjectOutput, offset, length int64) error {
-	ranged := offset > 0 || length != bucket.ToEnd
-	if ranged && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
-		return fmt.Errorf("%w: it ignores the range of a read", bucket.ErrUnfit)
-	}
-	if length != bucket.ToEnd && aws.ToInt64(output.ContentLength) != length {
-		return bucket.ErrTooShort
+	if offset > 0 || length != bucket.ToEnd {
+		err := checkRange(aws.ToString(output.ContentRange), offset, length)
+		if err != nil {
+			return err
+		}
 	}
 	return checkETag(output.ETag)
+}
+
+// checkRange calls an object too short only if the reply states its size. A proxy may drop Content-Length, or send less than was asked for.
+func checkRange(contentRange string, offset, length int64) error {
+	var first, last, size int64
+	fields, _ := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &size)
+	hasSize := fields == 3
+	end := offset + length
+	if length == bucket.ToEnd {
+		end = size
+	}
+	switch {
+	case fields < 2 || first != offset:
+		return fmt.Errorf("%w: it ignores the range of a read", bucket.ErrUnfit)
+	case hasSize && size < end:
+		return bucket.ErrTooShort
+	case last != end-1:
+		return fmt.Errorf("the reply has %s, which is not the range that was asked for", contentRange)
+	}
+	return nil
 }
 
 // List implements bucket.Bucket.

@@ -122,3 +122,24 @@ func TestAnUploadThatFailsAtItsEndIsAborted(t *testing.T) {
 	assert.ErrorContains(t, bucket.PutBytes(t.Context(), b, "key", make([]byte, 33<<20)), "InternalError")
 	assert.True(t, aborted.Load())
 }
+
+func TestOnlyTheObjectsOwnSizeMakesItTooShort(t *testing.T) {
+	readFour := func(contentRange, body string) error {
+		b := mock(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("ETag", `"e"`)
+			w.Header().Set("Content-Range", contentRange)
+			w.WriteHeader(http.StatusPartialContent)
+			w.(http.Flusher).Flush() // The reply is chunked.
+			_, _ = io.WriteString(w, body)
+		})
+		return bucket.ReadAt(t.Context(), b, "key", make([]byte, 4), 2)
+	}
+	assert.NoError(t, readFour("bytes 2-5/10", "2345"))
+	assert.NoError(t, readFour("bytes 2-5/*", "2345"))
+	assert.ErrorIs(t, readFour("bytes 2-3/4", "23"), bucket.ErrTooShort)
+	for _, contentRange := range []string{"bytes 2-3/10", "bytes 2-3/*", "bytes 2-5/10"} {
+		err := readFour(contentRange, "23")
+		require.Error(t, err, contentRange)
+		assert.NotErrorIs(t, err, bucket.ErrTooShort, contentRange)
+	}
+}

@@ -2,17 +2,21 @@ package s3bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
 const (
@@ -30,16 +34,53 @@ func (b *Bucket) Put(ctx context.Context, key string, body io.ReaderAt, size int
 	if size > partBytes {
 		return translate(key, b.putParts(ctx, key, body, size))
 	}
-	return translate(key, b.putWhole(ctx, key, io.NewSectionReader(body, 0, size), nil))
+	return translate(key, b.putWhole(ctx, key, io.NewSectionReader(body, 0, size), condition{}))
 }
 
 // Create implements bucket.Bucket.
 func (b *Bucket) Create(ctx context.Context, key string, body []byte) error {
 	section := io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))
-	return translate(key, b.putWhole(ctx, key, section, aws.String("*")))
+	return translate(key, b.putWhole(ctx, key, section, condition{ifNoneMatch: aws.String("*")}))
 }
 
-func (b *Bucket) putWhole(ctx context.Context, key string, body *io.SectionReader, ifNoneMatch *string) error {
+// Replace implements bucket.Bucket.
+func (b *Bucket) Replace(ctx context.Context, key string, old, body []byte) error {
+	etag, err := b.etagOf(ctx, key, old)
+	if err != nil {
+		return translate(key, err)
+	}
+	section := io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))
+	err = translate(key, b.putWhole(ctx, key, section, condition{ifMatch: &etag}))
+	if !errors.Is(err, bucket.ErrExists) {
+		return err
+	}
+	// Some servers compare If-Match with the ETag as they keep it, without its quotes.
+	section = io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))
+	return translate(key, b.putWhole(ctx, key, section, condition{ifMatch: aws.String(strings.Trim(etag, `"`))}))
+}
+
+// etagOf returns the ETag of an object, or bucket.ErrExists if it has another content than the given one.
+func (b *Bucket) etagOf(ctx context.Context, key string, content []byte) (string, error) {
+	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
+	if err != nil {
+		return "", err
+	}
+	defer output.Body.Close()
+	present, err := io.ReadAll(output.Body)
+	err = cmp.Or(err, checkETag(output.ETag))
+	if err != nil {
+		return "", err
+	}
+	if !bytes.Equal(present, content) {
+		return "", bucket.ErrExists
+	}
+	return *output.ETag, nil
+}
+
+// condition is the headers that make a write conditional.
+type condition struct{ ifMatch, ifNoneMatch *string }
+
+func (b *Bucket) putWhole(ctx context.Context, key string, body *io.SectionReader, only condition) error {
 	digest, err := contentMD5(body)
 	if err != nil {
 		return err
@@ -52,7 +93,8 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body *io.SectionReade
 		Body:          body,
 		ContentLength: aws.Int64(body.Size()),
 		ContentMD5:    &digest,
-		IfNoneMatch:   ifNoneMatch,
+		IfMatch:       only.ifMatch,
+		IfNoneMatch:   only.ifNoneMatch,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,45 @@
+package objectlog_test
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// slowLister takes a second over each key of a listing.
+type slowLister struct{ bucket.Bucket }
+
+func (s slowLister) List(ctx context.Context, prefix, after string) iter.Seq2[bucket.Object, error] {
+	return func(yield func(bucket.Object, error) bool) {
+		for object, err := range s.Bucket.List(ctx, prefix, after) {
+			if !await.Sleep(ctx, time.Second) {
+				err = ctx.Err()
+			}
+			if !yield(object, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func TestALogOpensHoweverLongItsListingTakes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		texts := slices.Repeat([]string{"a"}, 600)
+		former := w.take()
+		former.write(t, texts...)
+		former.Close()
+		o, err := takeLog(t.Context(), slowLister{w}, 0, objectlog.Options{})
+		require.NoError(t, err)
+		defer o.Close()
+		assert.Equal(t, texts, o.texts())
+	})
+}
