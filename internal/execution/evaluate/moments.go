@@ -171,6 +171,8 @@ func (w *window) smooth() (float64, bool) {
 	if math.IsInf(s.size, 0) { // whether the result is infinite or NaN depends on the order of the arithmetic
 		return w.decline()
 	}
-	w.slack = rounding * s.size * float64(s.n)
+	// The rounding of a step fades with its weight, so only that of the last steps adds up.
+	f := w.smoothing()
+	w.slack = rounding * s.size * min(float64(s.n), 1/(f.level*f.trend))
 	return s.rest[0][0]*s.first + s.rest[0][1]*(s.second-s.first) + s.rest[0][2], true
 }

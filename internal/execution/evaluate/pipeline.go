@@ -58,15 +58,15 @@ type pipeline struct {
 	named int
 	// strict is set if a result that differs from Prometheus's in its last bit could change an answer by more.
 	strict bool
-	// leeway is the share by which the value after its steps may differ from Prometheus's. It is 0 if more is computed from it.
+	// leeway is the share by which the value after its steps may differ from Prometheus's.
 	leeway float64
 }
 
 // mayTip reports whether the answer could change by more than rounding if the call's result were within slack of v.
 // A disk forecast far above zero passes "< 0" in any order of summing, and only one close to it needs Prometheus's.
 func (p *pipeline) mayTip(v, slack float64) bool {
-	if !p.strict || p.leeway == 0 {
-		return p.strict
+	if p.leeway == 0 {
+		return true
 	}
 	for _, s := range p.steps {
 		switch {
@@ -78,6 +78,10 @@ func (p *pipeline) mayTip(v, slack float64) bool {
 			v, slack = v*s.constant, slack*math.Abs(s.constant)
 		case s.op == parser.DIV && !s.swapped:
 			v, slack = v/s.constant, slack/math.Abs(s.constant)
+		case s.op == parser.DIV:
+			v, slack = s.constant/v, math.Abs(s.constant/v*slack/v)
+		case s.op == parser.ADD:
+			v += s.constant
 		default:
 			return true
 		}

@@ -89,7 +89,7 @@ func (b *binder) ways(expr parser.Expr) (iter.Seq[Way], error) {
 		return ways(expr, b.index.sources)
 	}
 	w, err := b.split.way(expr)
-	if w.Fragments == nil || b.split.Cautious && w.Fragments[0].Input.Local != nil {
+	if w.Fragments == nil || !b.split.allows(w) {
 		return nil, err
 	}
 	return slices.Values([]Way{w}), nil
@@ -101,9 +101,9 @@ func (s *splitter) way(expr parser.Expr) (Way, error) {
 	case *parser.AggregateExpr:
 		switch e.Op {
 		case parser.STDDEV:
-			return s.reduce(plan.Stddev, e.Expr, groupingOf(e), nil)
+			return s.deviation(plan.Stddev, e)
 		case parser.STDVAR:
-			return s.reduce(plan.Stdvar, e.Expr, groupingOf(e), nil)
+			return s.deviation(plan.Stdvar, e)
 		case parser.LIMITK:
 			return s.limit(e)
 		case parser.COUNT_VALUES:
@@ -157,6 +157,18 @@ func (s *splitter) reduce(kind plan.Kind, operand parser.Expr, by plan.Grouping,
 	}
 	return Way{[]Fragment{{Kind: kind, Input: in, Grouping: by}}, above}, nil
 }
+
+// deviation leaves a stddev or stdvar that stays within each source to the Prometheus engine, as if it stood below another
+// aggregation. Merged moments round the mean differently, so the two would not be equal.
+func (s *splitter) deviation(kind plan.Kind, e *parser.AggregateExpr) (Way, error) {
+	whole, err := s.reduce(plan.Series, e, plan.Grouping{}, nil)
+	if err == nil && whole.Fragments != nil && s.allows(whole) {
+		return whole, nil
+	}
+	return s.reduce(kind, e.Expr, groupingOf(e), nil)
+}
+
+func (s *splitter) allows(w Way) bool { return !s.Cautious || w.Fragments[0].Input.Local == nil }
 
 // countValues has each contributor count its own values, and adds up the counts.
 func (s *splitter) countValues(e *parser.AggregateExpr) (Way, error) {

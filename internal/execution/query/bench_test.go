@@ -77,7 +77,7 @@ func BenchmarkAboveLeaves(b *testing.B) {
 				for b.Loop() {
 					ev, t, err := evaluateOver(b.Context(), e, expr, c.steps, leaf, leaf)
 					require.NoError(b, err)
-					ev.run.Rows(t, !ev.ordered(expr))
+					ev.run.Rows(t, !ev.steps.ordered(expr))
 					ev.run.Release()
 				}
 			})

@@ -91,7 +91,7 @@ func (r *request) valueOf(p *piece, skip []bool) (parser.Value, error) {
 	a.Via |= p.via
 	r.widenBounds(p.steps, worst)
 
-	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.prepared.Expr)), Instant: r.Step == 0}
+	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.steps.ordered(r.prepared.Expr)), Instant: r.Step == 0}
 	switch {
 	case len(c.Rows)*len(t.Times) > r.limits.Points:
 		return nil, promql.ErrTooManySamples("query execution")

@@ -61,6 +61,7 @@ func Parse(query string) (parser.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	orderAbsentMatchers(expr)
 	return expr, nil
 }
 

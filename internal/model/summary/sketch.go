@@ -34,12 +34,17 @@ func folds(s *plan.Summary, tier plan.Tier) bool {
 // bucket 0), positives, +Inf. Positive bucket b ends at 2^(b/2^scale - exponentBias), and -b mirrors it.
 const exponentBias = 1075
 
+// negativeZeroBucket keeps the sign that a division shows. Its mirror is not used.
+const negativeZeroBucket = -1
+
 func infiniteBucket(scale int) int32 { return (exponentBias+1024)<<scale + 1 }
 
 func nanBucket(scale int) int32 { return -infiniteBucket(scale) - 1 }
 
 func bucketOf(v float64, scale int) int32 {
 	switch {
+	case v == 0 && math.Signbit(v):
+		return negativeZeroBucket
 	case v == 0:
 		return 0
 	case math.IsNaN(v):
@@ -50,7 +55,8 @@ func bucketOf(v float64, scale int) int32 {
 		return infiniteBucket(scale)
 	}
 	fraction, exponent := math.Frexp(v)
-	return int32(exponent+exponentBias)<<scale + int32(math.Ceil(math.Log2(fraction)*float64(int(1)<<scale)))
+	bucket := int32(exponent+exponentBias)<<scale + int32(math.Ceil(math.Log2(fraction)*float64(int(1)<<scale)))
+	return max(bucket, 2) // At scale 0 the least float lies on the edge between buckets 1 and 2.
 }
 
 // estimateOf returns what is known of a value in a bucket. The harmonic mean of the edges is equally far,
@@ -59,6 +65,8 @@ func estimateOf(bucket int32, scale int) estimate {
 	switch {
 	case bucket == 0:
 		return exactly(0)
+	case bucket == negativeZeroBucket:
+		return exactly(math.Copysign(0, -1))
 	case bucket == nanBucket(scale):
 		return exactly(math.NaN())
 	case bucket < 0:

@@ -37,6 +37,8 @@ type snapshot struct {
 	blank pane.Spans
 	// emptied is the version of the last put that made a pane blank which had been something else.
 	emptied uint64
+	// damaged is a version taken at the last loss. No revision is below it, since a lost segment takes its version along.
+	damaged uint64
 	// holes are those of the held panes. Segments do not have them.
 	holes holeList
 	// rolled has, for each level, the widths whose roll-ups are made of the panes that count now.
@@ -77,7 +79,7 @@ func (s *snapshot) hotAfter() int64 {
 }
 
 // revision rises whenever a pane in span is replaced. Puts take their versions in the order that they are published.
-// It may also rise when segments are merged.
+// It may also rise when segments are merged or lost.
 func (s *snapshot) revision(span pane.Span) (revision uint64) {
 	if overlaps(s.blank, span) {
 		revision = s.emptied
@@ -88,7 +90,10 @@ func (s *snapshot) revision(span pane.Span) (revision uint64) {
 	for _, ts := range s.tiles[:rolled] {
 		ts.each(span, func(seg *segment) { revision = max(revision, seg.version) })
 	}
-	return revision
+	if revision == 0 {
+		return 0
+	}
+	return max(revision, s.damaged)
 }
 
 // eachSegment calls f with the segments of all bands that have a time in span.
@@ -157,6 +162,7 @@ func panesAt(grid pane.Grid, times []int64) pane.Spans {
 //
 // An older segment may still have a pane that a lost one had replaced. That pane is no longer held, so nobody reads it.
 func (s *snapshot) lose(of *plan.Summary, damaged func(*segment) bool) {
+	s.damaged = ids.Add(1)
 	s.hot = slices.Clone(s.hot)
 	for b, ts := range s.tiles {
 		var gone []int64
