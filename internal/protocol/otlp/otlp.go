@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -25,13 +26,15 @@ type Request struct {
 	Message []byte
 	// JSON is set unless the message is in protobuf.
 	JSON bool
-	// Grow asks for so many more bytes of memory.
+	// PieceBytes, unless it is 0, is about the most memory that one piece of the translation takes.
+	PieceBytes int
+	// Grow asks for so many more bytes of memory. A negative number gives them back.
 	Grow func(bytes int) error
 	// Accepted returns the times to accept, given those that were sent.
 	Accepted func(sent pane.Span) (pane.Span, error)
 }
 
-// Translation is what a request holds.
+// Translation is what a request holds, or a piece of that.
 type Translation struct {
 	// Series have one sample each, and may repeat.
 	Series    []series.Series
@@ -46,9 +49,13 @@ type Refusal struct {
 	Cause  string
 }
 
-// Translate keeps the good points of a request that has bad ones too.
-func (r Request) Translate(ctx context.Context) (_ Translation, err error) {
+// Translate calls use with each piece in turn. It keeps the good points of a request that has bad ones too.
+func (r Request) Translate(ctx context.Context, use func(Translation) error) (err error) {
+	out := &appender{grow: r.Grow, use: use, pieceBytes: r.PieceBytes}
 	defer func() {
+		if out.using {
+			return // That panic says nothing about the message.
+		}
 		// Prometheus's labels panic at a value of 16 MiB. A broken connection would have the sender repeat it.
 		cause := recover()
 		if cause != nil {
@@ -57,13 +64,12 @@ func (r Request) Translate(ctx context.Context) (_ Translation, err error) {
 	}()
 	metrics, err := r.decode()
 	if err != nil {
-		return Translation{}, err
+		return err
 	}
 	accepted, err := r.Accepted(hull(metrics))
 	if err != nil {
-		return Translation{}, err
+		return err
 	}
-	out := &appender{grow: r.Grow}
 	out.Refusals = removeInvalid(metrics, accepted)
 	defaults := config.DefaultOTLPConfig
 	_, err = translator.NewPrometheusConverter(out).FromMetrics(ctx, metrics, translator.Settings{
@@ -74,12 +80,12 @@ func (r Request) Translate(ctx context.Context) (_ Translation, err error) {
 		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
 	})
 	if out.err != nil || ctx.Err() != nil {
-		return Translation{}, errors.Join(out.err, ctx.Err())
+		return errors.Join(out.err, ctx.Err())
 	}
 	for _, cause := range flatten(err) {
 		out.Refusals = append(out.Refusals, Refusal{Cause: fmt.Sprintf("%.500v", cause)})
 	}
-	return out.Translation, nil
+	return out.flush()
 }
 
 // flatten undoes errors.Join. The translator nests one for each metric, and printing those takes quadratic time.
@@ -96,13 +102,15 @@ func flatten(err error) (causes []error) {
 }
 
 func (r Request) decode() (metrics pmetric.Metrics, err error) {
-	var decoder pmetric.Unmarshaler
+	// Unlike pmetric's own decoders, this one takes the deprecated field that old senders put their metrics in.
+	export := pmetricotlp.NewExportRequest()
+	var unmarshal func([]byte) error
 	var size int
 	if r.JSON {
-		decoder = &pmetric.JSONUnmarshaler{}
+		unmarshal = export.UnmarshalJSON
 		size, err = measureJSON(r.Message)
 	} else {
-		decoder = &pmetric.ProtoUnmarshaler{}
+		unmarshal = export.UnmarshalProto
 		size, err = measureProtobuf(r.Message, request, 0)
 	}
 	if err != nil {
@@ -112,11 +120,11 @@ func (r Request) decode() (metrics pmetric.Metrics, err error) {
 	if err != nil {
 		return metrics, err
 	}
-	metrics, err = decoder.UnmarshalMetrics(r.Message)
+	err = unmarshal(r.Message)
 	if err != nil {
 		return metrics, fmt.Errorf("%w: %.500s", ErrMalformed, err.Error())
 	}
-	return metrics, nil
+	return export.Metrics(), nil
 }
 
 // seriesBytes is about what a series of one sample takes, beside its labels and buckets.
@@ -126,8 +134,33 @@ const seriesBytes = 128
 type appender struct {
 	Translation
 	grow func(bytes int) error
-	// err is the first from grow. The translator goes on after an error.
+	use  func(Translation) error
+	// bytes is what the piece has taken of pieceBytes.
+	bytes, pieceBytes int
+	// using is set during a call of use.
+	using bool
+	// err is the first from grow or use. The translator goes on after an error.
 	err error
+}
+
+// isFull reports whether the piece should end before a series.
+func (a *appender) isFull(next labels.Labels) bool {
+	if a.pieceBytes == 0 || a.bytes < a.pieceBytes {
+		return false
+	}
+	return len(a.Series) == 0 || !series.SamePoint(a.Series[len(a.Series)-1].Labels, next)
+}
+
+func (a *appender) flush() error {
+	a.using = true
+	err := a.use(a.Translation)
+	a.using = false
+	if err != nil {
+		return err
+	}
+	freed := a.bytes
+	a.Translation, a.bytes = Translation{}, 0
+	return a.grow(-freed)
 }
 
 func (a *appender) Append(
@@ -148,7 +181,11 @@ func (a *appender) Append(
 	if fh != nil {
 		size += fh.Size()
 	}
+	if a.err == nil && a.isFull(set) {
+		a.err = a.flush()
+	}
 	if a.err == nil {
+		a.bytes += size
 		a.err = a.grow(size)
 	}
 	if a.err != nil {

@@ -25,6 +25,7 @@ type batch struct {
 	exemplars int
 	// dropped counts the samples that relabelling has dropped.
 	dropped sampleCounts
+	extent  extent
 }
 
 type place struct {
@@ -209,6 +210,10 @@ func (b *batch) count(into *sampleCounts, i int, s series.Sample, sign int) {
 		n *= 1 + b.repeats[place{b.origin[i], s.T}]
 	}
 	into.add(s, n)
+}
+
+func (t sampleCounts) plus(o sampleCounts) sampleCounts {
+	return sampleCounts{t.floats + o.floats, t.histograms + o.histograms}
 }
 
 func (t *sampleCounts) add(s series.Sample, n int) {

@@ -82,8 +82,6 @@ type decoder struct {
 	described map[string]int
 	// slab backs the samples of all series.
 	slab []series.Sample
-	// grown counts the bytes of labels, histograms and metadata, which can be far larger in memory than in the message.
-	grown int
 	// fixed is the memory of the series and samples themselves.
 	fixed int
 	// hold asks for the request to take so much memory in all.
@@ -107,9 +105,13 @@ func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool
 		err = d.decodeAll(message)
 	}
 	if _, refused := errors.AsType[*failure](err); err != nil && !refused {
-		err = failf(http.StatusBadRequest, "the body is not a %s: %v", v.name, err)
+		err = v.malformed(err)
 	}
 	return &d.batch, err
+}
+
+func (v *version) malformed(cause error) error {
+	return failf(http.StatusBadRequest, "the body is not a %s: %v", v.name, cause)
 }
 
 // measure checks the request's limits, and only then allocates.
@@ -139,13 +141,10 @@ func (d *decoder) measure(message []byte) error {
 	switch {
 	case request.Err() != nil:
 		return request.Err()
-	case all > d.limits.Series:
-		return tooLarge("series", d.limits.Series)
-	case samples > d.limits.Samples:
-		return tooLarge("samples", d.limits.Samples)
 	case symbols > d.limits.Samples:
 		return tooLarge("symbols", d.limits.Samples)
 	}
+	d.extent = extent{series: all, samples: samples}
 	d.fixed = all*seriesOverhead + (samples+symbols)*sampleOverhead
 	if err := d.checkGrowth(); err != nil {
 		return err
@@ -157,13 +156,11 @@ func (d *decoder) measure(message []byte) error {
 
 // checkGrowth fails with errBusy if there is no room now for what the request has grown to.
 func (d *decoder) checkGrowth() error {
-	switch {
-	case d.grown > d.limits.DecodedBytes:
-		return tooLarge("bytes of labels, histograms and metadata in memory", d.limits.DecodedBytes)
-	case !d.hold(d.fixed + d.grown):
+	err := d.extent.check(&d.limits)
+	if err == nil && !d.hold(d.fixed+d.extent.grown) {
 		return errBusy
 	}
-	return nil
+	return err
 }
 
 func (d *decoder) decodeAll(message []byte) error {
@@ -220,7 +217,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 			d.slab = append(d.slab, series.Sample{T: t, F: v})
 		case n == d.version.histogram && fields.Is(protowire.BytesType):
 			// A bucket takes a byte or two in the message, and eight here.
-			d.grown += histogramOverhead
+			d.extent.grown += histogramOverhead
 			if sample, err := d.decodeHistogram(fields.Bytes); err == nil {
 				d.slab = append(d.slab, sample)
 			} else if len(invalid) == 0 {
@@ -285,7 +282,7 @@ func (d *decoder) countMetadata(s series.Series) {
 		return
 	}
 	if family := s.Family(); size > d.described[family] {
-		d.grown += size - d.described[family]
+		d.extent.grown += size - d.described[family]
 		d.described[family] = size
 	}
 }
@@ -336,7 +333,7 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 	if size > d.limits.LabelBytes {
 		return labels.EmptyLabels(), fmt.Sprintf("its labels are longer than %d bytes", d.limits.LabelBytes)
 	}
-	d.grown += size
+	d.extent.grown += size
 	if !sorted {
 		slices.SortFunc(d.pairs, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
 	}
@@ -387,7 +384,7 @@ func (d *decoder) decodeHistogram(message []byte) (series.Sample, error) {
 		return series.Sample{T: wire.Timestamp}, err
 	}
 	s := series.Sample{T: wire.Timestamp, H: wire.ToFloatHistogram()}
-	d.grown += histogramCopies * s.H.Size()
+	d.extent.grown += histogramCopies * s.H.Size()
 	if wire.ResetHint < 0 || wire.ResetHint > writev2.Histogram_RESET_HINT_GAUGE {
 		return s, fmt.Errorf("unknown reset hint %d", wire.ResetHint)
 	}

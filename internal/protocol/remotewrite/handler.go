@@ -103,6 +103,7 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 type format struct {
 	compression *encoding
 	decode      func(message []byte, limits Limits, hold func(bytes int) bool) (*batch, error)
+	pieces      decodePieces
 }
 
 func (v *version) decode(message []byte, limits Limits, hold func(bytes int) bool) (*batch, error) {
@@ -121,12 +122,13 @@ func formatOf(w http.ResponseWriter, req *http.Request) (format, error) {
 		w.Header().Set("Accept-Encoding", "snappy, zstd, gzip")
 		return format{}, err
 	}
-	return format{compression, v.decode}, nil
+	return format{compression, v.decode, v.pieces}, nil
 }
 
 // store writes the valid series of a request.
 func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (sampleCounts, error) {
 	var written sampleCounts
+	var refused batch
 	err := r.receive(w, req, f, func(b *batch) (err error) {
 		if err := b.keepRecent(req.Context(), r.limits); err != nil {
 			return err
@@ -138,12 +140,15 @@ func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (sa
 				return err
 			}
 		}
-		written = r.applyRefusals(b, refusals)
-		if len(b.problems) > 0 {
-			return &failure{http.StatusBadRequest, b.report()}
+		written = written.plus(r.applyRefusals(b, refusals))
+		for _, p := range b.problems {
+			refused.refuse(p)
 		}
 		return nil
 	})
+	if err == nil && len(refused.problems) > 0 {
+		return written, &failure{http.StatusBadRequest, refused.report()}
+	}
 	return written, err
 }
 
@@ -166,15 +171,23 @@ func (r *Receiver) applyRefusals(b *batch, refusals []series.Refusal) sampleCoun
 // ErrNothingStored is what a write's error wraps if none of it can have been stored.
 var ErrNothingStored = errors.New("the raw store took none of the write")
 
-// countAnswer returns the status for err, or the one given if err is nil.
-func (r *Receiver) countAnswer(status int, err error) int {
-	if f, ok := errors.AsType[*failure](err); ok {
-		status = f.status
-	} else if errors.Is(err, ErrNothingStored) && wire.Is(err, wire.TooLarge) {
-		status = http.StatusRequestEntityTooLarge
-	} else if err != nil {
-		status = http.StatusServiceUnavailable
+// statusOf returns the status for err, or success if err is nil.
+func statusOf(err error, success int) int {
+	f, isFailure := errors.AsType[*failure](err)
+	switch {
+	case isFailure:
+		return f.status
+	case errors.Is(err, ErrNothingStored) && wire.Is(err, wire.TooLarge):
+		return http.StatusRequestEntityTooLarge
+	case err != nil:
+		return http.StatusServiceUnavailable
 	}
+	return success
+}
+
+// countAnswer is statusOf for the answer that is given.
+func (r *Receiver) countAnswer(success int, err error) int {
+	status := statusOf(err, success)
 	r.requests.WithLabelValues(strconv.Itoa(status)).Inc()
 	return status
 }
@@ -188,7 +201,7 @@ func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 	http.Error(w, err.Error(), status)
 }
 
-// receive calls use with the request's merged series, while the request counts against InFlightBytes.
+// receive calls use with the merged series of the request, or of each of its pieces, while the request counts against InFlightBytes.
 func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, use func(*batch) error) error {
 	// The node charges the body as it arrives, so its buffer must grow no sooner. One from the pool would be large already.
 	body := new(bytes.Buffer)
@@ -204,14 +217,26 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, u
 	defer room.release()
 	limits := r.limits
 	limits.relabeling = *r.relabeling.Load()
+	useMerged := func(b *batch) error {
+		b.merge()
+		return use(b)
+	}
+	err = limits.useWhole(req.Context(), body.Bytes(), f, size, room, useMerged)
+	if f.pieces != nil && room.mayFitInPieces(err) {
+		return limits.useInPieces(req.Context(), body.Bytes(), f, size, room, useMerged)
+	}
+	return err
+}
+
+func (l Limits) useWhole(ctx context.Context, body []byte, f format, size int, room *share, use func(*batch) error) (err error) {
 	var b *batch
 	// A request that outgrows the room that is free starts again, once it has waited its turn for more.
 	for need := size; b == nil; need = max(need, room.asked) * 4 {
-		if !room.await(req.Context(), need) {
+		if !room.await(ctx, need) {
 			return errBusy
 		}
 		if room.hold(size) {
-			b, err = limits.decodeBody(body.Bytes(), f, size, room.hold)
+			b, err = l.decodeBody(body, f, size, room.hold)
 		}
 		switch {
 		case room.refusal != nil:
@@ -222,7 +247,6 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, u
 			return err
 		}
 	}
-	b.merge()
 	return use(b)
 }
 

@@ -53,7 +53,7 @@ func noRoom(err error) error {
 type share struct {
 	all        *semaphore.Weighted
 	most, held int
-	// asked is the last size that hold was given.
+	// asked is the largest size that hold was given.
 	asked int
 	// charged is the request's part of the node's memory, and refusal why that could not grow.
 	charged memory.Share
@@ -62,11 +62,10 @@ type share struct {
 
 // hold makes the share cover so many bytes, if it can without waiting. Two that waited would wait for each other.
 func (s *share) hold(bytes int) bool {
-	s.refusal = s.charged.Cover(writeCopies * int64(bytes))
-	if s.refusal != nil {
+	s.asked = max(s.asked, bytes)
+	if !s.cover(writeCopies * int64(bytes)) {
 		return false
 	}
-	s.asked = bytes
 	if min(bytes, s.most) <= s.held {
 		return true
 	}
@@ -76,6 +75,12 @@ func (s *share) hold(bytes int) bool {
 	}
 	s.held += more
 	return true
+}
+
+// cover charges the node for so many bytes in all.
+func (s *share) cover(bytes int64) bool {
+	s.refusal = s.charged.Cover(bytes)
+	return s.refusal == nil
 }
 
 // await gives the share back, and then waits up to maxWait for one of so many bytes.

@@ -1,7 +1,6 @@
 package remotewrite
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"mime"
@@ -55,13 +54,31 @@ func negotiateOTLP(req *http.Request, media string) (format, error) {
 	if compression == nil {
 		return format{}, failf(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not supported: use gzip, zstd, snappy or none", name)
 	}
-	return format{compression, func(message []byte, limits Limits, hold func(int) bool) (*batch, error) {
-		return decodeOTLP(req.Context(), otlp.Request{Message: message, JSON: media == jsonType}, limits, hold)
-	}}, nil
+	from := otlpSender{req, media == jsonType}
+	return format{compression, from.decode, from.pieces}, nil
 }
 
-func decodeOTLP(ctx context.Context, request otlp.Request, limits Limits, hold func(int) bool) (*batch, error) {
-	held := 0
+// otlpSender decodes the message of one request.
+type otlpSender struct {
+	req    *http.Request
+	isJSON bool
+}
+
+func (s otlpSender) decode(message []byte, limits Limits, hold func(int) bool) (whole *batch, _ error) {
+	err := s.translate(otlp.Request{Message: message}, limits, hold, func(b *batch) error {
+		whole = b
+		return nil
+	})
+	return whole, err
+}
+
+func (s otlpSender) pieces(message []byte, limits Limits, hold func(int) bool, use func(*batch) error) error {
+	return s.translate(otlp.Request{Message: message, PieceBytes: 2 * pieceBytes}, limits, hold, use)
+}
+
+func (s otlpSender) translate(request otlp.Request, limits Limits, hold func(int) bool, use func(*batch) error) error {
+	ctx, held := s.req.Context(), 0
+	request.JSON = s.isJSON
 	request.Grow = func(bytes int) error {
 		held += bytes
 		switch {
@@ -73,18 +90,25 @@ func decodeOTLP(ctx context.Context, request otlp.Request, limits Limits, hold f
 		return nil
 	}
 	request.Accepted = func(sent pane.Span) (pane.Span, error) { return limits.accepted(ctx, sent) }
-	translation, err := request.Translate(ctx)
+	err := request.Translate(ctx, func(piece otlp.Translation) error {
+		b, err := batchOf(piece, limits, func(bytes int) bool { return hold(held + bytes) })
+		if err != nil {
+			return err
+		}
+		return use(b)
+	})
 	if errors.Is(err, otlp.ErrMalformed) {
-		return nil, failf(http.StatusBadRequest, "%v", err)
+		return failf(http.StatusBadRequest, "%v", err)
 	}
-	if err != nil {
-		return nil, err
-	}
+	return err
+}
+
+func batchOf(translation otlp.Translation, limits Limits, hold func(int) bool) (*batch, error) {
 	message, err := snappy.Decode(nil, Encode(translation.Series))
 	if err != nil {
 		return nil, err
 	}
-	b, err := decode(message, v1, limits, func(bytes int) bool { return hold(held + bytes) })
+	b, err := decode(message, v1, limits, hold)
 	if err != nil {
 		return nil, err
 	}

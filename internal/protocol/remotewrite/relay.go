@@ -27,7 +27,7 @@ func DecodeRelayed(body []byte, charged *memory.Share) (Relayed, error) {
 		return Relayed{}, err
 	}
 	var short error
-	b, err := limits.decodeBody(body, format{snappyBlocks, v1.decode}, size, func(bytes int) bool {
+	b, err := limits.decodeBody(body, format{compression: snappyBlocks, decode: v1.decode}, size, func(bytes int) bool {
 		const step = 64 << 10 // The account has one lock, which must not be taken for each series.
 		short = charged.Cover(int64(size + bytes + step - bytes%step))
 		return short == nil

@@ -130,13 +130,13 @@ func (d *decoder) labelsOnce(r labelsLookup) (_ labels.Labels, cause string) {
 		r = d.seen.lookUp(d.seen.keyOfPairs(d.pairs))
 	}
 	if r.found {
-		d.grown += r.size
+		d.extent.grown += r.size
 		return r.labels, ""
 	}
-	before := d.grown
+	before := d.extent.grown
 	built, cause := d.labels()
 	if cause == "" && r.hasKey {
-		d.seen.add(r.key, checkedLabels{built, d.grown - before})
+		d.seen.add(r.key, checkedLabels{built, d.extent.grown - before})
 	}
 	return built, cause
 }

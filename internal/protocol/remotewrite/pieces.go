@@ -1,0 +1,145 @@
+package remotewrite
+
+import (
+	"context"
+	"net/http"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// A request within the limits may need more memory than its node or a raw node has. Prometheus and the collector drop
+// what gets a 413, and vmagent repeats it for ever. So such a request is decoded and written a piece at a time.
+
+const (
+	// alwaysWhole is the memory up to which a request is never split. Senders' default batches of Remote Write need far less.
+	alwaysWhole = 32 << 20
+	// A piece is full at so many series, or bytes of its message.
+	pieceSeries, pieceBytes = 10_000, 2 << 20
+)
+
+// decodePieces calls use with each piece of a message in turn. hold is given what one piece needs.
+type decodePieces func(message []byte, limits Limits, hold func(bytes int) bool, use func(*batch) error) error
+
+// mayFitInPieces reports whether a request that failed with err was large, and failed for that.
+func (s *share) mayFitInPieces(err error) bool {
+	return writeCopies*s.asked > alwaysWhole && (s.refusal != nil || statusOf(err, 0) == http.StatusRequestEntityTooLarge)
+}
+
+// useInPieces decodes the message twice, since one that is malformed or past a limit must store nothing.
+func (l Limits) useInPieces(ctx context.Context, body []byte, f format, size int, room *share, use func(*batch) error) error {
+	// Pieces take turns with other requests as one of this size does, so none finds its place taken.
+	if !room.await(ctx, alwaysWhole) {
+		return errBusy
+	}
+	hold := func(bytes int) bool { return room.cover(int64(size) + writeCopies*int64(bytes)) }
+	if !hold(0) {
+		return noRoom(room.refusal)
+	}
+	message, err := f.compression.expand(make([]byte, size), body)
+	if err != nil {
+		return f.compression.malformed()
+	}
+	var total extent
+	err = f.pieces(message, l, hold, func(b *batch) error {
+		total.add(b.extent)
+		return total.check(&l)
+	})
+	if err == nil {
+		err = f.pieces(message, l, hold, use)
+	}
+	if room.refusal != nil {
+		return noRoom(room.refusal)
+	}
+	return err
+}
+
+// extent is what a message counts towards the limits of a request.
+type extent struct {
+	series, samples int
+	// grown counts the bytes of labels, histograms and metadata, which can be far larger in memory than in the message.
+	grown int
+}
+
+func (e *extent) add(more extent) {
+	e.series += more.series
+	e.samples += more.samples
+	e.grown += more.grown
+}
+
+func (e extent) check(limits *Limits) error {
+	switch {
+	case e.series > limits.Series:
+		return tooLarge("series", limits.Series)
+	case e.samples > limits.Samples:
+		return tooLarge("samples", limits.Samples)
+	case e.grown > limits.DecodedBytes:
+		return tooLarge("bytes of labels, histograms and metadata in memory", limits.DecodedBytes)
+	}
+	return nil
+}
+
+// pieces is a decodePieces. Any run of a message's fields is a message too, once it has the symbols of version 2.0.
+func (v *version) pieces(message []byte, limits Limits, hold func(int) bool, use func(*batch) error) error {
+	symbols, err := v.symbolsOf(message, hold)
+	if err != nil {
+		return err
+	}
+	piece, fields := symbols, 0
+	flush := func() error {
+		b, err := decode(piece, v, limits, func(bytes int) bool { return hold(len(piece)/writeCopies + bytes) })
+		if err != nil {
+			return err
+		}
+		piece, fields = piece[:len(symbols)], 0
+		return use(b)
+	}
+	err = v.eachField(message, func(field []byte, isSymbol bool) error {
+		if isSymbol {
+			return nil
+		}
+		if !hold(len(field)) {
+			return errBusy
+		}
+		piece = append(piece, field...)
+		fields++
+		if fields < pieceSeries && len(piece)-len(symbols) < pieceBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// symbolsOf returns a copy of the fields that have a message's symbols.
+func (v *version) symbolsOf(message []byte, hold func(int) bool) (symbols []byte, _ error) {
+	err := v.eachField(message, func(field []byte, isSymbol bool) error {
+		if !isSymbol {
+			return nil
+		}
+		if !hold(len(symbols) + len(field)) {
+			return errBusy
+		}
+		symbols = append(symbols, field...)
+		return nil
+	})
+	return symbols, err
+}
+
+// eachField visits the fields of a message, with their tags, until that fails.
+func (v *version) eachField(message []byte, visit func(field []byte, isSymbol bool) error) error {
+	for len(message) > 0 {
+		number, _, length := protowire.ConsumeField(message)
+		if length < 0 {
+			return v.malformed(protowire.ParseError(length))
+		}
+		err := visit(message[:length], v == v2 && number == v2SymbolsField)
+		if err != nil {
+			return err
+		}
+		message = message[length:]
+	}
+	return nil
+}
