@@ -30,20 +30,22 @@ const (
 	routineAge, routineHistogramBytes = time.Minute, 32 << 10
 )
 
-// collector is the storage that scrape loops append to. It makes each scrape one write.
+// collector is the storage that scrape loops append to. It makes each scrape one write, or a large one several.
 type collector struct {
 	order *order
 	put   func(lane, []series.Series, shortcut)
 	// process is that of the spool.
 	process int
 	// limits has the size of the largest write.
-	limits  remotewrite.Limits
-	account *memory.Account
+	limits   remotewrite.Limits
+	account  *memory.Account
+	failures *failureLog
 }
 
 // AppenderV2 implements storage.AppendableV2.
 func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	a := &appender{collector: c, began: time.Now(), external: externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
+	a.pieceBytes = pieceBytes(c.account)
 	a.source = c.order.source()
 	name := a.source.Name
 	a.lane = laneOf(ctx, name)
@@ -60,13 +62,15 @@ type appender struct {
 	lane   lane
 	source labels.Label
 	// reserved is the label that the exporter may not set, if any.
-	reserved string
-	external labels.Labels
-	builder  *labels.Builder
-	naming   unique.Handle[naming]
+	reserved   string
+	external   labels.Labels
+	builder    *labels.Builder
+	naming     unique.Handle[naming]
+	pieceBytes int
 
 	scraped []scraped
-	bytes   int
+	// bytes is the size of the scrape as a write, and memory what its series take until it is committed.
+	bytes, memory int
 	// charged has a hold from the first series of a scrape to its end.
 	charged memory.Share
 }
@@ -108,7 +112,7 @@ func (a *appender) find(ref storage.SeriesRef, given labels.Labels) (*name, *see
 	sent := a.label(given)
 	n := &name{naming: a.naming, given: given, sent: sent, key: orderKey(sent, a.source), bytes: int(sent.ByteSize()) + 4*sent.Len() + sampleBytes}
 	entry, known = a.order.look(n.key, now)
-	if entry != nil && a.limits.TakesAsIs(sent) {
+	if entry != nil && !a.isLarge() && a.limits.TakesAsIs(sent) {
 		n.stored = sent
 		if !sent.Has(a.source.Name) {
 			a.builder.Reset(sent)
@@ -128,6 +132,7 @@ func (a *appender) Append(
 	opts storage.AppendV2Options,
 ) (storage.SeriesRef, error) {
 	name, entry, known := a.find(ref, given)
+	isNew := ref == 0
 	all, ref := name.sent, storage.SeriesRef(name.key)
 	if t < known.newest {
 		return 0, storage.ErrOutOfOrderSample // The loop counts it, logs it and goes on.
@@ -149,21 +154,14 @@ func (a *appender) Append(
 		if err != nil {
 			return 0, fmt.Errorf("invalid native histogram %s: %w", all, err)
 		}
-		a.bytes += sample.H.Size()
-	}
-	// The loop then fails the scrape, as it does at a sample_limit: it ends the target's series, and sets up to 0.
-	a.bytes += name.bytes
-	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(all) {
-		return 0, fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
-	}
-	if a.charged.Hold == nil {
-		a.charged = memory.Share{Hold: a.account.Open(memory.Upkeep, func(error) {})}
-	}
-	// What ends a failed scrape's series, or reports on it, must get through.
-	if err := a.charged.Cover(int64(3*a.bytes + scrapedBytes*len(a.scraped))); err != nil && !isReport(all) && !value.IsStaleNaN(v) {
-		return 0, err
 	}
 	next := scraped{name: name, seen: entry, sample: sample}
+	err := a.admit(next, isNew)
+	if err != nil {
+		// The loop then fails the scrape, as it does at a sample_limit: it ends the target's series, and sets up to 0.
+		a.failures.report(given.Get(model.InstanceLabel), err)
+		return 0, err
+	}
 	if known.isDueDescription(a.began.UnixMilli()) {
 		next.metadata = new(opts.Metadata)
 	}
@@ -174,18 +172,42 @@ func (a *appender) Append(
 	return ref, nil
 }
 
+// admit counts a sample against the limits of a scrape, and charges it. What reports on a scrape, or ends a series, never lacks memory.
+func (a *appender) admit(s scraped, isNew bool) error {
+	a.bytes += s.writeBytes()
+	a.memory += scrapedBytes + s.sample.Bytes()
+	if !labels.Equal(s.sent, s.given) {
+		a.memory += s.bytes
+	}
+	if isNew {
+		a.memory += newSeriesBytes + 2*int(s.given.ByteSize())
+	}
+	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(s.sent) {
+		return fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
+	}
+	if a.charged.Hold == nil {
+		a.charged = memory.Share{Hold: a.account.Open(memory.Upkeep, func(error) {})}
+	}
+	err := a.charged.Cover(int64(a.memory + pieceCopies*min(a.weight(), a.pieceBytes)))
+	if err == nil || isReport(s.sent) || s.sample.Stale() {
+		return nil
+	}
+	return err
+}
+
 func (a *appender) Rollback() error {
 	a.release()
 	return nil
 }
 
 func (a *appender) release() {
-	if a.scraped != nil {
+	if a.scraped != nil && !a.isLarge() {
 		clear(a.scraped)
 		buffers.Put(new(a.scraped[:0]))
 	}
 	a.charged.Hold.Close()
-	a.scraped, a.bytes, a.charged = nil, 0, memory.Share{}
+	a.scraped, a.charged = nil, memory.Share{}
+	a.bytes, a.memory = 0, 0
 }
 
 // Commit checks the order again. A page may have a series twice, and the loop of a target that was removed
@@ -195,32 +217,31 @@ func (a *appender) Commit() error {
 	a.order.mu.Lock()
 	defer a.order.mu.Unlock()
 	defer a.order.sweep(a.began)
-	batch, samples := make([]series.Series, 0, len(a.scraped)), make([]series.Sample, len(a.scraped))
-	taken, routine := a.scraped[:0], 4*a.bytes < a.limits.DecodedBytes
-	for i, s := range a.scraped {
+	taken, isLarge := a.scraped[:0], a.isLarge()
+	routine := !isLarge && 4*a.bytes < a.limits.DecodedBytes
+	for _, s := range a.scraped {
 		if s.seen == nil {
 			s.seen = a.order.visit(s.key, a.began)
-		} else {
+		} else if !isLarge { // Names would nearly double what the agent keeps of a large target.
 			s.seen.name = s.name
 		}
 		if s.sample.T <= s.seen.newest {
 			continue
 		}
-		s.seen.newest, samples[i] = s.sample.T, s.sample
-		batch, taken = append(batch, series.Series{Labels: s.sent, Samples: samples[i : i+1 : i+1]}), append(taken, s)
+		s.seen.newest = s.sample.T
 		if s.metadata != nil {
-			batch[len(batch)-1].Metadata, s.seen.described = *s.metadata, a.began.UnixMilli()
+			s.seen.described = a.began.UnixMilli()
 		}
-		routine = routine && a.isRoutine(s) && s.sample.T == batch[0].Samples[0].T // So no series comes twice.
-	}
-	if len(batch) == 0 {
-		return nil
+		taken = append(taken, s)
+		routine = routine && a.isRoutine(s) && s.sample.T == taken[0].sample.T // So no series comes twice.
 	}
 	var direct shortcut
 	if routine {
 		direct = shortcut{source: a.source, labels: func(i int) labels.Labels { return taken[i].stored }}
 	}
-	a.put(a.lane, batch, direct)
+	for piece := range pieces(taken, a.pieceBytes) {
+		a.put(a.lane, asSeries(piece), direct)
+	}
 	return nil
 }
 

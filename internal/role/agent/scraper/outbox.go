@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
@@ -143,8 +145,13 @@ func (o *outbox) sendScrapes(ctx context.Context, body []byte, scrapes []spooled
 	if newest == nil || len(scrapes) > 1 || newest.number != scrapes[0].number || newest.source != o.opts.Source() {
 		return o.send(ctx, body)
 	}
+	hold := o.opts.Account.Open(memory.Upkeep, func(error) {})
+	defer hold.Close()
+	if hold.Add(pieceCopies*int64(series.Bytes(newest.series...))) != nil {
+		return o.send(ctx, body)
+	}
 	answer := &response{status: http.StatusNoContent}
-	refusals, err := o.opts.Write(ctx, newest.series)
+	refusals, err := o.opts.Write(memory.With(ctx, hold), newest.series)
 	switch {
 	case err != nil: // The next attempt goes through the receiver, which tells the causes apart.
 		answer.status = http.StatusServiceUnavailable
@@ -185,7 +192,9 @@ func (o *outbox) run(ctx context.Context) {
 			refusals.Do(func() { o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String()) })
 		}
 		tooLarge := answer.status == http.StatusRequestEntityTooLarge
-		if tooLarge && len(sent) > 1 {
+		// A scrape was charged for its own write, so there may be room for that where there is none for several.
+		isShort := strings.Contains(answer.String(), memory.ErrShort.Error())
+		if (tooLarge || isShort) && len(sent) > 1 {
 			o.alone = sent[len(sent)-1].number + 1
 			continue
 		}
@@ -274,7 +283,9 @@ func (o *outbox) oldest(wanted func(lane) bool, end uint64) (body []byte, scrape
 
 func (o *outbox) send(ctx context.Context, body []byte) *response {
 	answer := &response{header: http.Header{}}
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body)) // the method and URL are valid
+	hold := o.opts.Account.Open(memory.Upkeep, func(error) {})
+	defer hold.Close()
+	request, _ := http.NewRequestWithContext(memory.With(ctx, hold), http.MethodPost, "/", bytes.NewReader(body)) // the method and URL are valid
 	o.receiver.ServeHTTP(answer, request)
 	return answer
 }

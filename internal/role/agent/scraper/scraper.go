@@ -94,7 +94,8 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 		return nil, err
 	}
 	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
-	s.collector = &collector{order: order, put: s.outbox.put, process: s.outbox.spool.process, limits: opts.Limits, account: opts.Account}
+	failures := newFailureLog(opts.Log)
+	s.collector = &collector{order: order, put: s.outbox.put, process: s.outbox.spool.process, limits: opts.Limits, account: opts.Account, failures: failures}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err
@@ -106,7 +107,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	options := &scrape.Options{
 		AppendMetadata: true, PassMetadataInContext: true, // The context then has the target.
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
-		HTTPClientOptions: []commonconfig.HTTPClientOption{wrapDial(func(dial dialFunc) dialFunc { return dialCharged(opts.Account, dial) })},
+		HTTPClientOptions: []commonconfig.HTTPClientOption{wrapDial(func(dial dialFunc) dialFunc { return dialCharged(opts.Account, failures, dial) })},
 	}
 	s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics)
 	if err != nil {
@@ -171,7 +172,7 @@ func (s *Scraper) apply(cfg jobs) error {
 		// A page is charged as it arrives, which says nothing if it is compressed or shares its connection.
 		// The limit is for a target that compresses unasked.
 		job.EnableCompression, job.HTTPClientConfig.EnableHTTP2 = false, false
-		if most := units.Base2Bytes(s.opts.Account.Usage().Ceiling / 8); most > 0 && (job.BodySizeLimit <= 0 || job.BodySizeLimit > most) {
+		if most := units.Base2Bytes(maxPageBytes(s.opts.Account)); most > 0 && (job.BodySizeLimit <= 0 || job.BodySizeLimit > most) {
 			job.BodySizeLimit = most
 		}
 	}

@@ -1,0 +1,93 @@
+package scraper
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+const largeSeries, largeBuckets = 70_000, 7
+
+// largeTarget plays the loop of a target of histograms, for a scraper that does not run.
+type largeTarget struct {
+	*Scraper
+	account *memory.Account
+	log     bytes.Buffer
+	refs    [largeSeries]storage.SeriesRef
+	at      int64
+}
+
+func newLargeTarget(t *testing.T, write func(context.Context, []series.Series) ([]series.Refusal, error)) *largeTarget {
+	b := newBench(t, func(int64) string { return "" })
+	l := &largeTarget{account: memory.New(256 << 20), at: time.Now().UnixMilli()}
+	var err error
+	l.Scraper, err = New(t.Context(), Options{
+		Config: b.config, Dir: t.TempDir(), BufferBytes: 1 << 30, Source: ownSource, Write: write, Newest: b.newest,
+		Account: l.account, Log: slog.New(slog.NewTextHandler(&l.log, nil)), Metrics: prometheus.NewRegistry(),
+	})
+	require.NoError(t, err)
+	return l
+}
+
+func (l *largeTarget) scrape(ctx context.Context) error {
+	l.at++
+	a := l.collector.AppenderV2(ctx)
+	for i, ref := range l.refs {
+		name := labels.FromStrings("__name__", "m_bucket", "le", fmt.Sprint(i%largeBuckets), "pod", fmt.Sprint(strings.Repeat("x", 100), i/largeBuckets))
+		var err error
+		l.refs[i], err = a.Append(ref, name, 0, l.at, 1, nil, nil, storage.AppendV2Options{})
+		if err != nil {
+			_ = a.Rollback()
+			return err
+		}
+	}
+	return a.Commit()
+}
+
+// crowd has other requests take so many MiB.
+func (l *largeTarget) crowd(t *testing.T, mebibytes int) {
+	for range mebibytes {
+		require.NoError(t, l.account.Open(memory.Upkeep, func(error) {}).Add(1<<20))
+	}
+}
+
+func TestALargeScrapeIsWrittenInChargedPiecesOfWholeHistograms(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	written := 0
+	l := newLargeTarget(t, func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+		require.Less(t, len(all), largeSeries/4)
+		require.Zero(t, len(all)%largeBuckets)
+		require.Greater(t, memory.HoldOf(ctx).Bytes(), int64(series.Bytes(all...)))
+		written += len(all)
+		if written == largeSeries {
+			stop()
+		}
+		return nil, nil
+	})
+	require.NoError(t, l.scrape(ctx))
+	l.outbox.run(ctx)
+	require.Zero(t, l.account.Usage().Held)
+}
+
+func TestOnlyNewSeriesAreChargedForCachesAndARefusalIsLogged(t *testing.T) {
+	l := newLargeTarget(t, nil)
+	require.NoError(t, l.scrape(t.Context()))
+	l.crowd(t, 150)
+	require.NoError(t, l.scrape(t.Context()))
+	l.crowd(t, 40)
+	require.ErrorIs(t, l.scrape(t.Context()), memory.ErrShort)
+	require.Contains(t, l.log.String(), "--max-memory")
+}
