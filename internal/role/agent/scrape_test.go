@@ -93,7 +93,6 @@ func TestBadScrapeConfig(t *testing.T) {
 	for text, want := range map[string]string{
 		"scrape_configs: [{job_name: j, ec2_sd_configs: [{}]}]": "static, file or HTTP discovery",
 		"remote_write: [{url: 'http://127.0.0.1:1/'}]":          "remove remote_write",
-		"": "no scrape_configs",
 	} {
 		path := filepath.Join(t.TempDir(), "scrape.yml")
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))

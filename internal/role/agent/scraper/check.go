@@ -59,7 +59,7 @@ func (s *spool) bodyOf(scrape spooled) []byte {
 	return body
 }
 
-// replace gives a scrape a smaller body, if it still waits. Without room for its file it waits in memory.
+// replace gives a scrape a body that is no larger, if it still waits. Without room for its file it waits in memory.
 func (s *spool) replace(scrape spooled, body []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

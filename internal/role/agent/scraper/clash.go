@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
@@ -18,24 +19,31 @@ import (
 //
 // This is done after metric relabelling, and not with a target label, so that rules see the label as it was exported.
 
-const (
-	// chosenLabel is a hidden label of each target. It lists the labels that its job sets on purpose, or is allChosen.
-	// On the target it stays true for the staleness markers that follow a reload.
-	chosenLabel = "__terrace_chosen_labels__"
-	allChosen   = "*"
-	separator   = "\n"
-)
+// jobLabel is a hidden label of each target, which names its job. The job's settings must not be in such a label:
+// a change would make a new target, which is scraped at another offset than the one at which the old target ends its series.
+const jobLabel = "__terrace_job__"
 
-// noteChosenLabels has a job give its targets chosenLabel.
-func noteChosenLabels(job *config.ScrapeConfig) {
-	var names []string
-	for _, rule := range job.MetricRelabelConfigs {
-		names = append(names, rule.TargetLabel)
+// choice says which labels a job sets on purpose.
+type choice struct {
+	all   bool
+	names []string
+}
+
+// choices has the choice of each job that is in force. Its zero value has none.
+type choices struct {
+	byJob atomic.Pointer[map[string]choice]
+}
+
+func (c *choices) set(jobs []*config.ScrapeConfig) {
+	byJob := map[string]choice{}
+	for _, job := range jobs {
+		chosen := choice{all: job.HonorLabels}
+		for _, rule := range job.MetricRelabelConfigs {
+			chosen.names = append(chosen.names, rule.TargetLabel)
+		}
+		byJob[job.JobName] = chosen
 	}
-	if job.HonorLabels {
-		names = []string{allChosen}
-	}
-	giveTargets(job, chosenLabel, strings.Join(names, separator))
+	c.byJob.Store(&byJob)
 }
 
 // giveTargets has a job give each of its targets a label.
@@ -48,18 +56,18 @@ func giveTargets(job *config.ScrapeConfig, name, value string) {
 
 // isChosen reports whether the configuration, and not the exporter alone, decides a label of the scrape that ctx belongs to.
 // If the target has the label, the scrape loop has resolved any clash.
-func isChosen(ctx context.Context, name string) bool {
+func (c *choices) isChosen(ctx context.Context, name string) bool {
 	target, ok := scrape.TargetFromContext(ctx)
 	if !ok {
 		return false
 	}
-	return target.GetValue(name) != "" || !isOwnLabel(target, name)
+	return target.GetValue(name) != "" || !c.isOwnLabel(target, name)
 }
 
 // isOwnLabel reports whether a target's job leaves no way for the exporter to decide a label.
-func isOwnLabel(target *scrape.Target, name string) bool {
-	chosen := target.GetValue(chosenLabel)
-	return chosen != allChosen && !slices.Contains(strings.Split(chosen, separator), name)
+func (c *choices) isOwnLabel(target *scrape.Target, name string) bool {
+	chosen := (*c.byJob.Load())[target.GetValue(jobLabel)]
+	return !chosen.all && !slices.Contains(chosen.names, name)
 }
 
 // moveAside renames a label, with as many prefixes as it takes to find a free name.

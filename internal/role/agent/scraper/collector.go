@@ -40,6 +40,7 @@ type collector struct {
 	limits   remotewrite.Limits
 	account  *memory.Account
 	failures *failureLog
+	choices  choices
 }
 
 // AppenderV2 implements storage.AppendableV2.
@@ -48,8 +49,8 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	a.pieceBytes = pieceBytes(c.account)
 	a.source = c.order.source()
 	name := a.source.Name
-	a.lane = laneOf(ctx, name)
-	if !isChosen(ctx, name) {
+	a.lane = laneOf(ctx, &c.choices, name)
+	if !c.choices.isChosen(ctx, name) {
 		a.reserved = name
 	}
 	a.naming = unique.Make(naming{a.source, a.reserved, a.external.String()})
@@ -102,14 +103,17 @@ type scraped struct {
 var buffers = sync.Pool{New: func() any { return new([]scraped) }}
 
 // find returns the name of a series, and what the order has of it. Ref is the key that the loop last got for it, or 0.
-func (a *appender) find(ref storage.SeriesRef, given labels.Labels) (*name, *seen, seen) {
+func (a *appender) find(ref storage.SeriesRef, given labels.Labels, ends bool) (*name, *seen, seen) {
 	now := a.began.UnixMilli()
 	entry, known := a.order.look(uint64(ref), now)
 	if n := known.name; n != nil && n.naming == a.naming && labels.Equal(n.given, given) {
 		return n, entry, known
 	}
 	// Two loops may give one exported series different labels, as across a reload. Those are two series, each with its own order.
-	sent := a.label(given)
+	sent := a.label(given, a.reserved)
+	if ends {
+		sent = a.labelAsBefore(given, uint64(ref))
+	}
 	n := &name{naming: a.naming, given: given, sent: sent, key: orderKey(sent, a.source), bytes: int(sent.ByteSize()) + 4*sent.Len() + sampleBytes}
 	entry, known = a.order.look(n.key, now)
 	if entry != nil && !a.isLarge() && a.limits.TakesAsIs(sent) {
@@ -131,7 +135,7 @@ func (a *appender) Append(
 	fh *histogram.FloatHistogram,
 	opts storage.AppendV2Options,
 ) (storage.SeriesRef, error) {
-	name, entry, known := a.find(ref, given)
+	name, entry, known := a.find(ref, given, value.IsStaleNaN(v))
 	isNew := ref == 0
 	all, ref := name.sent, storage.SeriesRef(name.key)
 	if t < known.newest {
@@ -263,15 +267,25 @@ func isReport(series labels.Labels) bool {
 	return name == "up" || strings.HasPrefix(name, "scrape_")
 }
 
+// labelAsBefore labels a staleness marker like the series that has a key. A reload may have changed since then whether the source label is reserved.
+func (a *appender) labelAsBefore(series labels.Labels, key uint64) labels.Labels {
+	for _, reserved := range []string{"", a.source.Name} {
+		if sent := a.label(series, reserved); orderKey(sent, a.source) == key {
+			return sent
+		}
+	}
+	return a.label(series, a.reserved)
+}
+
 // label frees the reserved label, and adds the external ones.
-func (a *appender) label(series labels.Labels) labels.Labels {
-	external, builder, clashes := a.external, a.builder, series.Has(a.reserved)
+func (a *appender) label(series labels.Labels, reserved string) labels.Labels {
+	external, builder, clashes := a.external, a.builder, series.Has(reserved)
 	if external.IsEmpty() && !clashes {
 		return series
 	}
 	builder.Reset(series)
 	if clashes {
-		moveAside(builder, a.reserved)
+		moveAside(builder, reserved)
 	}
 	external.Range(func(l labels.Label) {
 		if builder.Get(l.Name) == "" {

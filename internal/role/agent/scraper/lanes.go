@@ -16,13 +16,14 @@ const maxLanes = 10_000
 
 // laneOf returns the lane of the scrape that ctx belongs to. A write can fail for one source alone, as when its log
 // has no owner. So each source has a lane, and so has a target whose exporter names the sources.
-func laneOf(ctx context.Context, sourceLabel string) lane {
+func laneOf(ctx context.Context, chosen *choices, sourceLabel string) lane {
 	target, ok := scrape.TargetFromContext(ctx)
-	if !ok || !isChosen(ctx, sourceLabel) {
+	if !ok || !chosen.isChosen(ctx, sourceLabel) {
 		return 0
 	}
 	name := target.GetValue(sourceLabel)
-	if !isOwnLabel(target, sourceLabel) {
+	if !chosen.isOwnLabel(target, sourceLabel) {
+		const separator = "\n"
 		name += separator + target.GetValue(model.JobLabel) + separator + target.GetValue(model.InstanceLabel)
 	}
 	return lane(xxhash.Sum64String(name) | 1)

@@ -130,10 +130,10 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 		return nil, err
 	}
 	if len(all) == 0 {
-		return nil, fmt.Errorf("%s has no scrape_configs", path)
+		log.Warn("the scrape configuration has no jobs", "file", path)
 	}
 	for _, job := range all {
-		noteChosenLabels(job)
+		giveTargets(job, jobLabel, job.JobName)
 		if err := noteExternalLabels(job, cfg.GlobalConfig.ExternalLabels); err != nil {
 			return nil, fmt.Errorf("%s: job %q: %w", path, job.JobName, err)
 		}
@@ -176,6 +176,7 @@ func (s *Scraper) apply(cfg jobs) error {
 			job.BodySizeLimit = most
 		}
 	}
+	s.collector.choices.set(cfg.ScrapeConfigs)
 	err := s.scrapes.ApplyConfig(cfg.Config)
 	if err == nil {
 		err = s.targets.ApplyConfig(sources)

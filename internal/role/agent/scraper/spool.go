@@ -47,6 +47,8 @@ type spool struct {
 	lost func(cause error)
 	// free returns the free bytes of the disk.
 	free func() (uint64, error)
+	// syncFile is durable.Sync, but for tests.
+	syncFile func(path string) error
 	// checked is the number that the folder has on record: see check.go.
 	checked uint64
 
@@ -72,7 +74,7 @@ type spooled struct {
 
 // openSpool takes up the scrapes that an earlier process left. It leaves a gap in the numbers after them.
 func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
-	s := &spool{dir: dir, process: 1, reserve: diskReserve, limit: limit, lost: lost, free: func() (uint64, error) {
+	s := &spool{dir: dir, process: 1, reserve: diskReserve, limit: limit, lost: lost, syncFile: durable.Sync, free: func() (uint64, error) {
 		var stat syscall.Statfs_t
 		err := syscall.Statfs(dir, &stat)
 		return stat.Bavail * uint64(stat.Bsize), err
@@ -253,9 +255,10 @@ func (s *spool) sync() (err error) {
 		return err
 	}
 	unsynced = slices.DeleteFunc(unsynced, func(scrape spooled) bool {
-		failure := durable.Sync(s.path(scrape))
-		if !errors.Is(failure, fs.ErrNotExist) { // It has been sent meanwhile.
+		failure := s.syncFile(s.path(scrape))
+		if failure != nil && !errors.Is(failure, fs.ErrNotExist) { // Otherwise it has been sent meanwhile.
 			err = cmp.Or(err, failure)
+			s.rewrite(scrape)
 		}
 		return failure != nil
 	})
@@ -270,6 +273,14 @@ func (s *spool) sync() (err error) {
 		}
 	}
 	return err
+}
+
+// rewrite gives a scrape a new file. After a sync has failed, a second one of the same file would succeed without writing it.
+func (s *spool) rewrite(scrape spooled) {
+	body := s.bodyOf(scrape)
+	if body != nil {
+		s.replace(scrape, body)
+	}
 }
 
 // close is sync for a process that ends. The scrapes in memory would be lost, so they may have half of the disk's reserve.

@@ -3,6 +3,7 @@ package scraper
 import (
 	"bytes"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,4 +90,18 @@ func TestScrapesInMemorySurviveAStopOnAFullDisk(t *testing.T) {
 	s.add("abc", maxInMemory/4)
 	require.NoError(t, s.close())
 	openTestSpool(t, dir, 1<<30).expect(t, "abc", 0)
+}
+
+func TestAScrapeWhoseSyncFailsIsWrittenAgain(t *testing.T) {
+	s := openTestSpool(t, t.TempDir(), 1<<20)
+	s.add("a", 10)
+	_, all := s.names()
+	before, err := os.Stat(s.path(all[0]))
+	require.NoError(t, err)
+	s.syncFile = func(string) error { return syscall.EIO }
+	require.ErrorIs(t, s.sync(), syscall.EIO)
+	after, err := os.Stat(s.path(all[0]))
+	require.NoError(t, err)
+	require.False(t, os.SameFile(before, after))
+	s.expect(t, "a", 0)
 }

@@ -1,0 +1,33 @@
+package scraper
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A new target would be scraped at another offset than the one at which the old target ends its series.
+func TestAReloadThatRelabelsSeriesKeepsTheTarget(t *testing.T) {
+	b := newBench(t, func(int64) string { return "n 1" })
+	s, _ := b.start(t.TempDir())
+	b.awaitScrapes(1)
+	before := s.scrapes.TargetsActive()["j"][0]
+	// The second target shows when the first has been looked at again.
+	b.configure("metric_relabel_configs: [{target_label: tier, replacement: gold}]", `}, {targets: ["`+b.target+`"], labels: {instance: second}`)
+	require.NoError(t, s.Reload())
+	b.await(func() bool { return len(s.scrapes.TargetsActive()["j"]) == 2 && b.hasEnded(counter) })
+	after := s.scrapes.TargetsActive()["j"]
+	require.True(t, after[0] == before || after[1] == before)
+}
+
+func TestTheLastJobMayBeRemoved(t *testing.T) {
+	b := newBench(t, func(int64) string { return "n 1" })
+	s, stop := b.start(t.TempDir())
+	b.awaitScrapes(1)
+	require.NoError(t, os.WriteFile(b.config, []byte("scrape_config_files: [jobs/*.yml]"), 0o600))
+	require.NoError(t, s.Reload())
+	b.await(func() bool { return b.hasEnded(up) })
+	stop()
+	b.start(t.TempDir())
+}
