@@ -26,6 +26,8 @@ const (
 	maxUnstreamed = 10_000_000
 	frameBytes    = 1 << 20
 	sendBytes     = 64 << 10
+	// frameCopies is for a frame's chunks, its message and the buffer.
+	frameCopies = 3
 	// A read is heavy once it has sent lightBytes, which is more than an hour of one host.
 	lightBytes = 4 << 20
 	// streamBytes is for the buffers of a streamed answer. One that is built whole takes unstreamedBytes a sample:
@@ -51,6 +53,7 @@ type Server struct {
 // response, by the panic that net/http has for that.
 func (s *Server) Answer(ctx context.Context, w http.ResponseWriter, request Request, store storage.SampleAndChunkQueryable) error {
 	out := &sender{w: w, turns: s.Turns, spare: &s.spare, allHeavy: s.AllHeavy, Request: request}
+	out.longSeries.Hold = memory.HoldOf(ctx)
 	defer out.endTurn()
 	var err error
 	if request.streamed {
@@ -81,6 +84,8 @@ type sender struct {
 	sent     int
 	buffer   []byte
 	message  []byte
+	// longSeries is charged for what the largest frame has beyond frameBytes.
+	longSeries memory.Share
 }
 
 func (s *sender) takeTurn(ctx context.Context) (err error) {
@@ -155,7 +160,12 @@ func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index in
 		it = at.Iterator(it)
 		for more := it.Next(); more; {
 			series.Chunks = series.Chunks[:0]
-			for size := 0; more && size < frameBytes; more = it.Next() {
+			// Prometheus's client takes each frame for a series of its own. Only Terrace's, which awaits the last frame, joins them.
+			for size := 0; more && (size < frameBytes || !s.ended); more = it.Next() {
+				err := s.longSeries.Cover(frameCopies * int64(size-frameBytes))
+				if err != nil {
+					return err
+				}
 				c := it.At()
 				series.Chunks = append(series.Chunks, prompb.Chunk{
 					MinTimeMs: c.MinTime, MaxTimeMs: c.MaxTime, Type: prompb.Chunk_Encoding(c.Chunk.Encoding()), Data: c.Chunk.Bytes(),

@@ -78,7 +78,7 @@ func (u *userReads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		remoteread.Refuse(w, err)
 		return
 	}
-	store := u.store
+	store := remoteread.AskingBothWays(u.store)
 	if !remoteread.DespiteLoss(r) {
 		store = gapless{store}
 	}

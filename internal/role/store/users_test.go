@@ -109,6 +109,13 @@ func TestUsersSeeOneReplica(t *testing.T) {
 			assert.Contains(t, w.get(address+`/api/v1/query?query=sum({host="h"})`), `"21"]`)
 			assert.Contains(t, w.get(address+`/api/v1/query?query=sum(m{__replica__!=""})`), `"42"]`)
 			assert.NotContains(t, w.get(address+"/api/v1/labels"), "__terrace")
+
+			own := labels.MustNewMatcher(labels.MatchEqual, "prometheus_replica", "right")
+			request := prompb.ReadRequest{Queries: []*prompb.Query{remoteread.NewQuery(0, now(), []*labels.Matcher{everything, own})}}
+			message, err := request.Marshal()
+			require.NoError(t, err)
+			_, body := w.request(wire.Stranger.Role, address+"/api/v1/read", snappy.Encode(nil, message))
+			assert.Contains(t, body, own.Name)
 		}
 	})
 }

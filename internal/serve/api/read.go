@@ -5,10 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
@@ -42,6 +44,10 @@ func readWhole(ctx context.Context, answerer *query.Answerer, request remoteread
 	var selections []query.Selection
 	for _, s := range request.Selections {
 		selections = append(selections, query.Selection(s))
+		s.Matchers, _ = remoteread.ReplicaMatchers(s.Matchers)
+		if s.Matchers != nil {
+			selections = append(selections, query.Selection(s))
+		}
 	}
 	found, notes, err := answerer.Read(ctx, selections)
 	if err != nil {
@@ -51,5 +57,21 @@ func readWhole(ctx context.Context, answerer *query.Answerer, request remoteread
 	if len(warnings) > 0 && !remoteread.DespiteLoss(r) {
 		return nil, remoteread.CannotWarn(errors.New(warnings[0]))
 	}
-	return found, nil
+	return joinReplicas(request, found), nil
+}
+
+// joinReplicas returns one list for each selection of the request. found has two for each that was asked both ways.
+func joinReplicas(request remoteread.Request, found [][]storage.Series) [][]storage.Series {
+	for i, s := range request.Selections {
+		_, label := remoteread.ReplicaMatchers(s.Matchers)
+		if label == "" {
+			continue
+		}
+		var both []storage.Series
+		for set := remoteread.WithReplica(series.NewSet(found[i]), found[i+1], label); set.Next(); {
+			both = append(both, set.At())
+		}
+		found = slices.Replace(found, i, i+2, both)
+	}
+	return found
 }
