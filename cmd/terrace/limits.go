@@ -2,9 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"reflect"
+	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -41,11 +45,50 @@ func readLimits(path string) (limits cardinality.Limits, _ error) {
 		return limits, err
 	}
 	defer file.Close()
-	err = textfile.DecodeYAML(file, &limits)
+	var keys *limitsFile
+	err = textfile.DecodeYAML(file, &keys)
+	if err != nil {
+		return limits, err
+	}
+	if keys == nil {
+		return limits, errors.New("the file is empty; to remove all quotas, write {} in it")
+	}
+	limits, err = keys.limits()
 	if err != nil {
 		return limits, err
 	}
 	return limits, limits.Validate()
+}
+
+// limitsFile is cardinality.Limits as written.
+type limitsFile struct {
+	SeriesPerSource yaml.Node            `yaml:"series_per_source"`
+	SeriesPerMetric yaml.Node            `yaml:"series_per_metric"`
+	TeamLabel       string               `yaml:"team_label"`
+	SeriesPerTeam   yaml.Node            `yaml:"series_per_team"`
+	Teams           map[string]yaml.Node `yaml:"teams"`
+}
+
+func (f limitsFile) limits() (cardinality.Limits, error) {
+	var mistakes []error
+	count := func(value yaml.Node) int64 {
+		n, err := textfile.CountOf(value)
+		mistakes = append(mistakes, err)
+		return n
+	}
+	limits := cardinality.Limits{
+		SeriesPerSource: count(f.SeriesPerSource), SeriesPerMetric: count(f.SeriesPerMetric), SeriesPerTeam: count(f.SeriesPerTeam), TeamLabel: f.TeamLabel,
+	}
+	if len(f.Teams) > 0 {
+		limits.Teams = map[string]int64{}
+	}
+	for _, team := range slices.Sorted(maps.Keys(f.Teams)) {
+		limits.Teams[team] = count(f.Teams[team])
+	}
+	if strings.TrimSpace(f.TeamLabel) != f.TeamLabel || strings.ContainsAny(f.TeamLabel, "“”‘’") {
+		mistakes = append(mistakes, fmt.Errorf("team_label is %.100q; remove the spaces or curly quotes", f.TeamLabel))
+	}
+	return limits, errors.Join(mistakes...)
 }
 
 func printLimits(ctx context.Context, client *storeapi.Client) error {

@@ -22,6 +22,9 @@ func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
 		require.NoError(t, err)
 		return flags.Up
 	}
+	up("--logs", "4")
+	require.Zero(t, up().Logs, "the store keeps its number of logs, and may have refused this one")
+
 	first := up("--raw-url", "http://a", "--engine-disk", "1GiB", "--http-config", "h", "--shared-log", "--stagger", "0s", "--retention", "15d", "--query-port", "9090")
 	require.Equal(t, 15*24*time.Hour, first.Retention)
 	require.Equal(t, first, up())

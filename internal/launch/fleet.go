@@ -68,7 +68,7 @@ func (m *Member) Memory() int64 { return int64(m.keys().Memory) }
 // ports returns the public port and the peer port.
 func (m *Member) ports() []int {
 	keys := m.keys()
-	return []int{keys.Port + m.index, keys.PeerPort + m.index}
+	return []int{int(keys.Port) + m.index, int(keys.PeerPort) + m.index}
 }
 
 func join(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
@@ -194,7 +194,7 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			p.flag("memory", fmt.Sprintf("%dB", keys.Memory))
 		}
 		for _, name := range slices.Sorted(maps.Keys(keys.Flags)) {
-			p.flag(strings.ReplaceAll(name, "_", "-"), keys.Flags[name])
+			p.flag(name, keys.Flags[name])
 		}
 		for _, name := range slices.Sorted(maps.Keys(keys.Env)) {
 			p.Env = append(p.Env, name+"="+keys.Env[name])

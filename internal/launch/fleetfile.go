@@ -31,10 +31,10 @@ type fleetFile struct {
 	Version      int      `yaml:"version"`
 	SourceLabels []string `yaml:"source_labels"`
 	// Labels has the number of values that some labels take, for planning without a cluster.
-	Labels   map[string]int `yaml:"labels"`
-	Store    storeKeys      `yaml:"store"`
-	Settings settings       `yaml:",inline"`
-	Machines []machineKeys  `yaml:"machines"`
+	Labels   map[string]textfile.Count `yaml:"labels"`
+	Store    storeKeys                 `yaml:"store"`
+	Settings settings                  `yaml:",inline"`
+	Machines []machineKeys             `yaml:"machines"`
 }
 
 type machineKeys struct {
@@ -67,14 +67,35 @@ func (p *perRole[T]) of(role wire.Role) *T {
 
 type roleKeys struct {
 	Memory    textfile.ByteSize `yaml:"memory"`
-	Port      int               `yaml:"port"`
-	PeerPort  int               `yaml:"peer_port"`
+	Port      textfile.Count    `yaml:"port"`
+	PeerPort  textfile.Count    `yaml:"peer_port"`
 	Expose    *bool             `yaml:"expose"`
 	WebConfig string            `yaml:"web_config"`
-	Flags     map[string]string `yaml:"flags"`
+	Flags     flags             `yaml:"flags"`
 	Env       map[string]string `yaml:"env"`
 	// ReplicaPort has no effect. Descriptions of this version may have it.
 	ReplicaPort int `yaml:"replica_port"`
+}
+
+// flags are a role's, by their names on a command line. A file may write those with underscores too.
+type flags map[string]string
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (f *flags) UnmarshalYAML(value *yaml.Node) error {
+	var written map[string]string
+	err := value.Decode(&written)
+	if err != nil {
+		return err
+	}
+	*f = flags{}
+	for key, text := range written {
+		name := strings.ReplaceAll(key, "_", "-")
+		if _, twice := (*f)[name]; twice {
+			return fmt.Errorf("line %d: the flag %.80s is given twice", value.Line, name)
+		}
+		(*f)[name] = text
+	}
+	return nil
 }
 
 // over returns s, with what it leaves out taken from the fleet's settings or the defaults.
@@ -95,7 +116,7 @@ func (s settings) over(fleet settings, dir string) settings {
 		own, all, ports := s.Roles.of(role), fleet.Roles.of(role), node.DefaultPorts[role]
 		*own = roleKeys{
 			Memory: cmp.Or(own.Memory, all.Memory), Expose: cmp.Or(own.Expose, all.Expose, new(false)), WebConfig: path(own.WebConfig, all.WebConfig),
-			Port: cmp.Or(own.Port, all.Port, ports.Public), PeerPort: cmp.Or(own.PeerPort, all.PeerPort, ports.Peer),
+			Port: cmp.Or(own.Port, all.Port, textfile.Count(ports.Public)), PeerPort: cmp.Or(own.PeerPort, all.PeerPort, textfile.Count(ports.Peer)),
 			Flags: merge(all.Flags, own.Flags), Env: merge(all.Env, own.Env),
 		}
 	}
@@ -143,7 +164,13 @@ func parseFleet(text io.Reader, dir string) (*Fleet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
 	}
-	f := &Fleet{SourceLabels: file.SourceLabels, Labels: file.Labels, store: store, byName: map[string]*Machine{}}
+	f := &Fleet{SourceLabels: file.SourceLabels, store: store, byName: map[string]*Machine{}}
+	if file.Labels != nil {
+		f.Labels = map[string]int{}
+	}
+	for name, values := range file.Labels {
+		f.Labels[name] = int(values)
+	}
 	for i, keys := range file.Machines {
 		if len(file.Settings.RawStore)+len(keys.Settings.RawStore) > 0 {
 			return nil, fmt.Errorf("raw_store: %w", upgrade.ErrCortex)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
+	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
@@ -82,7 +83,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	store := storeKeys{Bucket: l.Bucket, Logs: l.Logs}
+	store := storeKeys{Bucket: l.Bucket, Logs: textfile.Count(l.Logs)}
 	err = store.checkNodes(max(1, l.RawNodes))
 	if err != nil {
 		return nil, "", err

@@ -8,26 +8,25 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// storeKeys say where the raw store is. Without them it is a folder in the data of the one raw node.
+// storeKeys say where the raw store is. Without a bucket it is a folder in the data of the one raw node.
 type storeKeys struct {
-	Bucket string `yaml:"bucket"`
-	Logs   int    `yaml:"logs"`
+	Bucket string         `yaml:"bucket"`
+	Logs   textfile.Count `yaml:"logs"`
 }
 
 // resolve checks the keys, and takes their paths as relative to dir.
 func (s storeKeys) resolve(dir string) (_ storeKeys, err error) {
 	switch {
-	case s == storeKeys{}:
-		return s, nil
-	case s.Bucket == "":
-		return s, errors.New("give bucket, as a URL that begins with s3://")
 	case s.Logs < 0 || s.Logs > objectlog.MaxLogs:
 		return s, fmt.Errorf("logs is %d; give from 1 to %d, one for each 2,500 hosts", s.Logs, objectlog.MaxLogs)
+	case s.Bucket == "":
+		return s, nil
 	}
 	s.Bucket, err = location.Resolve(s.Bucket, dir)
 	return s, err
@@ -48,7 +47,7 @@ func (s storeKeys) checkNodes(count int) error {
 func (s storeKeys) point(p *Process) {
 	p.flag("bucket", s.Bucket)
 	if s.Logs != 0 {
-		p.flag("logs", strconv.Itoa(s.Logs))
+		p.flag("logs", strconv.Itoa(int(s.Logs)))
 	}
 }
 

@@ -30,7 +30,7 @@ func TestBadStores(t *testing.T) {
 	for _, c := range []struct{ good, bad, message string }{
 		{"logs: 4", "logs: -1", "logs is -1"},
 		{"raw: 2", "raw: 2, agent: 1", "no machine runs the role controller"},
-		{"s3://metrics/a?region=eu&credentials=keys", "", "give bucket"},
+		{"s3://metrics/a?region=eu&credentials=keys", "", "give a bucket"},
 		{"s3://metrics/a?region=eu&credentials=keys", "/var/lib/store", "only one raw node"},
 		{"s3://", "s3://me:hunter2@", "must look like"},
 		{"&credentials=keys", "", "needs credentials"},

@@ -35,7 +35,28 @@ func Read(file io.Reader, limit int) (string, error) {
 // MaxSettingsBytes bounds a config, fleet or topology file.
 const MaxSettingsBytes = 8 << 20
 
-var unknownKey = regexp.MustCompile(`field (.*) not found in type .*`)
+// rewordings replace the library's messages, which name Go's types.
+var rewordings = []struct {
+	from *regexp.Regexp
+	to   string
+}{
+	{regexp.MustCompile(`field (.*) not found in type .*`), `unknown key "$1"`},
+	{regexp.MustCompile(`cannot unmarshal !!seq into string`), "a list where one value is wanted; if it takes several, put commas between them"},
+	{regexp.MustCompile(`cannot unmarshal !!seq into (struct|map|\w+\.).*`), "a list where keys are wanted"},
+}
+
+const noBreakSpace = "\u00a0"
+
+func explain(wrong *yaml.TypeError, text string) error {
+	message := strings.Join(wrong.Errors, "\n")
+	for _, r := range rewordings {
+		message = r.from.ReplaceAllString(message, r.to)
+	}
+	if strings.Contains(text, noBreakSpace) {
+		message += LikelyCause(noBreakSpace)
+	}
+	return errors.New(message)
+}
 
 // DecodeYAML reads one YAML document into a value, which an empty file leaves as it is. An unknown key is an error.
 func DecodeYAML[T any](file io.Reader, into *T) error {
@@ -47,7 +68,7 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 	decoder.KnownFields(true)
 	err = decoder.Decode(into)
 	if wrong, ok := errors.AsType[*yaml.TypeError](err); ok {
-		return errors.New(unknownKey.ReplaceAllString(strings.Join(wrong.Errors, "\n"), `unknown key "$1"`))
+		return explain(wrong, text)
 	}
 	// A file may end in a line of dashes, which begins an empty document.
 	for err == nil {
@@ -69,7 +90,8 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 func LikelyCause(text string) string {
 	for _, c := range [][2]string{
 		{"\n```", "remove the Markdown fence"}, {"\n//", "// does not start a comment in YAML or JSON"},
-		{"\u00a0", "the file has a no-break space: use ordinary spaces"}, {"\n\t", "indent with spaces, not tabs"},
+		{"\x00", "the file seems to be UTF-16: save it as UTF-8"},
+		{noBreakSpace, "the file has a no-break space: use ordinary spaces"}, {"\n\t", "indent with spaces, not tabs"},
 		{"{{", "render templates first"}, {"expr: {", `put quotes around an expr that starts with "{"`},
 	} {
 		if strings.Contains("\n"+text, c[0]) {
@@ -93,15 +115,33 @@ func (b *ByteSize) UnmarshalYAML(value *yaml.Node) error {
 	return nil
 }
 
-// Count is a whole number, in quotes or not. The YAML library would cut 1.5 down to 1.
+// Count is a whole number, in quotes or not. The YAML library would read 1.5 as 1, 250.000 as 250, and 0100 as 64.
 type Count int
 
-// UnmarshalYAML implements yaml.Unmarshaler.
+// UnmarshalYAML implements yaml.Unmarshaler. The library does not call it for a blank value.
 func (c *Count) UnmarshalYAML(value *yaml.Node) error {
-	n, err := strconv.Atoi(strings.ReplaceAll(value.Value, "_", ""))
+	digits := strings.ReplaceAll(value.Value, "_", "")
+	power, err := strconv.ParseFloat(digits, 64)
+	if err == nil && strings.ContainsAny(digits, "eE") { // Helm writes large numbers so.
+		digits = strconv.FormatFloat(power, 'f', -1, 64)
+	}
+	n, err := strconv.Atoi(digits)
 	if err != nil {
 		return fmt.Errorf("line %d: %.40q is no whole number", value.Line, value.Value)
 	}
 	*c = Count(n)
 	return nil
+}
+
+// CountOf reads a Count that must not be blank. It is 0 for the zero node, which stands for a key that is left out.
+func CountOf(value yaml.Node) (int64, error) {
+	var count Count
+	switch {
+	case value.IsZero():
+		return 0, nil
+	case value.ShortTag() == "!!null":
+		return 0, fmt.Errorf("line %d: a number is missing, or has commas in it", value.Line)
+	}
+	err := value.Decode(&count)
+	return int64(count), err
 }
