@@ -16,7 +16,10 @@ import (
 )
 
 // Format is the version of the records and snapshots in the catalog's log. docs/formats/catalog.md describes them.
-const Format = 5
+const Format = 6
+
+// oldestFormat is the first that the log had. Later ones only add fields.
+const oldestFormat = 5
 
 // headerBytes is the format and the rollout.
 const headerBytes = 1 + 8
@@ -55,7 +58,7 @@ func OpenRecord(record []byte) (rollout Rollout, body []byte, _ error) {
 	if end < headerBytes || durable.Checksum(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
 		return 0, nil, ErrDamaged
 	}
-	if record[0] != Format {
+	if record[0] < oldestFormat || record[0] > Format {
 		return 0, nil, fmt.Errorf("the record has format %d, and this release reads format %d; upgrade this node", record[0], Format)
 	}
 	return Rollout(binary.BigEndian.Uint64(record[1:])), record[headerBytes:end], nil

@@ -177,6 +177,24 @@ func TestADrillDialsNoNodeOfTheOriginal(t *testing.T) {
 	})
 }
 
+func TestAnUpgradesQueriesJoinACatalogThatIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.addAggregators("g0")
+		c.addEngines("e0", "e1")
+		other := summing("b")
+		other.Owner = "team"
+		ask(c, admin.InstallMethod, other)
+		time.Sleep(time.Minute)
+		c.stop(replicas...)
+		c.appendRecord(rules.CarriedRecord(summing("a").Queries, 1))
+		c.start(replicas...)
+		time.Sleep(2 * time.Minute)
+		require.ElementsMatch(t, []string{"a", "b"}, c.inputs(plan.Active))
+		require.Empty(t, c.status().Problems)
+	})
+}
+
 func TestAnUpgradesQueriesAreStagedOnceAndNoneIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)

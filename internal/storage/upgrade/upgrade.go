@@ -258,7 +258,7 @@ func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog
 		u.Say("Found no installed queries.\n")
 		return nil
 	}
-	u.Say(fmt.Sprintf("Carrying over %s.\n", english.Plural(len(catalog.queries), "query", "queries")))
+	u.Say(fmt.Sprintf("Carrying over %s. Any that the default owner has installed in the new store take their place.\n", english.Plural(len(catalog.queries), "query", "queries")))
 	return u.CarryQueries(ctx, stopped.Store, catalog.queries, catalog.LastGeneration)
 }
 

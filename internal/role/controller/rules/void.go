@@ -18,15 +18,21 @@ const maxGeneration = 1 << 48
 // void applies a gap. The lost records may have retired or moved any generation, and nodes have then dropped its panes.
 func (c *Change) void(gap objectlog.Gap) {
 	catalog := &c.head.Catalog
-	catalog.Gap, catalog.Restage, catalog.Placements = gap.ID, c.Basis(plan.Large).Newest(), nil
+	catalog.Gap, catalog.Restage = gap.ID, c.Basis(plan.Large).Newest()
+	c.voidGenerations()
+	c.review()
+	c.Resign()
+}
+
+// voidGenerations makes every active and staged generation void.
+func (c *Change) voidGenerations() {
+	c.head.Catalog.Placements = nil
 	for _, track := range plan.Tracks {
 		basis := c.Basis(track)
 		c.setState(basis.Active, plan.Void)
 		c.setState(basis.Staged, plan.Void)
 		c.markPartial(track, 0, 0)
 	}
-	c.review()
-	c.Resign()
 }
 
 // history changes whenever the catalog may have lost an install.
@@ -34,7 +40,13 @@ func (s *State) history() string { return string(s.Position().Store) + "/" + s.C
 
 // carry applies an upgrade's record.
 func (c *Change) carry(old carried) error {
-	if len(c.Catalog().Generations) > 0 {
+	inUse := len(c.Catalog().Generations) > 0
+	present := c.Catalog().Owner(plan.DefaultOwner)
+	isOvertaken := inUse
+	if old.Joins {
+		isOvertaken = present.Install.ID != 0 || present.Lost.ID != 0
+	}
+	if isOvertaken {
 		return nil
 	}
 	position, err := controlapi.Encode(c.position)
@@ -43,12 +55,21 @@ func (c *Change) carry(old carried) error {
 	}
 	id := xxhash.Sum64(position) | 1 // All controllers must come to the same.
 	err = c.record(plan.DefaultOwner, id, NewWanted(controlapi.Owned{Queries: old.Queries}))
-	if err != nil {
+	// The record is in the log already, so refusing it for a limit would stop every controller.
+	if err != nil && !wire.Is(err, wire.TooLarge) {
 		return err
 	}
 	owner := c.Catalog().Owner(plan.DefaultOwner)
+	if owner.Install.ID != id { // There are too many owners.
+		return nil
+	}
+	number := max(1, min(old.LastGeneration, maxGeneration))
+	if inUse {
+		c.voidGenerations()
+		number = max(number, c.Next())
+	}
 	owner.Active = true
-	g := plan.Generation{Number: max(1, min(old.LastGeneration, maxGeneration)), Reason: "installed before the upgrade", Installed: c.now}
+	g := plan.Generation{Number: number, Reason: "installed before the upgrade", Installed: c.now}
 	err = cmp.Or(c.setOwner(owner), c.addVoid(g, map[string]uint64{owner.Name: id}))
 	c.head.Catalog.Restage, c.published = g.Number, c.position
 	c.review()
