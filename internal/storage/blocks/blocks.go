@@ -20,8 +20,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
-// version is that of the format which this package writes and reads.
-const version = 1
+// The versions of the format. A block has the lowest that can describe it.
+const (
+	version = 1
+	// versionWithFull adds Meta.Full.
+	versionWithFull = 2
+)
 
 // The widths of the windows that blocks lie in, in milliseconds. Windows start at multiples of their width.
 const (
@@ -74,8 +78,8 @@ const maxSegments = 1 << 16
 
 // Validate reports whether this release can read the block.
 func (m Meta) Validate() error {
-	if m.Version != version {
-		return fmt.Errorf("block %q has format %d, and this release reads only format %d", m.ID, m.Version, version)
+	if m.Version < version || m.Version > versionWithFull {
+		return fmt.Errorf("block %q has format %d, and this release reads only up to format %d", m.ID, m.Version, versionWithFull)
 	}
 	_, err := ulid.ParseStrict(m.ID)
 	if err != nil || m.Segments < 1 || m.Segments > maxSegments || m.MinTime > m.MaxTime {

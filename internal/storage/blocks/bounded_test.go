@@ -66,6 +66,7 @@ func TestWritesAndMergesOfAnyLabelsFitInTheSameMemory(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, len(merged), 1)
 		require.True(t, merged[0].Full)
+		require.Equal(t, versionWithFull, merged[0].Version)
 		stored, err = readAll(t, s, slices.Concat(merged, metas[3:]))
 		require.NoError(t, err)
 		require.Equal(t, lines(written), lines(stored))

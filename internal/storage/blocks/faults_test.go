@@ -90,9 +90,9 @@ func FuzzADamagedBlockIsReadRightlyOrNotAtAll(f *testing.F) {
 func TestANewerFormatIsRefused(t *testing.T) {
 	s := newStore(t, buckettest.NewMemory())
 	metas := write(t, s, floats("a", 1, 1))
-	metas[0].Version++
+	metas[0].Version = versionWithFull + 1
 	_, err := readAll(t, s, metas)
-	assert.ErrorContains(t, err, "has format 2")
+	assert.ErrorContains(t, err, "has format 3")
 }
 
 // failEachRequest runs work with its first request failing, then its second, and so on until none is left to fail.

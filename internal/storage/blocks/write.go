@@ -302,7 +302,10 @@ func (w *writer) upload(ctx context.Context, key string, body io.ReaderAt, size 
 
 // finish uploads the rest of the block.
 func (w *writer) finish(ctx context.Context) (Meta, error) {
-	w.meta.Full = w.isFull()
+	if w.isFull() {
+		w.meta.Full = true
+		w.meta.Version = versionWithFull
+	}
 	err := w.endSeries()
 	if err != nil {
 		return Meta{}, err
