@@ -9,4 +9,4 @@ as full, and is not merged, or the same merge would be planned for ever. Countin
 
 **Test.** `TestWritesAndMergesOfAnyLabelsFitInTheSameMemory`. `flood-of-ids-stops-all-writes-for-good.py` and its control now take every write.
 
-**Cost.** A window with many distinct values keeps several blocks. A block's description has one more optional key, which earlier releases ignore.
+**Cost.** A window with many distinct values keeps several blocks. A full block's description has version 2, which 0.4.0 refuses.

@@ -7,6 +7,7 @@ package census
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -21,6 +22,8 @@ import (
 type Report struct {
 	Overdue Overdue
 	Silent  Silent
+	// Regions has the sources that count in another region than the shard's. The fields above leave them out.
+	Regions []Shard `cbor:",omitempty"`
 }
 
 // NewReport describes a shard by the progress of its overdue sources, and by what it knows of all.
@@ -29,12 +32,40 @@ func NewReport(overdue []pane.Progress, all []Source) Report {
 	return Report{Overdue: list, Silent: NewSilent(all, list.Sources...)}
 }
 
+// NewRegionalReport is NewReport for a shard in which some sources have regions of their own, which are given by their names.
+func NewRegionalReport(overdue []pane.Progress, all []Source, regions map[string]string) Report {
+	reportOf := func(region string) Report {
+		return NewReport(
+			slices.DeleteFunc(slices.Clone(overdue), func(p pane.Progress) bool { return regions[p.Source] != region }),
+			slices.DeleteFunc(slices.Clone(all), func(s Source) bool { return regions[s.Name] != region }))
+	}
+	report := reportOf("")
+	for _, region := range slices.Compact(slices.Sorted(maps.Values(regions))) {
+		if region != "" {
+			report.Regions = append(report.Regions, Shard{Region: region, Report: reportOf(region)})
+		}
+	}
+	return report
+}
+
 // Bytes estimates the memory that r takes once it is decoded.
-func (r Report) Bytes() int64 { return r.Overdue.bytes() + r.Silent.bytes() }
+func (r Report) Bytes() int64 {
+	bytes := r.Overdue.bytes() + r.Silent.bytes()
+	for _, part := range r.Regions {
+		bytes += part.Bytes()
+	}
+	return bytes
+}
 
 // Within returns r with as much detail as fits in so many bytes. What is left counts every source that r would, and maybe more.
 // The least that it returns takes about a hundred bytes, and 16 for each minute in which sources fell silent.
 func (r Report) Within(bytes int64) Report {
+	kept := float64(bytes) / float64(max(r.Bytes(), 1))
+	r.Regions = slices.Clone(r.Regions)
+	for i, part := range r.Regions {
+		r.Regions[i].Report = part.Within(int64(kept * float64(part.Bytes())))
+		bytes -= r.Regions[i].Bytes()
+	}
 	r.Silent = r.Silent.within(max(bytes/2, bytes-r.Overdue.bytes()))
 	r.Overdue = r.Overdue.within(bytes - r.Silent.bytes())
 	if r.Overdue.Unlisted.Sources > 0 {
@@ -45,6 +76,11 @@ func (r Report) Within(bytes int64) Report {
 
 // Check fails if a report that came from another node is malformed.
 func (r Report) Check() error {
+	for _, part := range r.Regions {
+		if len(part.Regions) > 0 || part.Check() != nil {
+			return errMalformed
+		}
+	}
 	return cmp.Or(r.Overdue.check(), r.Silent.check(len(r.Overdue.Sources)))
 }
 
@@ -112,6 +148,7 @@ type rowSet []uint64
 
 // New joins some reports, which must have passed Check.
 func New(shards ...Shard) *Census {
+	shards = splitByRegion(shards)
 	c := &Census{regions: regionsOf(shards)}
 	for _, shard := range shards {
 		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows, shard.Region, shard.Silent})
@@ -125,6 +162,15 @@ func New(shards ...Shard) *Census {
 	c.outages = lru.New[[2]string, []Outage](outageBytes)
 	c.bytes += int64(cacheBytes + outageBytes)
 	return c
+}
+
+func splitByRegion(shards []Shard) (parts []Shard) {
+	for _, shard := range shards {
+		parts = append(parts, shard.Regions...)
+		shard.Regions = nil
+		parts = append(parts, shard)
+	}
+	return parts
 }
 
 // Of returns the census of some sources' progress.

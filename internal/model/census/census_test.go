@@ -171,7 +171,7 @@ func TestTheLargestLabelsAreGivenUpFirst(t *testing.T) {
 }
 
 func FuzzAReportThatPassesItsCheckCanBeCounted(f *testing.F) {
-	seed, err := cbor.Marshal(Report{NewOverdue(lateHosts(2)), NewSilent(stopping(12, lateAt, 1000, "up"))})
+	seed, err := cbor.Marshal(Report{Overdue: NewOverdue(lateHosts(2)), Silent: NewSilent(stopping(12, lateAt, 1000, "up"))})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

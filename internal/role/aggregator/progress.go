@@ -78,7 +78,7 @@ type progressCall struct {
 // A call that takes longer goes on, and a later census takes it in. One that fails is made again. Neither fails the round.
 //
 // It returns the sources that are behind at some time up to through, and those that are silent.
-func (s *shard) takeCensus(ctx context.Context, through int64) (census.Report, error) {
+func (s *shard) takeCensus(ctx context.Context, through int64, region string) (census.Report, error) {
 	ctx = schedule.With(ctx, schedule.Urgent)
 	waiting, cancel := context.WithTimeout(ctx, censusWait)
 	defer cancel()
@@ -111,7 +111,7 @@ func (s *shard) takeCensus(ctx context.Context, through int64) (census.Report, e
 	s.addBacklogs(ctx, cut, fresh, fromAgent, now)
 	s.silences.note(s.noteProgress(fresh, now), now)
 	s.silences.lookUp(waiting)
-	return s.census(through), nil
+	return s.census(through, region), nil
 }
 
 // takeEndedCalls removes the calls that have ended from those that are open. The caller holds s.counting.
@@ -337,7 +337,7 @@ func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (obser
 }
 
 // census returns the sources that are behind at some time up to through, and those that are silent.
-func (s *shard) census(through int64) census.Report {
+func (s *shard) census(through int64, region string) census.Report {
 	s.mu.Lock()
 	var overdue []pane.Progress
 	for _, src := range s.table.sources {
@@ -348,8 +348,23 @@ func (s *shard) census(through int64) census.Report {
 			overdue = append(overdue, pane.Through([]pane.Progress{*src.progress}, through)...)
 		}
 	}
+	var regions map[string]string
+	if region == "" {
+		regions = s.table.agentsRegions()
+	}
 	s.mu.Unlock()
-	return s.silences.report(overdue)
+	return s.silences.report(overdue, regions)
+}
+
+// agentsRegions returns the region of each source's first agent, if that has one. See header.Source.RegionIn.
+func (r *sourceTable) agentsRegions() map[string]string {
+	regions := map[string]string{}
+	for _, src := range r.sources {
+		if len(src.writers) > 0 && src.writers[0].agent.region != "" {
+			regions[string(src.name)] = src.writers[0].agent.region
+		}
+	}
+	return regions
 }
 
 // progressByHeaders stands for the progress of an uncounted source. What was overdue at its last count still is,

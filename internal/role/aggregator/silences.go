@@ -297,7 +297,7 @@ func (s *silences) endLookUp(unread map[plan.Source]int64, err error) {
 }
 
 // report describes some overdue sources, and those that were silent at the last round, or nearly.
-func (s *silences) report(overdue []pane.Progress) census.Report {
+func (s *silences) report(overdue []pane.Progress, regions map[string]string) census.Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var sources []census.Source
@@ -306,5 +306,5 @@ func (s *silences) report(overdue []pane.Progress) census.Report {
 			sources = append(sources, census.Source{Name: string(name), Live: h.until > s.now+silentAhead, Silent: h.silent})
 		}
 	}
-	return census.NewReport(overdue, sources)
+	return census.NewRegionalReport(overdue, sources, regions)
 }

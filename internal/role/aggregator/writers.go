@@ -29,7 +29,8 @@ type address struct{ id, url string }
 // agent is what a shard knows of one. The shard's lock guards all but address, quiet and preparing.
 type agent struct {
 	address
-	quiet silence
+	region string
+	quiet  silence
 	// wrote is the time of its newest record by the store's clock, or 0 if that is unknown.
 	wrote int64
 	// lastActive is when a round last found a write of it, or first heard of it.
@@ -60,6 +61,7 @@ func (r *sourceTable) agentOf(writer header.Writer) *agent {
 	if r.agents[at] == nil {
 		r.agents[at] = &agent{address: at, lastActive: time.Now(), prepared: map[uint64]bool{}}
 	}
+	r.agents[at].region = writer.Region
 	return r.agents[at]
 }
 

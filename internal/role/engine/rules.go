@@ -204,7 +204,7 @@ func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Sourc
 	for _, row := range table.Sources {
 		isRecent := len(row.Spans) > 0 && row.Spans.Hull().To >= since
 		if isRecent && row.Source != plan.Unlabelled && row.Metrics.Meets(ruler.UpSeries.Metrics()) {
-			hosts = append(hosts, ruler.Host{Source: row.Source, Region: regions[row.Shard]})
+			hosts = append(hosts, ruler.Host{Source: row.Source, Region: row.RegionIn(regions[row.Shard])})
 		}
 	}
 	return hosts, nil

@@ -35,8 +35,9 @@ func (s *Snapshot) Find(name string) header.Found {
 }
 
 func (s *Snapshot) foundSource(src *source) header.FoundSource {
-	found := header.FoundSource{Source: src.name, Shard: src.home.shard, Region: src.home.region}
-	spans := s.row(src).Spans
+	row := s.row(src)
+	found := header.FoundSource{Source: src.name, Shard: src.home.shard, Region: row.RegionIn(src.home.region)}
+	spans := row.Spans
 	if len(spans) > 0 {
 		found.Newest = spans[len(spans)-1].To
 	}

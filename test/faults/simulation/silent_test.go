@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 const hostsPerAgent = 6
@@ -143,6 +144,36 @@ func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 		s.cutWest(false)
 		s.run(s.all("agent"), time.Minute)
 		s.requireAbsent(absent{})
+	})
+}
+
+func TestHostsWithImportedHistoryCountInTheirAgentsRegion(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		for _, m := range s.all("agent") {
+			for host := range hostsPerAgent {
+				name := fmt.Sprint(m.id, "-", host)
+				var batch samplelog.Batch
+				batch.Add(series.Series{
+					Labels:  labels.FromStrings("__name__", "up", "host", name),
+					Samples: []series.Sample{{T: time.Now().Add(-100 * time.Hour).UnixMilli(), F: 1}},
+				})
+				_, err := s.admin.Import(s.ctx, series.LogOf(plan.Source("host="+name), s.layout.logs), batch.Encode())
+				require.NoError(s.t, err)
+			}
+		}
+		s.run(s.all("agent"), 2*time.Minute)
+		s.cutWest(true)
+		s.run(s.east, 2*time.Minute)
+		s.requireAbsent(absent{behind: 2 * hostsPerAgent})
+		s.run(s.east, 3*time.Minute)
+		s.requireAbsent(westIsSilent)
+
+		for _, m := range s.ofRoles("aggregator", "engine") {
+			s.wipe(m)
+		}
+		s.run(s.east, 2*time.Minute)
+		s.requireAbsent(westIsSilent)
+		s.cutWest(false)
 	})
 }
 
