@@ -138,25 +138,33 @@ func (s *site) await(what string, step func() error) {
 	require.NoError(s, cluster.Await(what, step))
 }
 
+// post sends series once, and fails unless they are acknowledged.
+func post(address string, all []series.Series) (status int, _ error) {
+	request, err := http.NewRequest(http.MethodPost, address, bytes.NewReader(remotewrite.Encode(all)))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // The status is the verdict.
+	if response.StatusCode/100 != 2 {
+		err = fmt.Errorf("%s: %s", response.Status, text)
+	}
+	return response.StatusCode, err
+}
+
 // write sends series until they are acknowledged.
 func (s *site) write(address string, all ...series.Series) {
 	s.Helper()
 	s.await("a write is acknowledged", func() error {
-		request, err := http.NewRequest(http.MethodPost, address, bytes.NewReader(remotewrite.Encode(all)))
-		require.NoError(s, err)
-		request.Header.Set("Content-Type", "application/x-protobuf")
-		request.Header.Set("Content-Encoding", "snappy")
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		text, _ := io.ReadAll(response.Body) // The status is the verdict.
-		require.NotEqual(s, 4, response.StatusCode/100, "%s", text)
-		if response.StatusCode/100 != 2 {
-			return fmt.Errorf("%s: %s", response.Status, text)
-		}
-		return nil
+		status, err := post(address, all)
+		require.NotEqual(s, 4, status/100, "%v", err)
+		return err
 	})
 	for _, one := range all {
 		if one.Labels.Get("__name__") != "jobs_total" {
