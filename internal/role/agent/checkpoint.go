@@ -44,7 +44,7 @@ func (a *Agent) load() error {
 		err = a.adoptSourceLabels()
 	}
 	if err != nil {
-		a.local.damaged.Store(true) // The next attempt starts again from the saved samples.
+		a.local.unusable.Store(true) // The next attempt starts again from the saved samples.
 		return fmt.Errorf("cannot read the agent's disk: %w", err)
 	}
 	a.mu.Lock()
@@ -161,7 +161,7 @@ func (a *Agent) runCheckpoints(ctx context.Context) {
 			a.mu.Unlock()
 		case <-a.checkpointer:
 		}
-		err := a.replaceIfDamaged()
+		err := a.reloadIfUnusable()
 		if err == nil {
 			err = a.checkpoint()
 		}
@@ -173,9 +173,13 @@ func (a *Agent) runCheckpoints(ctx context.Context) {
 	}
 }
 
-func (a *Agent) replaceIfDamaged() error {
-	if !a.local.damaged.Load() {
+// reloadIfUnusable goes back to the last checkpoint, as a restart does. It deletes the saved samples only if they are damaged.
+func (a *Agent) reloadIfUnusable() error {
+	if !a.local.unusable.Load() {
 		return nil
+	}
+	if !a.local.damaged.Load() {
+		return a.load()
 	}
 	err := a.local.replace(nil)
 	if err != nil {
@@ -187,6 +191,7 @@ func (a *Agent) replaceIfDamaged() error {
 		return err
 	}
 	_ = store.Close() // It is empty.
+	a.local.damaged.Store(false)
 	return a.load()
 }
 

@@ -14,5 +14,6 @@ func (a *Agent) Querier(from, to int64) (q storage.Querier, err error) {
 // FindDamage acts as a read does that meets a damaged sample.
 func (a *Agent) FindDamage() {
 	a.local.damaged.Store(true)
+	a.local.unusable.Store(true)
 	a.local.found.Send()
 }

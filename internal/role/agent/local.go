@@ -22,16 +22,18 @@ type guardedSamples struct {
 	// users is held in part to use store, and whole to replace it.
 	users *semaphore.Weighted
 	store Samples
-	// damaged is set from the first sign of damage until the store has been replaced.
+	// unusable is set from a failure of the store until it has been replaced.
+	unusable atomic.Bool
+	// damaged is set while its saved files are at fault, and must be deleted first.
 	damaged atomic.Bool
-	// found is signalled when damage is found.
+	// found is signalled when the store fails.
 	found await.Signal
 }
 
 // newGuardedSamples has no store until the first replace.
 func newGuardedSamples(found await.Signal) *guardedSamples {
 	l := &guardedSamples{users: semaphore.NewWeighted(allUsers), found: found}
-	l.damaged.Store(true)
+	l.unusable.Store(true)
 	return l
 }
 
@@ -41,24 +43,27 @@ func (l *guardedSamples) use(f func(Samples) error) error {
 		return errWiping
 	}
 	defer l.users.Release(1)
-	if l.damaged.Load() {
+	if l.unusable.Load() {
 		return errWiping
 	}
 	err := f(l.store)
 	// An evaluation turns errors into text, so the store itself is asked.
-	if errors.Is(err, samples.ErrCorrupt) || errors.Is(l.store.Err(), samples.ErrCorrupt) {
+	failure := errors.Join(err, l.store.Err())
+	if errors.Is(failure, samples.ErrCorrupt) {
 		l.damaged.Store(true)
-		l.found.Send()
-		return errWiping
+	} else if !errors.Is(failure, samples.ErrUnsaved) {
+		return err
 	}
-	return err
+	l.unusable.Store(true)
+	l.found.Send()
+	return errWiping
 }
 
 // replace closes the store once nobody uses it, and calls open for another, if it is not nil.
 func (l *guardedSamples) replace(open func() (Samples, error)) error {
 	_ = l.users.Acquire(context.Background(), allUsers) // only a context can fail it
 	defer l.users.Release(allUsers)
-	l.damaged.Store(true)
+	l.unusable.Store(true)
 	if l.store != nil {
 		_ = l.store.Close() // it is damaged, or it was just synced
 		l.store = nil
@@ -69,7 +74,7 @@ func (l *guardedSamples) replace(open func() (Samples, error)) error {
 	store, err := open()
 	if err == nil {
 		l.store = store
-		l.damaged.Store(false)
+		l.unusable.Store(false)
 	}
 	return err
 }

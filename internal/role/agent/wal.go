@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -149,7 +150,10 @@ func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) 
 		if number < from {
 			continue
 		}
-		file, _ := w.disk.Read(walName(number))
+		file, err := w.read(number)
+		if err != nil {
+			return err
+		}
 		records, _ := readFrames[walRecord](file)
 		var numbered walSeries
 		for _, record := range records {
@@ -164,6 +168,18 @@ func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) 
 		}
 	}
 	return nil
+}
+
+// read returns a file. One that is gone, or that the device twice fails to read, counts as torn. Any other error may pass.
+func (w *wal) read(number uint64) ([]byte, error) {
+	file, err := w.disk.Read(walName(number))
+	if errors.Is(err, syscall.EIO) {
+		file, err = w.disk.Read(walName(number))
+	}
+	if errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	return file, err
 }
 
 // removeBefore deletes the files before a number.

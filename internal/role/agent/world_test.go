@@ -74,6 +74,8 @@ func simulateWith(t *testing.T, config store.Config, story func(*testing.T, *wor
 
 // machine runs one agent process after another.
 type machine struct {
+	wrapDisk func(agent.Disk) agent.Disk
+
 	*world
 	id   string
 	disk *memdisk.Disk
@@ -176,6 +178,9 @@ func (m *machine) boot() {
 	}
 	if m.folder != "" {
 		options.Disk = agent.Folder{Path: m.folder}
+	}
+	if m.wrapDisk != nil {
+		options.Disk = m.wrapDisk(options.Disk)
 	}
 	if m.ceiling > 0 {
 		options.Account = memory.New(m.ceiling)

@@ -98,3 +98,28 @@ func TestAReadOfSeveralLogsShowsNoTimeThatOnlySomeStillHave(t *testing.T) {
 		assert.Equal(t, 2, hostsAt(oldest+day/2))
 	})
 }
+
+func (w *world) requireRetention(want time.Duration) {
+	time.Sleep(time.Minute)
+	logs, err := w.admin().Status(w.t.Context())
+	require.NoError(w.t, err)
+	require.Equal(w.t, want, time.Duration(logs[0].RetentionSeconds)*time.Second)
+}
+
+func TestAFlagThatWasRaisedAfterABackupCountsAfterItsRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const short, long = 3 * 24 * time.Hour, 30 * 24 * time.Hour
+		w := newWorld(t, memnet.New(), buckettest.NewMemory(), 1)
+		run := func(flag time.Duration) {
+			w.isFolder, w.config.Retention = true, flag
+			n := w.start("a")
+			w.requireRetention(flag)
+			n.kill()
+		}
+		run(short)
+		backup := w.bucket.Clone()
+		run(long)
+		w.bucket = backup
+		run(long)
+	})
+}

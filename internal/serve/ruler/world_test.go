@@ -98,6 +98,7 @@ func inWorld(t *testing.T, engines int, script func(*world)) {
 }
 
 func (w *world) set(f faults) {
+	synctest.Wait() // A scrape that is due at this very moment is whole.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if f.stalled && !w.faults.stalled {

@@ -33,7 +33,7 @@ func (l *Log) Retention() time.Duration {
 
 // Compact deletes the blocks that are past retention, and merges the rest as far as is worth it.
 func (l *Log) Compact(ctx context.Context) error {
-	if !l.isBeingRestored() {
+	if !l.hasGoneBack() {
 		err := l.expire(ctx)
 		if err != nil {
 			return fmt.Errorf("deleting old blocks of log %d: %w", l.number, err)

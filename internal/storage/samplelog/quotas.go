@@ -25,7 +25,8 @@ func (l *Log) SetSeriesLimits(ctx context.Context, limits cardinality.Limits) er
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return l.changeArchive(ctx, func(a *archive) { a.Limits = limits })
+	set := max(time.Now().UnixMilli(), l.current().LimitsSet+1)
+	return l.changeArchive(ctx, func(a *archive) { a.Limits, a.LimitsSet = limits, set })
 }
 
 // SeriesLimits returns the limits that are in force.

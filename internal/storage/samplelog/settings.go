@@ -12,39 +12,69 @@ import (
 
 // This file keeps restarts, upgrades and restores from undoing what an admin has set.
 
-// LengthenRetention sets the retention, unless a longer one is set. It deletes nothing.
-func (l *Log) LengthenRetention(ctx context.Context, retention time.Duration) error {
+// CarryRetention sets the retention of the store that an upgrade has read, unless a longer one is set. It deletes nothing.
+func (l *Log) CarryRetention(ctx context.Context, retention time.Duration) error {
 	if retention <= l.Retention() {
 		return nil
 	}
-	return l.changeArchive(ctx, func(a *archive) { a.Retention = max(a.Retention, retention.Milliseconds()) })
+	unserved := l.AwaitsRetention()
+	return l.changeArchive(ctx, func(a *archive) { a.Retention, a.RetentionCarried = retention.Milliseconds(), unserved })
 }
 
-// CoveredTime returns how much time the log's blocks cover. A retention of that length deletes none of them.
-func (l *Log) CoveredTime() (covered time.Duration) {
-	for _, span := range coveredBy(l.current().Blocks) {
-		covered += time.Duration(span.To-span.From) * time.Millisecond
+// AwaitsRetention reports whether no raw node has offered the log a retention yet.
+func (l *Log) AwaitsRetention() bool {
+	s := l.current()
+	return s.Retention == 0 || s.RetentionCarried
+}
+
+// OfferRetention lengthens the retention to that of a node's flag. The repeat of an offer does nothing, since an admin may
+// have shortened the retention in between.
+func (l *Log) OfferRetention(ctx context.Context, retention time.Duration) error {
+	offered := retention.Milliseconds()
+	if offered == l.current().RetentionOffered && !l.AwaitsRetention() {
+		return nil
+	}
+	return l.changeArchive(ctx, func(a *archive) {
+		if a.Retention == 0 { // An upgrade by 0.4.0 may have left a longer history, and no retention.
+			a.Retention = a.coveredTime()
+		}
+		a.Retention, a.RetentionOffered, a.RetentionCarried = max(a.Retention, offered), offered, false
+	})
+}
+
+// coveredTime returns how much time the blocks cover. A retention of that length deletes none of them.
+func (a *archive) coveredTime() (covered int64) {
+	for _, span := range coveredBy(a.Blocks) {
+		covered += span.To - span.From
 	}
 	return covered
 }
 
-// isBeingRestored reports whether a restore's gap is open. The retention may then be one that an admin has since lengthened.
-func (l *Log) isBeingRestored() bool {
-	return slices.ContainsFunc(l.objects.Applied().Gaps, func(gap objectlog.Gap) bool { return gap.Cause == objectlog.Restored })
+// hasGoneBack reports whether an open gap says that the log went back to an earlier state. The retention may then be
+// one that an admin has since lengthened.
+func (l *Log) hasGoneBack() bool {
+	return slices.ContainsFunc(l.objects.Applied().Gaps, func(gap objectlog.Gap) bool {
+		return gap.Cause == objectlog.Restored || gap.Cause == objectlog.LostEpoch
+	})
 }
 
-// KeepSettings is the objectlog.RestoreOptions.Inherit of a log of samples. The limits are those of the replaced log.
+// KeepSettings is the objectlog.RestoreOptions.Inherit of a log of samples. The limits are those that were set last.
 // The retention is the longer of the two, since a restore may be meant to undo a shorter one.
 func KeepSettings(restoredState, replacedState []byte) ([]byte, error) {
 	replaced, err := decodeCheckpoint(replacedState)
 	if err != nil {
 		return nil, err
 	}
-	restored, err := decodeCheckpoint(restoredState)
+	restored := checkpoint{Version: formatVersion}
+	if len(restoredState) > 0 {
+		restored, err = decodeCheckpoint(restoredState)
+	}
 	if err != nil {
 		return nil, err
 	}
 	restored.Archive.Retention = max(restored.Archive.Retention, replaced.Archive.Retention)
-	restored.Archive.Limits = replaced.Archive.Limits
+	if replaced.Archive.LimitsSet >= restored.Archive.LimitsSet {
+		restored.Archive.Limits, restored.Archive.LimitsSet = replaced.Archive.Limits, replaced.Archive.LimitsSet
+	}
 	return cbor.Marshal(restored)
 }

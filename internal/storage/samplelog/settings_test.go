@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,5 +48,80 @@ func TestABackupsRetentionDeletesNothingUntilTheGapIsCleared(t *testing.T) {
 		require.NoError(w.t, w.Objects().ClearGap(w.ctx, w.Objects().Applied().Gaps[0].ID))
 		w.must(w.Compact)
 		require.Greater(w.t, w.look().Head().ForgottenBefore, now()-10*hour)
+	})
+}
+
+func TestARestoreKeepsTheLimitsThatWereSetLast(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		backups := []*buckettest.Memory{buckettest.NewMemory(), buckettest.NewMemory()}
+		for i, limits := range []cardinality.Limits{{SeriesPerSource: 1000}, {SeriesPerSource: 2000}} {
+			w.limit(limits)
+			must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backups[i], nil))
+		}
+		w.Close()
+		must(objectlog.Restore(w.ctx, backups[0], w.memory, objectlog.RestoreOptions{Replace: true})) // As onto an empty disk.
+		must(objectlog.Restore(w.ctx, backups[1], w.memory, objectlog.RestoreOptions{Replace: true, Inherit: KeepSettings}))
+		w.takeOver()
+		require.EqualValues(w.t, 2000, w.SeriesLimits().SeriesPerSource)
+	})
+}
+
+func TestARestoreThatIsKilledAtAnyWriteAndRepeatedKeepsTheSettings(t *testing.T) {
+	options := objectlog.RestoreOptions{Replace: true, Inherit: KeepSettings}
+	inWorld(t, manual, func(w *world) {
+		backup := buckettest.NewMemory()
+		must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backup, nil))
+		require.NoError(w.t, w.SetRetention(w.ctx, 30*time.Hour))
+		w.Close()
+		before := w.memory.Clone()
+
+		for writes, finished := int64(0), false; !finished; writes++ {
+			w.memory.Revert(before)
+			var made atomic.Int64
+			dying := buckettest.NewFaulty(w.memory, func(r buckettest.Request) (fault buckettest.Fault) {
+				if r.Op != buckettest.Get && r.Op != buckettest.List && made.Add(1) > writes {
+					fault.Err = buckettest.ErrInjected
+				}
+				return fault
+			})
+			_, err := objectlog.Restore(w.ctx, backup, dying, options)
+			finished = err == nil
+
+			must(objectlog.Restore(w.ctx, backup, w.memory, options))
+			w.takeOver()
+			require.Equal(w.t, 30*time.Hour, w.Retention(), "killed after %d writes", writes)
+			w.Close()
+		}
+	})
+}
+
+func TestAnUpgradesRetentionStillAwaitsTheFirstNodesFlag(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		require.NoError(w.t, w.CarryRetention(w.ctx, 41*time.Hour))
+		w.Close()
+		w.takeOver()
+		require.True(w.t, w.AwaitsRetention())
+		require.NoError(w.t, w.OfferRetention(w.ctx, 90*time.Hour))
+		require.Equal(w.t, 90*time.Hour, w.Retention())
+		require.False(w.t, w.AwaitsRetention())
+	})
+}
+
+func TestAnOldDisksRetentionDeletesNothingUntilTheGapIsCleared(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		require.NoError(w.t, w.SetRetention(w.ctx, 3*time.Hour))
+		snapshot := w.memory.Clone()
+		w.restart()
+		w.put("a", floats(`lost{host="h"}`, 1, now()))
+		lost := w.Objects().Applied().Position
+		w.Close()
+		w.memory.Revert(snapshot)
+		w.takeOver()
+		must(w.Objects().Check(w.ctx, lost))
+
+		history := floats(`cpu{host="h"}`, 1, every(minute, now()-20*hour, now())...)
+		w.put("a", history)
+		w.must(w.Cut, w.Compact)
+		w.requireStored(history)
 	})
 }

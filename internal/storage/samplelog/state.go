@@ -35,8 +35,13 @@ type archive struct {
 	// Retention is in milliseconds, or 0 to keep everything. It has deleted the samples before Forgotten.
 	Retention int64 `cbor:"retention"`
 	Forgotten int64 `cbor:"forgotten"`
-	// Limits are as an admin set them, without defaults.
-	Limits cardinality.Limits `cbor:"limits,omitzero"`
+	// RetentionOffered is the last retention that OfferRetention took note of.
+	RetentionOffered int64 `cbor:"retention_offered,omitzero"`
+	// RetentionCarried says that an upgrade has set the retention, and that no raw node has served the log since.
+	RetentionCarried bool `cbor:"retention_carried,omitzero"`
+	// Limits are as an admin set them, without defaults. LimitsSet is when, in Unix milliseconds, or 0 if that is not known.
+	Limits    cardinality.Limits `cbor:"limits,omitzero"`
+	LimitsSet int64              `cbor:"limits_set,omitzero"`
 }
 
 type shard struct {

@@ -96,14 +96,20 @@ func discard(segments []*segment) {
 // remove ignores errors: the next Open deletes a file that is left behind.
 func (s *segment) remove() { _ = os.Remove(s.file.Name()) }
 
-func (s *segment) corrupt(what string) error {
-	err := fmt.Errorf("%w: %s: %s", ErrCorrupt, s.file.Name(), what)
+func (s *segment) corrupt(what string) error { return s.fail(ErrCorrupt, what) }
+
+// fail makes the whole store unusable.
+func (s *segment) fail(kind error, what string) error {
+	err := fmt.Errorf("%w: %s: %s", kind, s.file.Name(), what)
 	s.damage.CompareAndSwap(nil, &err)
 	return err
 }
 
 func (s *segment) readAt(b []byte, offset int64) error {
 	_, err := s.file.ReadAt(b, offset)
+	if errors.Is(err, syscall.EIO) { // Only an error that repeats is damage.
+		_, err = s.file.ReadAt(b, offset)
+	}
 	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 		return s.corrupt(err.Error())
 	}

@@ -31,7 +31,7 @@ func TestASegmentThatFailedToSyncIsNeverCalledDurable(t *testing.T) {
 	require.NoError(t, segments[0].file.Close())
 	require.Error(t, s.Sync([]byte("after")))
 	segments[0].file = good
-	require.ErrorIs(t, s.Sync([]byte("after")), ErrCorrupt)
+	require.ErrorIs(t, s.Sync([]byte("after")), ErrUnsaved)
 	require.NoError(t, s.Close())
 
 	s, err = Open(dir, plan.DefaultSourceLabels(), nil)

@@ -32,6 +32,8 @@ import (
 var (
 	// ErrCorrupt means that the store is damaged. The remedy is to delete its folder and refill it.
 	ErrCorrupt = errors.New("the sample store is damaged")
+	// ErrUnsaved means that what was added since the last Sync cannot be trusted. The remedy is to open the store again.
+	ErrUnsaved = errors.New("new samples could not be saved")
 
 	errClosed = errors.New("the sample store is closed")
 	allTime   = pane.Span{From: math.MinInt64, To: math.MaxInt64}
@@ -141,7 +143,8 @@ func (s *Store) loadTails(span pane.Span) error {
 	})
 }
 
-// Err returns an ErrCorrupt once any read has met damage. From then on every call but Close fails with it.
+// Err returns an ErrCorrupt once any read has met damage, or an ErrUnsaved.
+// From then on every call but Close fails with it.
 func (s *Store) Err() error {
 	if err := s.damage.Load(); err != nil {
 		return *err
@@ -252,7 +255,7 @@ func (s *Store) Sync(note []byte) error {
 			if err := segment.file.Sync(); err != nil {
 				// Linux marks the pages that it could not write as clean. A second sync would succeed, and reads would
 				// be right until the pages were evicted or the power failed. So the segment must never be trusted.
-				return segment.corrupt("it could not be synced: " + err.Error())
+				return segment.fail(ErrUnsaved, err.Error())
 			}
 			segment.synced = true
 		}

@@ -54,7 +54,7 @@ func (u Upgrade) carryRetention(ctx context.Context, logs []*samplelog.Log, earl
 		return nil
 	}
 	for _, log := range logs {
-		err := log.LengthenRetention(ctx, earlier)
+		err := log.CarryRetention(ctx, earlier)
 		if err != nil {
 			return err
 		}
