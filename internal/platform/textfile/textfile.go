@@ -2,9 +2,11 @@
 package textfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -70,13 +72,8 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 	if wrong, ok := errors.AsType[*yaml.TypeError](err); ok {
 		return explain(wrong, text)
 	}
-	// A file may end in a line of dashes, which begins an empty document.
-	for err == nil {
-		var next yaml.Node
-		err = decoder.Decode(&next)
-		if err == nil && next.Content[0].Tag != "!!null" {
-			return fmt.Errorf("line %d begins a second YAML document; put all keys in one", next.Line)
-		}
+	if err == nil {
+		err = readToEnd(decoder)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -84,6 +81,37 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 		return fmt.Errorf("%w%s", err, LikelyCause(text))
 	}
 	return err
+}
+
+var errSecondDocument = errors.New("begins a second YAML document; put all keys in one")
+
+// readToEnd returns io.EOF if no further document follows. A file may end in a line of dashes, which begins an empty one.
+func readToEnd(decoder *yaml.Decoder) error {
+	for {
+		var next yaml.Node
+		err := decoder.Decode(&next)
+		if err != nil {
+			return err
+		}
+		if next.Content[0].Tag != "!!null" {
+			return fmt.Errorf("line %d %w", next.Line, errSecondDocument)
+		}
+	}
+}
+
+// CheckOneDocument is for a file that Prometheus's loader reads, which would pass over a second YAML document.
+// It leaves all other faults to that loader.
+func CheckOneDocument(path string) error {
+	text, _ := os.ReadFile(path)
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	err := decoder.Decode(&yaml.Node{})
+	if err == nil {
+		err = readToEnd(decoder)
+	}
+	if errors.Is(err, errSecondDocument) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // LikelyCause says, in brackets, what a YAML parser's own messages do not.

@@ -18,6 +18,8 @@ import (
 	_ "github.com/prometheus/prometheus/discovery/http" // registers http_sd_configs
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
+
+	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 )
 
 // queueCapacity is how many alerts may wait for one Alertmanager: more than two for each host of a large fleet.
@@ -58,7 +60,12 @@ func (c Config) load(log *slog.Logger) (*config.Config, Settings, error) {
 		loaded, err = config.LoadFile(c.AlertingConfig, false, log)
 	}
 	if err != nil {
-		return nil, Settings{}, fmt.Errorf("--alerting-config: %w; Alertmanagers may be found by static, file or HTTP discovery", err)
+		return nil, Settings{}, fmt.Errorf("--alerting-config: %w; Alertmanagers may be found by static, file or HTTP discovery; "+
+			"if the fault is in a job, remove scrape_configs, which engines do not use", err)
+	}
+	err = textfile.CheckOneDocument(c.AlertingConfig)
+	if err != nil {
+		return nil, Settings{}, fmt.Errorf("--alerting-config: %w", err)
 	}
 	for _, address := range c.Alertmanager {
 		parsed, err := parseURL("--alertmanager", address)

@@ -31,3 +31,10 @@ func TestTheLastJobMayBeRemoved(t *testing.T) {
 	stop()
 	b.start(t.TempDir())
 }
+
+func TestJobsInASecondDocumentAreNotPassedOver(t *testing.T) {
+	b := newBench(t, func(int64) string { return "n 1" })
+	s, _ := b.start(t.TempDir())
+	b.prepend("global: {}\n---")
+	require.ErrorContains(t, s.Reload(), "second YAML document")
+}

@@ -29,6 +29,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
@@ -121,6 +122,10 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	cfg, err := config.LoadFile(path, true, log)
 	if err != nil {
 		return nil, fmt.Errorf("%w; the agent reads global, scrape_configs and scrape_config_files, with static, file or HTTP discovery", err)
+	}
+	err = textfile.CheckOneDocument(path)
+	if err != nil {
+		return nil, err
 	}
 	if len(cfg.RemoteWriteConfigs) > 0 {
 		return nil, fmt.Errorf("%s: remove remote_write, because the agent stores what it scrapes itself", path)
