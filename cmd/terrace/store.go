@@ -108,7 +108,11 @@ func printLogs(logs []storeapi.LogStatus, url string) error {
 	}
 	for _, l := range logs {
 		for _, gap := range l.Gaps {
-			fmt.Printf("\n%s\nTo end its warnings: terrace store clear-gap %s --url %s\n", describeGap(gap), gap.ID, url)
+			fmt.Printf("\n%s\n", describeGap(gap))
+			if mending, unmended := l.Mending[gap.ID]; unmended {
+				fmt.Printf("It waits for %s.\n", storeapi.DescribeMending(mending))
+			}
+			fmt.Printf("To end its warnings: terrace store clear-gap %s --url %s\n", gap.ID, url)
 		}
 	}
 	return nil
@@ -128,7 +132,8 @@ type storeClearGapCommand struct {
 	IDs    []string `arg:"" optional:"" name:"id" help:"Ids of gaps, from terrace store status."`
 	All    bool     `help:"Clear every gap."`
 	DryRun bool     `help:"Only list what has come back."`
-	NoWait bool     `help:"Do not wait for agents, as for a drill's store, which has none."`
+	GiveUp []string `placeholder:"AGENT" help:"Ids of agents that are gone, and are not to be waited for."`
+	NoWait bool     `help:"Give up every agent, as for a drill's store, which has none."`
 }
 
 func (c storeClearGapCommand) Run(ctx context.Context) error {
@@ -154,14 +159,21 @@ func (c storeClearGapCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error { return c.clear(ctx, client, gaps) })
 }
 
-// awaitAgents returns once the agents that are up have mended some gaps.
+// awaitAgents returns once every agent that is not given up has mended some gaps.
 func (c storeClearGapCommand) awaitAgents(ctx context.Context, client *storeapi.Client, gaps []objectlog.Gap) error {
 	hasSamples := func(gap objectlog.Gap) bool { return gap.Log != objectlog.Catalog }
 	if c.DryRun || c.NoWait || !slices.ContainsFunc(gaps, hasSamples) {
 		return nil
 	}
-	fmt.Printf("Waiting until no agent has sent a sample again for %v. An idle one looks every %v.\n", storeapi.MendingQuiet, storeapi.CheckInterval)
-	err := client.AwaitMending(ctx)
+	fmt.Println("Waiting until no agent owes a sample. Start any that is down, or name it with --give-up.")
+	said := ""
+	err := client.AwaitMending(ctx, gaps, c.GiveUp, func(rest header.Mending) {
+		text := storeapi.DescribeMending(rest)
+		if text != said {
+			fmt.Printf("The store waits for %s.\n", text)
+		}
+		said = text
+	})
 	if err != nil {
 		return fmt.Errorf("no gap was cleared: %w", err)
 	}
@@ -169,8 +181,15 @@ func (c storeClearGapCommand) awaitAgents(ctx context.Context, client *storeapi.
 }
 
 func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client, gaps []objectlog.Gap) error {
+	logs, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
 	for _, gap := range gaps {
 		fmt.Println(describeGap(gap))
+		for _, agent := range storeapi.MendingOf(logs, gap).Agents {
+			fmt.Printf("  The agent %s may still owe samples.\n", agent)
+		}
 		err := printMended(ctx, client, gap)
 		if err != nil {
 			return err

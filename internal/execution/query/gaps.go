@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -20,15 +21,16 @@ import (
 // An answer learns of gaps from whatever it read: the store warns with its samples, a fleet has the gaps of its heads,
 // and a view has those of its holder's rounds. So the gaps are never older than the data.
 
-// NewGapFor is how long after a gap is written an engine refuses what reaches it, unless that is for drawing.
-// Agents mend most of a gap in that time, and a ruler would keep for good what it made of the hole.
-const NewGapFor = 2 * time.Minute
+// ErrUnmended is in the refusal of a request that reaches an unmended gap. A ruler would keep for good what it made of the hole.
+var ErrUnmended = errors.New("agents have yet to send them again")
 
 // Gap is a gap in one of the store's logs.
 type Gap struct {
 	objectlog.Gap
 	// Cleared is the as_of of the round that found the gap cleared, or 0. Older panes may still have the hole.
 	Cleared int64 `cbor:",omitempty"`
+	// MendedAsOf is the as_of of the round that found the gap mended or cleared. It is still unmended for older panes.
+	MendedAsOf int64 `cbor:",omitempty"`
 }
 
 // Gapped is a View whose panes may have holes.
@@ -64,39 +66,48 @@ func (r *request) learnGaps(ctx context.Context) error {
 
 // checkGaps has a complete answer warn of the gaps that it reaches, or refuses it. reads returns its sample times.
 func (r *request) checkGaps(reads func() pane.Span) error {
-	open := warnedOf(r.answer.Annotations)
 	gaps := r.knownGaps()
 	if len(gaps) == 0 {
-		return r.refuseNewGap(open, r.Draw)
+		return r.refuseUnmended(r.answer.Annotations, r.Draw)
 	}
 	times := reads()
 	for _, gap := range gaps {
-		mended := gap.Cleared != 0 && r.answer.AsOf >= gap.Cleared
-		if mended || times.Intersect(pane.Span{From: gap.From, To: gap.To}).Empty() {
+		cleared := gap.Cleared != 0 && r.answer.AsOf >= gap.Cleared
+		if cleared || times.Intersect(pane.Span{From: gap.From, To: gap.To}).Empty() {
 			continue
 		}
+		gap.Mended = gap.Mended && r.answer.AsOf >= gap.MendedAsOf
 		r.answer.Annotations.Add(header.GapWarning{Gap: gap.Gap})
-		if gap.Cleared == 0 {
-			open = append(open, gap.Gap)
-		}
 	}
-	return r.refuseNewGap(open, r.Draw)
+	return r.refuseUnmended(r.answer.Annotations, r.Draw)
 }
 
-// refuseNewGap fails if an engine's answer reaches a gap that is new, and is not for drawing.
-func (e *Answerer) refuseNewGap(reached []objectlog.Gap, draw bool) error {
+// refuseUnmended fails if an engine's answer warns of an unmended gap, and is not for drawing.
+func (e *Answerer) refuseUnmended(notes annotations.Annotations, draw bool) error {
 	if draw || e.summaries == nil {
 		return nil
 	}
-	for _, gap := range reached {
-		// The distance counts either way, so that a raw node whose clock is far ahead cannot prolong the refusal.
-		age := e.Now().Sub(time.UnixMilli(gap.Written))
-		if age.Abs() < NewGapFor {
-			return failf(Unavailable, "the raw store may lack samples %s (gap %s of log %d: %s), and agents are sending them again. "+
-				"Try again in %v, or add draw=true for an answer with a warning", gap.Times(), gap.ID, gap.Log, gap.Cause, (NewGapFor - age).Round(time.Second))
+	for _, gap := range warnedOf(notes) {
+		if !gap.Mended {
+			return failure{Unavailable, fmt.Errorf("the raw store may lack samples %s (gap %s of log %d: %s), and %w. "+
+				"See terrace status, or add draw=true for an answer with a warning", gap.Times(), gap.ID, gap.Log, gap.Cause, ErrUnmended)}
 		}
 	}
 	return nil
+}
+
+// ReachesGap reports whether the answer warns of one.
+func (a *Answer) ReachesGap() bool { return len(warnedOf(a.Annotations)) > 0 }
+
+// StatedAsOf returns the as_of for a client. Unlike AsOf, it is before any write that an unmended gap may have taken.
+func (a *Answer) StatedAsOf() int64 {
+	asOf := a.AsOf
+	for _, gap := range warnedOf(a.Annotations) {
+		if !gap.Mended {
+			asOf = min(asOf, gap.WholeAt)
+		}
+	}
+	return asOf
 }
 
 // warnedOf returns the gaps that some annotations warn of.

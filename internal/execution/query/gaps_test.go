@@ -17,11 +17,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// gapped returns a world whose panes are whole but for a gap from 1,000 to 2,000 s, which was written so long ago.
-func gapped(t *testing.T, age time.Duration) *world {
+// gapped returns a world whose panes are whole but for a gap from 1,000 to 2,000 s, which is hours old.
+func gapped(t *testing.T, mended bool) *world {
 	w := &world{t: t, store: promqltest.LoadedStorage(t, "load 5s\n  c_total{service=\"a\"} 0+1x720\n"), plan: newPlan(7)}
 	w.coverage.Runs = []pane.Run{{Spans: pane.Set(seconds(600, 3600)), AsOf: now - 5000}}
-	w.gaps = []Gap{{Gap: objectlog.Gap{ID: "g", Cause: objectlog.Restored, From: 1_000_000, To: 2_000_000, Written: now - age.Milliseconds()}}}
+	w.gaps = []Gap{{Gap: objectlog.Gap{ID: "g", Cause: objectlog.Restored, From: 1_000_000, To: 2_000_000, Written: now - 10*time.Hour.Milliseconds(), WholeAt: 400_000, Mended: mended}}}
 	return w
 }
 
@@ -37,7 +37,7 @@ func warningsAt(t *testing.T, e *Answerer, request Request, at int64) ([]string,
 }
 
 func TestAnswersFromSummariesWarnOfTheGapsThatTheyReach(t *testing.T) {
-	w := gapped(t, time.Hour)
+	w := gapped(t, true)
 	e := New(w, w, Limits{}, nil)
 	count := func(query string, at int64) int {
 		warnings, err := warningsAt(t, e, Request{Query: query, Origin: FromSummary}, at)
@@ -55,16 +55,40 @@ func TestAnswersFromSummariesWarnOfTheGapsThatTheyReach(t *testing.T) {
 	require.Zero(t, count(rates, 1_500_000))
 }
 
-func TestANewGapRefusesAllButDrawing(t *testing.T) {
-	for age, refused := range map[time.Duration]bool{0: true, NewGapFor - time.Second: true, NewGapFor: false, -time.Hour: false} {
-		w := gapped(t, age)
+func TestADrawnAnswerStatesAnAsOfFromBeforeAnUnmendedGap(t *testing.T) {
+	for _, origin := range []Origin{FromSummary, FromStore} {
+		for _, mended := range []bool{false, true} {
+			w := gapped(t, mended)
+			request := Request{Query: rates, Start: 1_500_000, End: 1_500_000, MaxLag: DefaultMaxLag, Origin: origin, Draw: true}
+			answer, err := New(w, warningStore(w), Limits{}, nil).Query(t.Context(), request)
+			require.NoError(t, err)
+			want := w.gaps[0].WholeAt
+			if mended {
+				want = answer.AsOf
+			}
+			require.Equal(t, want, answer.StatedAsOf())
+			answer.Close()
+		}
+	}
+}
+
+func TestAGapIsUnmendedForPanesFromBeforeItWasMended(t *testing.T) {
+	w := gapped(t, true)
+	w.gaps[0].MendedAsOf = now - 4999
+	_, err := warningsAt(t, New(w, w, Limits{}, nil), Request{Query: rates, Origin: FromSummary}, 1_500_000)
+	require.ErrorIs(t, err, ErrUnmended)
+}
+
+func TestAnUnmendedGapRefusesAllButDrawing(t *testing.T) {
+	for _, refused := range []bool{true, false} {
+		w := gapped(t, !refused)
 		e := New(w, warningStore(w), Limits{}, nil)
 		for _, origin := range []Origin{FromSummary, FromStore} {
 			warnings, err := warningsAt(t, e, Request{Query: rates, Origin: origin, Draw: true}, 1_500_000)
 			require.NoError(t, err)
 			require.Len(t, warnings, 1)
 			_, err = warningsAt(t, e, Request{Query: rates, Origin: origin}, 1_500_000)
-			require.Equal(t, refused, FailureOf(err) == Unavailable, "%v old, from %s: %v", age, origin, err)
+			require.Equal(t, refused, FailureOf(err) == Unavailable, "from %s: %v", origin, err)
 			_, err = warningsAt(t, e, Request{Query: rates, Origin: origin}, 900_000)
 			require.NoError(t, err, "it does not reach the gap")
 		}

@@ -84,7 +84,7 @@ func (e *Answerer) lookUpStrings(
 				all = append(all, strings.Clone(s)) // a TSDB's strings die with its querier
 			}
 		}
-		return e.refuseNewGap(warnedOf(notes), l.Draw)
+		return e.refuseUnmended(notes, l.Draw)
 	})
 	slices.Sort(all)
 	return slices.Compact(all), notes, err
@@ -104,7 +104,7 @@ func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, n
 			}
 			notes.Merge(set.Warnings())
 		}
-		return e.refuseNewGap(warnedOf(notes), l.Draw)
+		return e.refuseUnmended(notes, l.Draw)
 	})
 	if len(l.Selectors) > 1 {
 		slices.SortFunc(all, labels.Compare)

@@ -136,6 +136,8 @@ type ConfirmRequest struct {
 	Copies    []Copy
 	// Room is what an aggregator has for one of the log's shards.
 	Room *header.Room `cbor:",omitempty"`
+	// Debt is an agent's word. Only the log's present owner answers a request that has one.
+	Debt *header.Debt `cbor:",omitempty"`
 }
 
 // Copy describes an agent's samples of one source.
@@ -152,6 +154,8 @@ type ConfirmReply struct {
 	Usable []bool
 	// Repairs are the gaps of the blocks that were given up. The cleared ones are there for agents that were away.
 	Repairs []objectlog.Gap `cbor:",omitempty"`
+	// Gaps has the ids of the open gaps, if the request has a Debt. The rest of the reply reflects their losses.
+	Gaps []string `cbor:",omitempty"`
 	// Clock is the owner's, in Unix milliseconds.
 	Clock int64
 	// Head contains the cut, each contained position and each usable copy, and so stands for them all.
@@ -234,6 +238,8 @@ type LogStatus struct {
 	Owner objectlog.Owner `json:"owner"`
 	Epoch uint64          `json:"epoch"`
 	Gaps  []objectlog.Gap `json:"gaps"`
+	// Mending has what each unmended gap waits for, by its id.
+	Mending map[string]header.Mending `json:"mending,omitempty"`
 	// HasCatalog is set for the catalog's log, once it has a record.
 	HasCatalog bool `json:"has_catalog,omitempty"`
 	// The rest is 0 for the catalog's log.

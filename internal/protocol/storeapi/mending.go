@@ -2,59 +2,68 @@ package storeapi
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 const (
-	// CheckInterval is how often an agent asks each of its logs what that has lost, even if it writes nothing.
-	CheckInterval = time.Minute
-	// MendingQuiet is how long no sample must come back before every agent that can reach the store has sent all that it owes.
-	MendingQuiet = 2 * CheckInterval
-
-	mendingPoll = 10 * time.Second
+	mendingPoll = 2 * time.Second
+	// namedAgents is how many agents a message names.
+	namedAgents = 10
 )
 
-// AwaitMending returns once the store has answered for MendingQuiet, and taken no sample back in that time.
-// It counts answered polls, so neither a pause of the store nor a wrong clock shortens the wait.
-func (c *Client) AwaitMending(ctx context.Context) error {
-	last, err := c.mendedSamples(ctx)
-	if err != nil {
-		return err
-	}
-	for quiet := time.Duration(0); quiet < MendingQuiet; {
-		if !await.Sleep(ctx, mendingPoll) {
-			return ctx.Err()
+// MendingOf returns all that some gaps wait for.
+func MendingOf(logs []LogStatus, gaps ...objectlog.Gap) (all header.Mending) {
+	for _, log := range logs {
+		for _, gap := range gaps {
+			mending := log.Mending[gap.ID]
+			all.Agents = append(all.Agents, mending.Agents...)
+			all.Listening = all.Listening || mending.Listening
 		}
-		counts, err := c.mendedSamples(ctx)
+	}
+	slices.Sort(all.Agents)
+	all.Agents = slices.Compact(all.Agents)
+	return all
+}
+
+// DescribeMending words what gaps wait for, to follow "waits for".
+func DescribeMending(m header.Mending) string {
+	if len(m.Agents) == 0 {
+		return fmt.Sprintf("any agents that it has no record of, for up to %v", header.CallWithin)
+	}
+	text := "the agents " + strings.Join(m.Agents[:min(len(m.Agents), namedAgents)], ", ")
+	if len(m.Agents) > namedAgents {
+		text += fmt.Sprintf(" and %d more", len(m.Agents)-namedAgents)
+	}
+	return text
+}
+
+// MendingAdvice tells an admin what to do about an unmended gap.
+const MendingAdvice = "Start any agent that is down. To give up one that is gone, run: terrace store clear-gap --all --give-up AGENT --url RAW_NODE"
+
+// AwaitMending returns once some gaps wait for nothing but the agents that are given up. Until then it calls waiting with the rest.
+func (c *Client) AwaitMending(ctx context.Context, gaps []objectlog.Gap, givenUp []string, waiting func(header.Mending)) error {
+	for {
+		limited, cancel := context.WithTimeout(ctx, time.Minute) // This outlasts a takeover.
+		logs, err := c.Status(limited)
+		cancel()
 		if err != nil {
 			return err
 		}
-		quiet += mendingPoll
-		if !slices.Equal(counts, last) {
-			quiet, last = 0, counts
+		rest := MendingOf(logs, gaps...)
+		rest.Agents = slices.DeleteFunc(rest.Agents, func(agent string) bool { return slices.Contains(givenUp, agent) })
+		if len(rest.Agents) == 0 && !rest.Listening {
+			return nil
+		}
+		waiting(rest)
+		if !await.Sleep(ctx, mendingPoll) {
+			return ctx.Err()
 		}
 	}
-	return nil
-}
-
-// mendedSamples returns how many samples each log has taken back.
-func (c *Client) mendedSamples(ctx context.Context) ([]int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute) // This outlasts a takeover.
-	defer cancel()
-	layout, err := c.Layout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	counts := make([]int64, layout.Logs)
-	err = eachLog(layout.SampleLogs(), func(_, log int) error {
-		table, err := c.Sources(ctx, log, SourcesRequest{})
-		for _, row := range table.Sources {
-			counts[log] += row.Mended
-		}
-		return err
-	})
-	return counts, err
 }

@@ -58,7 +58,7 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 	// Their numbers may be compared with the holdings' only once the headers are known to lie in that history too.
 	head := last
 	if last.Nonce != shown.Nonce {
-		contained, reply, err := a.confirm(ctx, log, shown, []objectlog.Position{last})
+		contained, reply, err := a.confirm(ctx, log, shown, []objectlog.Position{last}, nil)
 		if err != nil {
 			return a.handleReadError(log, sources, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // A source takes about sourceBytes besides its name and its entries, in memory and while it is saved.
@@ -27,6 +28,8 @@ type holdings struct {
 	layout storeapi.Layout
 	// newest has a position for each log. If the log contains that, it contains every confirmed entry.
 	newest storeapi.Cut
+	// settled has, by log, the ids of the gaps that were open when the agent last found that it owed the log nothing.
+	settled map[int][]string
 	// era rises with each event that invalidates the evaluations and fetches under way.
 	era uint64
 	// bytes is about what Sources takes. No source is added past room, unless that is 0.
@@ -37,6 +40,7 @@ type holdings struct {
 func (h *holdings) resume(layout storeapi.Layout, room int64) {
 	h.layout, h.room = layout, room
 	h.newest = storeapi.Cut{}
+	h.settled = map[int][]string{}
 	if h.Sources == nil {
 		h.Sources = map[plan.Source]*holding{}
 	}
@@ -120,6 +124,7 @@ func (h *holdings) advance(log int, shown, got objectlog.Position) bool {
 // markUnconfirmed records that a log lacks a position that it was shown. Any of its entries may be lost.
 func (h *holdings) markUnconfirmed(log int) {
 	delete(h.newest, log)
+	delete(h.settled, log)
 	for _, held := range h.Sources {
 		for i := 0; held.log == log && i < len(held.Journal); i++ {
 			held.Journal[i].confirmed = false
@@ -158,6 +163,7 @@ func (h *holdings) oweRepairedBlocks(log int, gaps []objectlog.Gap) {
 			continue
 		}
 		h.era++
+		h.settled[log] = slices.DeleteFunc(slices.Clone(h.settled[log]), func(id string) bool { return id == gap.ID })
 		for _, held := range h.Sources {
 			if held.log == log {
 				held.Owed = held.Owed.Union(held.Journal.spans().Intersect(pane.Spans{{From: gap.From, To: gap.To}}))
@@ -165,6 +171,15 @@ func (h *holdings) oweRepairedBlocks(log int, gaps []objectlog.Gap) {
 		}
 	}
 	h.Repairs[log] = repairs
+}
+
+// owes reports whether the copy is known to have samples that a log lacks.
+func (h *holdings) owes(log int) bool {
+	return h.count(func(held *holding) bool { return held.log == log && len(held.Owed) > 0 }) > 0
+}
+
+func (h *holdings) debtTo(log int, agent string) header.Debt {
+	return header.Debt{Agent: agent, Owes: h.owes(log), Settled: h.settled[log]}
 }
 
 // count returns how many holdings pass a test.

@@ -19,10 +19,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // watchInterval is how often each log is shown its newest position, even if nothing is written to it.
-const watchInterval = storeapi.CheckInterval
+const watchInterval = header.CheckInterval
 
 // watchLog finds out what one log has lost, and sends that again.
 func (a *Agent) watchLog(ctx context.Context, log int) {
@@ -99,10 +100,11 @@ func (a *Agent) setLogFailure(log int, err error) {
 }
 
 // checkLog shows a log its newest position, and asks about the journals that have unconfirmed entries, until none has.
+// It ends only once the log's owner has heard the agent's present debt.
 func (a *Agent) checkLog(ctx context.Context, log int) error {
 	for {
-		settled, err := a.checkLogOnce(ctx, log)
-		if settled || err != nil {
+		done, err := a.checkLogOnce(ctx, log)
+		if done || err != nil {
 			return err
 		}
 	}
@@ -110,15 +112,16 @@ func (a *Agent) checkLog(ctx context.Context, log int) error {
 
 // reachOwner fails unless the log's owner answers, and can read its bucket.
 func (a *Agent) reachOwner(ctx context.Context, log int) error {
-	_, _, err := a.confirm(ctx, log, objectlog.Position{}, nil)
+	_, _, err := a.confirm(ctx, log, objectlog.Position{}, nil, nil)
 	return err
 }
 
-func (a *Agent) checkLogOnce(ctx context.Context, log int) (settled bool, _ error) {
+func (a *Agent) checkLogOnce(ctx context.Context, log int) (done bool, _ error) {
 	inDoubt := func(h *holding) bool { return h.Journal.hasUnconfirmed() }
 	a.mu.Lock()
 	shown := a.holdings.newest[log]
 	sources := a.holdings.sourcesInLog(log, inDoubt)
+	debt := a.holdings.debtTo(log, a.opts.ID)
 	asked := map[objectlog.Position]bool{}
 	for _, source := range sources {
 		for _, position := range a.holdings.Sources[source].positions() {
@@ -127,7 +130,7 @@ func (a *Agent) checkLogOnce(ctx context.Context, log int) (settled bool, _ erro
 	}
 	a.mu.Unlock()
 
-	contained, last, err := a.confirm(ctx, log, shown, slices.Collect(maps.Keys(asked)))
+	contained, last, err := a.confirm(ctx, log, shown, slices.Collect(maps.Keys(asked)), &debt)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -145,23 +148,31 @@ func (a *Agent) checkLogOnce(ctx context.Context, log int) (settled bool, _ erro
 		held := a.holdings.Sources[source]
 		if held != nil && held.applyVerdicts(contained) {
 			a.holdings.era++
+			delete(a.holdings.settled, log)
 		}
 	}
 	a.holdings.oweRepairedBlocks(log, last.Repairs)
-	return len(a.holdings.sourcesInLog(log, inDoubt)) == 0, nil
+	if len(a.holdings.sourcesInLog(log, inDoubt)) > 0 {
+		return false, nil
+	}
+	if !a.holdings.owes(log) {
+		a.holdings.settled[log] = last.Gaps
+	}
+	isNews := a.holdings.owes(log) != debt.Owes || !slices.Equal(a.holdings.settled[log], debt.Settled)
+	return !isNews || len(last.Gaps) == 0, nil
 }
 
 // confirm asks whether a log contains some positions. The last reply's head stands for all that it does, and for shown.
 //
 // A position that is too old to check, or is of the store that this one has replaced, counts as lost.
-func (a *Agent) confirm(ctx context.Context, log int, shown objectlog.Position, positions []objectlog.Position) (contained map[objectlog.Position]bool, last storeapi.ConfirmReply, err error) {
+func (a *Agent) confirm(ctx context.Context, log int, shown objectlog.Position, positions []objectlog.Position, debt *header.Debt) (contained map[objectlog.Position]bool, last storeapi.ConfirmReply, err error) {
 	contained = map[objectlog.Position]bool{}
 	last.Head = shown
 	for first := true; first || len(positions) > 0; first = false {
 		some := positions[:min(len(positions), storeapi.MaxListed)]
 		positions = positions[len(some):]
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		last, err = a.opts.Store.Confirm(limited, log, storeapi.ConfirmRequest{Cut: last.Head, Positions: some})
+		last, err = a.opts.Store.Confirm(limited, log, storeapi.ConfirmRequest{Cut: last.Head, Positions: some, Debt: debt})
 		cancel()
 		if err != nil {
 			return nil, last, err

@@ -41,10 +41,23 @@ func gapsOf(heads []header.Head) (gaps []query.Gap) {
 	return gaps
 }
 
-// noteGaps takes in gaps that are open. The caller holds the lock.
+func gapIndex(gaps []query.Gap, id string) int {
+	return slices.IndexFunc(gaps, func(gap query.Gap) bool { return gap.ID == id })
+}
+
+// noteGaps takes in gaps that are open. Only a complete round can make one mended. The caller holds the lock.
 func (c *collector) noteGaps(open []query.Gap) {
-	isOpen := func(gap query.Gap) bool { return slices.Contains(open, query.Gap{Gap: gap.Gap}) }
-	c.gaps = append(slices.DeleteFunc(slices.Clone(c.gaps), isOpen), open...)
+	c.gaps = slices.Clone(c.gaps)
+	for _, gap := range open {
+		unmended := query.Gap{Gap: gap.Gap}
+		unmended.Mended = false
+		switch i := gapIndex(c.gaps, gap.ID); {
+		case i < 0:
+			c.gaps = append(c.gaps, unmended)
+		case !gap.Mended || c.gaps[i].Cleared != 0:
+			c.gaps[i] = unmended
+		}
+	}
 }
 
 // learnGaps brings the gaps up to date between rounds. The repair of a block gives up samples and keeps every position,
@@ -72,8 +85,8 @@ func (c *collector) noteHeads(heads []header.Head) {
 	}
 }
 
-// closeGaps notes which gaps a complete round has found cleared, and forgets those that no pane is old enough to show.
-// Only those that were known before it read the heads can be. The caller holds the lock.
+// closeGaps notes which gaps a complete round has found mended or cleared, and forgets those that no pane is old enough to show.
+// Only those that were known before it read the heads can be cleared. The caller holds the lock.
 func (c *collector) closeGaps(known []query.Gap, heads []header.Head) {
 	oldest := c.asOf
 	for l := range c.ledgers {
@@ -82,8 +95,13 @@ func (c *collector) closeGaps(known []query.Gap, heads []header.Head) {
 	open := gapsOf(heads)
 	var kept []query.Gap
 	for _, gap := range c.gaps {
-		if gap.Cleared == 0 && slices.Contains(known, gap) && !slices.Contains(open, gap) {
+		i := gapIndex(open, gap.ID)
+		if gap.Cleared == 0 && slices.Contains(known, gap) && i < 0 {
 			gap.Cleared = c.asOf
+		}
+		isOver := gap.Cleared != 0 || i >= 0 && open[i].Mended
+		if isOver && !gap.Mended {
+			gap.Mended, gap.MendedAsOf = true, c.asOf
 		}
 		if gap.Cleared == 0 || oldest < gap.Cleared {
 			kept = append(kept, gap)

@@ -183,7 +183,7 @@ func TestAGapWarnsThroughEveryEngineUntilItIsCleared(t *testing.T) {
 				require.ErrorContains(t, err, "draw=true")
 			}
 		}
-		time.Sleep(query.NewGapFor)
+		time.Sleep(header.CallWithin)
 		expect(false)
 		for _, gap := range r.store.Gaps() {
 			require.NoError(t, r.store.Admin().ClearGap(t.Context(), gap))

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -25,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/ruler"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
@@ -114,14 +114,21 @@ func (s rulerStore) Check(ctx context.Context) (gap string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	for _, head := range heads {
-		for _, gap := range head.Gaps {
-			if time.Since(time.UnixMilli(gap.Written)).Abs() < query.NewGapFor {
-				return fmt.Sprintf("the raw store may lack samples %s (%s). See terrace status.", gap.Times(), gap.Cause), nil
-			}
+	var unmended []objectlog.Gap
+	for _, gap := range gapsOf(heads) {
+		if !gap.Mended {
+			unmended = append(unmended, gap.Gap)
 		}
 	}
-	return "", nil
+	if len(unmended) == 0 {
+		return "", nil
+	}
+	logs, err := s.client.Status(ctx)
+	if err != nil {
+		return "", err
+	}
+	awaited := storeapi.DescribeMending(storeapi.MendingOf(logs, unmended...))
+	return fmt.Sprintf("the raw store may lack samples %s (%s), and waits for %s. %s", unmended[0].Times(), unmended[0].Cause, awaited, storeapi.MendingAdvice), nil
 }
 
 // rulerFleet implements ruler.Fleet.

@@ -83,14 +83,28 @@ func snapshotAtLeast(ctx context.Context, log *samplelog.Log, position objectlog
 }
 
 // confirm needs no look at the fence if there is a cut: positions that lie in one history with it do so for ever.
+// But an agent that states its debt asks whether the log still has them, and a deposed owner cannot know that.
 func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) (reply storeapi.ConfirmReply, err error) {
-	if request.Cut.IsZero() {
-		_, err = log.objects.Head(ctx)
-	} else {
-		err = log.objects.Contains(ctx, request.Cut)
+	var end objectlog.Head
+	if request.Cut.IsZero() || request.Debt != nil {
+		end, err = log.objects.Head(ctx)
+		if err != nil {
+			return reply, err
+		}
 	}
+	err = log.objects.Contains(ctx, request.Cut)
 	if err != nil {
 		return reply, err
+	}
+	if request.Debt != nil && log.samples != nil {
+		err = wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: request.Debt.Agent})
+		if err != nil {
+			return reply, err
+		}
+		log.samples.NoteDebt(*request.Debt)
+		for _, gap := range end.Gaps {
+			reply.Gaps = append(reply.Gaps, gap.ID)
+		}
 	}
 	reply.Verdicts, err = log.objects.Check(ctx, request.Positions...)
 	if err != nil {
@@ -205,6 +219,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 	}
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())
+		status.Mending = log.samples.Mending()
 		status.Offenders = log.samples.Offenders()
 	}
 	status.HasCatalog = log.catalog != nil && !log.catalog.isEmpty()

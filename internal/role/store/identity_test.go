@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 func requireCode(t *testing.T, code wire.Code, err error) {
@@ -172,5 +173,24 @@ func TestRunningNodesServeARestoredStoreAndAgentsMendIt(t *testing.T) {
 		confirmed, err := w.admin().Confirm(t.Context(), 1, storeapi.ConfirmRequest{Cut: kept, Copies: []storeapi.Copy{{Source: sourceOf(host), Whole: kept, Newest: lostAt}}})
 		require.NoError(t, err)
 		assert.Equal(t, []bool{false}, confirmed.Usable, "the copy has a record that the log lacks")
+	})
+}
+
+func TestADeposedOwnerTellsNoAgentThatItsSamplesAreSafe(t *testing.T) {
+	inWorld(t, 1, twoNodes, func(t *testing.T, w *world) {
+		idle := w.agent("idle")
+		backup := w.backUp()
+		lost := idle.write(point("h", now(), 1)).Receipts[0].Position
+		logs, err := w.admin().Status(t.Context())
+		require.NoError(t, err)
+		deposed := w.nodes[logs[0].Owner.ID]
+		deposed.path.Pause()
+		defer deposed.path.Resume()
+		w.agent("busy").write(point("other", now(), 1))
+		_, err = objectlog.Restore(t.Context(), backup, w.bucket, objectlog.RestoreOptions{Replace: true})
+		require.NoError(t, err)
+
+		_, err = idle.Confirm(t.Context(), 0, storeapi.ConfirmRequest{Cut: lost, Debt: &header.Debt{Agent: "idle"}})
+		requireCode(t, storeapi.Lacking, err)
 	})
 }

@@ -173,3 +173,10 @@ func TestAResendPassesLimitsOnlyAtTheTimesOfAGap(t *testing.T) {
 		requireCode(t, wire.Unavailable, resend(users("cart", "h", 20, 40)...))
 	})
 }
+
+func TestAnAgentStatesOnlyItsOwnDebt(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		_, err := w.agent("agent").Confirm(t.Context(), 0, storeapi.ConfirmRequest{Debt: &header.Debt{Agent: "victim"}})
+		requireCode(t, wire.Denied, err)
+	})
+}

@@ -100,7 +100,7 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 		if ctx.Err() != nil {
 			return
 		}
-		if query.FailureOf(err) == query.Unavailable && g.ruler.unmendedGap() != "" {
+		if errors.Is(err, query.ErrUnmended) || query.FailureOf(err) == query.Unavailable && g.ruler.unmendedGap() != "" {
 			err = fmt.Errorf("%w: %w", errGap, err)
 		}
 		if errors.Is(err, errGap) {

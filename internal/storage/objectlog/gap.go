@@ -32,7 +32,7 @@ const (
 	Replaced Cause = "replaced"
 )
 
-// Gap says that a log has lost records, or may have. It holds nothing up, and stays until it is cleared.
+// Gap says that a log has lost records, or may have. It holds no write up, and stays until it is cleared.
 type Gap struct {
 	ID     string
 	Log    int
@@ -41,6 +41,10 @@ type Gap struct {
 	// From and To bound the times of the samples that may be lost, and Written is when the loss was found. All are
 	// Unix milliseconds. From is math.MinInt64 if those samples may be of any age.
 	From, To, Written int64
+	// WholeAt is a moment such that this loss took no write that was acknowledged before it. It is 0 if none is known.
+	WholeAt int64 `cbor:",omitempty"`
+	// Mended says that every known agent has sent back what it has. See SetMended.
+	Mended bool `cbor:",omitempty"`
 }
 
 // Times words the gap's span for a message, to follow "samples".
@@ -144,12 +148,10 @@ func (l *Log) AllGaps() (all []Gap) {
 
 // Repairs returns the gaps that WriteGap has written, cleared or not. No position shows those losses.
 func (l *Log) Repairs() (repairs []Gap) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, g := range l.gaps {
+	for _, g := range l.AllGaps() {
 		// A gap for lost records ends after it was written.
 		if g.Cause == Damaged && g.To < g.Written+GapAfter.Milliseconds() {
-			repairs = append(repairs, g.Gap)
+			repairs = append(repairs, g)
 		}
 	}
 	return repairs
@@ -176,7 +178,23 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, lost.Time)
 	gap.Nonce = lost.Nonce
+	gap.WholeAt = l.manifest.sharedUntil(lost)
 	return l.enqueueGap(gap)
+}
+
+// sharedUntil returns a moment up to which the log has the history of a record that it lacks.
+// A manifest does not say when an epoch ended, so that is the start of the last one which both have.
+func (m *manifest) sharedUntil(lost RecordID) (moment int64) {
+	for _, epoch := range m.Epochs {
+		if epoch.ID.Nonce == lost.Nonce {
+			return epoch.ID.Time
+		}
+		if epoch.ID.Seq >= lost.Seq || epoch.ID.Time >= lost.Time {
+			break
+		}
+		moment = epoch.ID.Time
+	}
+	return moment
 }
 
 // NoteReplacement returns once the log has a durable gap for all that a former store had. It writes only one, for good.
@@ -218,6 +236,7 @@ func (l *Log) findGapRecord(test func(storedGap) bool) (_ *Pending, found bool) 
 func (l *Log) WriteGap(ctx context.Context, detail string, from, to int64) error {
 	gap := newGap(l.number, Damaged, strings.ToValidUTF8(detail, "?"), 0)
 	gap.From, gap.To = from, to
+	gap.WholeAt = max(from, GapAfter.Milliseconds()) - GapAfter.Milliseconds()
 	l.mu.Lock()
 	pending, err := l.enqueueGap(gap)
 	l.mu.Unlock()
@@ -267,6 +286,19 @@ func (l *Log) applyClear(id RecordID, gapID string) {
 		l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
 		l.gaps[index].ClearedAt = id.Seq
 	}
+}
+
+// SetMended changes a gap's Mended at once. A manifest soon has the change, but a crash before that undoes it.
+func (l *Log) SetMended(gapID string, mended bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	index := gapIndex(l.gaps, gapID)
+	if index < 0 || l.gaps[index].Mended == mended {
+		return
+	}
+	l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
+	l.gaps[index].Mended = mended
+	l.sweepWanted.Send()
 }
 
 // dropClearedGaps drops the oldest cleared gaps, if there are many, and no replay can meet their records again. It must be

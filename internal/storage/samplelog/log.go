@@ -80,6 +80,7 @@ type Log struct {
 	objects      *objectlog.Log
 	active       *activeCounts
 	offenders    offenders
+	rosters      rosters
 	surveys      cardinality.History
 	// id tells this Log's entries in a shared cache from others'.
 	id uint64
@@ -161,6 +162,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
 	l.workers.Go(func() { l.surveyLoop(background) })
+	l.workers.Go(func() { l.mendingLoop(background) })
 	l.workers.Go(func() {
 		<-objects.Done()
 		stop()

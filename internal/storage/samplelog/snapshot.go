@@ -66,14 +66,18 @@ func (l *Log) Head(ctx context.Context) (header.Head, error) {
 func (l *Log) ForgottenBefore() int64 { return l.current().Forgotten }
 
 // snapshot reads the position before the state, and the gaps after it. So it never claims a record that it lacks,
-// and never shows a record without the gaps before it.
+// and never shows a record without the gaps before it. A gap is mended only if it was so before the state was read.
 func (l *Log) snapshot() *Snapshot {
-	position := l.objects.Applied().Position
+	before := l.objects.Applied()
+	position := before.Position
 	s := &Snapshot{log: l, state: l.current()}
 	if s.state.applied.Seq > position.Seq {
 		position = l.objects.Position(s.state.applied)
 	}
 	s.head = objectlog.Head{Position: position, Gaps: l.objects.Applied().Gaps}
+	for i, gap := range s.head.Gaps {
+		s.head.Gaps[i].Mended = gap.Mended && slices.Contains(before.Gaps, gap)
+	}
 	return s
 }
 

@@ -184,6 +184,9 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 	if warned && !h.mayWarn(a.AsOf-slack) {
 		return fmt.Errorf("it warns of a gap, and there is none: %v", a.Annotations)
 	}
+	// Once a gap is mended, it may still lack what no known agent had, and the answer only warns.
+	isMended := a.StatedAsOf() == a.AsOf
+	admits := func(acked int64) bool { return warned && (isMended || acked >= a.StatedAsOf()-slack) }
 	got := points(a)
 	first, step := a.EvaluatedAt, int64(1)
 	if r.Step != 0 {
@@ -198,7 +201,7 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 			var must, may []sample
 			for host := unit * hostsPerUnit; host < (unit+1)*hostsPerUnit; host++ {
 				for at := t - t%interval; at > t-s.window; at -= interval {
-					if acked, sent := h.acked[sample{host, at}]; sent && acked < a.AsOf-slack && !h.excuses(sample{host, at}, a.AsOf-slack, warned) {
+					if acked, sent := h.acked[sample{host, at}]; sent && acked < a.AsOf-slack && !h.excuses(sample{host, at}, a.AsOf-slack, admits(acked)) {
 						must = append(must, sample{host, at})
 					} else if sent {
 						may = append(may, sample{host, at})

@@ -72,10 +72,11 @@ func (l *losses) noteStored(a attempt, s sample) {
 	}
 }
 
-// excuses reports whether an answer may lack a sample that was acknowledged before its as_of.
-func (l *losses) excuses(s sample, asOf int64, warned bool) bool {
+// excuses reports whether an answer may lack a sample that was acknowledged before the store was read, at asOf.
+// admitted says that the answer warns of a gap, and that the as_of which it states for an unmended one is before that acknowledgement.
+func (l *losses) excuses(s sample, asOf int64, admitted bool) bool {
 	again, doubted := l.doubted[s]
-	return doubted && again >= asOf && (warned || l.logOf(s).noticedAt >= asOf)
+	return doubted && again >= asOf && (admitted || l.logOf(s).noticedAt >= asOf)
 }
 
 // mayWarn reports whether an answer may warn of a gap.

@@ -106,7 +106,8 @@ func (d *Diary) lossOf(r *check.Result, warning string) (*loss, objectlog.Gap) {
 
 // warningsOf is what an answer's warnings amount to.
 type warningsOf struct {
-	// hole says that it warns of a loss which had not been mended at its as_of. Only then may it lack acknowledged samples.
+	// hole says that it warns of a loss which had not been mended when it was read, and states an as_of from before that loss.
+	// Only then may it lack acknowledged samples.
 	hole bool
 	// early says that a gap which it warns of should still have had it refused.
 	early bool
@@ -122,13 +123,23 @@ func (d *Diary) readWarnings(r *check.Result) (w warningsOf) {
 			w.other = w.other || !WarnsOfGap(text)
 			continue
 		}
-		t := r.Envelope.Terrace
-		if t != nil && t.AsOf != nil && (l.whole.IsZero() || int64(*t.AsOf*1e6) < l.whole.UnixMicro()) {
-			w.hole = true
-		}
+		w.hole = w.hole || l.excuses(r, gap)
 		if !r.Draw && r.Ended < time.UnixMilli(gap.Written).Add(GapHold-time.Second).UnixMicro() {
 			w.early = true
 		}
 	}
 	return w
+}
+
+// excuses reports whether an answer that warns of one of the loss's gaps may lack acknowledged samples.
+func (l *loss) excuses(r *check.Result, gap objectlog.Gap) bool {
+	t := r.Envelope.Terrace
+	if t == nil || t.AsOf == nil {
+		return false
+	}
+	stated := int64(*t.AsOf * 1e6)
+	if gap.ID != "" && stated >= 1000*gap.Written {
+		return false
+	}
+	return l.whole.IsZero() || max(stated, r.HeldTo()) < l.whole.UnixMicro()
 }

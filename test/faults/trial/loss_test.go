@@ -23,26 +23,27 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 	}
 	known, unknown := warning(gap), warning(objectlog.Gap{ID: "unknown", To: 1})
 	for name, c := range map[string]struct {
-		minute   int
-		draw     bool
-		verdict  check.Verdict
-		warnings []string
-		broken   string
+		minute, asOf int
+		draw         bool
+		verdict      check.Verdict
+		warnings     []string
+		broken       string
 	}{
-		"a hole with its warning":          {2, true, check.Wrong, known, ""},
-		"a hole with no warning":           {2, true, check.Wrong, nil, "wrong"},
-		"a hole with another warning":      {2, true, check.Wrong, []string{"a mix of histograms and floats"}, "wrong"},
-		"a hole after the store was whole": {5, true, check.Wrong, known, "wrong"},
-		"a warning until it is cleared":    {5, false, check.Right, known, ""},
-		"a warning after it was cleared":   {7, true, check.Right, known, brokenByFalseGap},
-		"a warning of another gap":         {2, true, check.Right, unknown, brokenByFalseGap},
-		"a rule that was not refused":      {2, false, check.Right, known, brokenByEarlyAnswer},
+		"a hole with its warning":          {2, 0, true, check.Wrong, known, ""},
+		"a hole with a fresh as_of":        {2, 2, true, check.Wrong, known, "wrong"},
+		"a hole with no warning":           {2, 0, true, check.Wrong, nil, "wrong"},
+		"a hole with another warning":      {2, 0, true, check.Wrong, []string{"a mix of histograms and floats"}, "wrong"},
+		"a hole after the store was whole": {5, 5, true, check.Wrong, known, "wrong"},
+		"a warning until it is cleared":    {5, 5, false, check.Right, known, ""},
+		"a warning after it was cleared":   {7, 7, true, check.Right, known, brokenByFalseGap},
+		"a warning of another gap":         {2, 0, true, check.Right, unknown, brokenByFalseGap},
+		"a rule that was not refused":      {2, 0, false, check.Right, known, brokenByEarlyAnswer},
 	} {
 		at := saved.Add(time.Duration(c.minute) * time.Minute)
 		r := &check.Result{
 			Answer:  &load.Answer{Request: load.Request{Source: "store", Draw: c.draw}, Sent: at.UnixMicro(), Ended: at.UnixMicro(), Status: http.StatusOK},
 			Verdict: c.verdict, Checked: true,
-			Envelope: &check.Envelope{Warnings: c.warnings, Terrace: &check.Terrace{Source: "raw", Via: "store", AsOf: new(float64(at.Unix()))}},
+			Envelope: &check.Envelope{Warnings: c.warnings, Terrace: &check.Terrace{Source: "raw", Via: "store", AsOf: new(float64(saved.Unix() + 60*int64(c.asOf)))}},
 		}
 		assert.Equal(t, c.broken, d.broken(r, new(fleet.Record)), name)
 	}

@@ -109,7 +109,11 @@ type Head struct {
 type GapWarning struct{ Gap objectlog.Gap }
 
 func (w GapWarning) Error() string {
-	return fmt.Sprintf("%v: the raw store may lack samples %s (gap %s of log %d: %s)", annotations.PromQLWarning, w.Gap.Times(), w.Gap.ID, w.Gap.Log, w.Gap.Cause)
+	state := string(w.Gap.Cause)
+	if !w.Gap.Mended {
+		state += ", unmended"
+	}
+	return fmt.Sprintf("%v: the raw store may lack samples %s (gap %s of log %d: %s)", annotations.PromQLWarning, w.Gap.Times(), w.Gap.ID, w.Gap.Log, state)
 }
 
 // Unwrap makes it a warning, as opposed to an info.

@@ -1,0 +1,27 @@
+package header
+
+import "time"
+
+const (
+	// CheckInterval is how often an agent asks each of its logs what that has lost, even if it writes nothing.
+	CheckInterval = time.Minute
+	// CallWithin is how long an owner waits for the agents that its log has no record of. Any that runs has called by then.
+	CallWithin = 2 * CheckInterval
+)
+
+// Debt is what an agent tells a log's owner about the samples that it has to send again.
+type Debt struct {
+	Agent string
+	// Owes says that the agent has samples which the log lacks.
+	Owes bool `cbor:",omitempty"`
+	// Settled has the ids of the open gaps for which the agent has sent back all that it has.
+	Settled []string `cbor:",omitempty"`
+}
+
+// Mending is what an unmended gap waits for.
+type Mending struct {
+	// Agents are the sorted ids of those that have yet to say that they owe nothing.
+	Agents []string `json:"agents"`
+	// Listening says that the owner has served the gap for less than CallWithin.
+	Listening bool `json:"listening"`
+}
