@@ -9,7 +9,7 @@ and which faults any successor must survive.
 
 The index has [design decisions](#design-decisions), [measurements and checks](#measurements-and-checks),
 [fine rules](#cases-and-thresholds-that-the-manual-leaves-out) and [bugs](#bugs). Whatever an entry's title says, only the bugs in
-[the known issues](../docs/known-issues.md) are still open.
+[the known issues](../README.md#known-issues) are still open.
 
 ## Read these first
 
@@ -258,6 +258,81 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [The fine rules of writes and limits](rules-of-writes-and-limits.md)
 
 ## Bugs
+
+### Bugs of 0.4.0
+
+[The ledger](bugs-of-0.4.md) has the state of each.
+
+- [A comment, a new folder or another rule's label resolved alerts (4.6)](a-comment-resolved-alerts.md)
+- [A passing fault of its disk cost an agent its samples (10.6, 10.7)](a-passing-disk-fault-wiped-an-agent.md)
+- [A reboot paged falsely, and recorded zeros (4.4)](a-reboot-paged-falsely.md)
+- [A stall of the bucket moved the logs of healthy owners](a-stall-moved-healthy-owners-logs.md)
+- [A short stall started every `for` again (4.3)](a-stall-restarted-for.md)
+- [A storm of alerts took an engine past its ceiling (6.2, 4.14)](a-storm-of-alerts-passed-the-ceiling.md)
+- [A tail that could never be cut (1.5)](a-tail-that-could-not-be-cut.md)
+- [Abort and rollback dropped an active install, or another owner's (5.4)](abort-drops-an-active-install.md)
+- [`absent` kept a label that Prometheus drops (3.16)](absent-kept-a-label.md)
+- [An agent's key gave a healthy store a gap (bug 6.10)](agent-key-makes-a-gap.md)
+- [An agent's key passed the limits by saying that it was resending (bug 6.11)](agent-key-passes-limits.md)
+- [Aggregators ignored --replace-store (2.9)](aggregators-ignore-replace-store.md)
+- [Answers over a gap claimed a fresh `as_of` (bug 2.4)](as-of-over-a-gap.md)
+- [A backup of a half-done upgrade lacked the history (2.15)](backup-of-half-an-upgrade.md)
+- [A blank `regex:` dropped every sample (1.7)](blank-regex.md)
+- [A busy agent answered good writes with 413 (1.4)](busy-agent-answers-413.md)
+- [One damaged block stopped the resend of other hosts (bug 2.13)](damaged-block-stops-the-resend.md)
+- [A damaged tile revived a stale graph (3.3)](damaged-tile-revived-a-stale-graph.md)
+- [A dead man's switch outlived all engines (4.5)](dead-mans-switch-outlived-the-engines.md)
+- [A deposed owner kept an agent from resending (bug 2.3)](deposed-owner-confirms-lost-positions.md)
+- [CI failed on a machine whose clock was being stepped (8.1)](engine-clock-and-small-steps.md)
+- [An export logged a password (6.12)](export-logged-a-password.md)
+- [An export lost and repeated samples (7.1, 7.3)](export-lost-samples.md)
+- [A failing mount crashed an import (7.9)](failing-mount-crashed-an-import.md)
+- [The fleet's flag beat a machine's own (1.13)](fleets-flag-beat-a-machines.md)
+- [A follower's reload ended the leader's series (3.1)](followers-reload.md)
+- [Timers stood in for the agents' word (bugs 2.1, 2.2 and 9.1)](gaps-wait-for-agents.md)
+- [Groups missed each other's points (4.1)](groups-missed-each-others-points.md)
+- [Groups ran at past times, or on the wrong engine (4.8, 4.11 to 4.13)](groups-ran-at-past-times.md)
+- [A change of leader doubled or lost a scrape (3.2)](handover-by-series.md)
+- [A hung refresh of credentials, or a long listing, stopped a node (1.20)](hung-refresh-and-long-listing.md)
+- [An import doubled sums, or merged two servers (7.2)](import-guessed-at-labels.md)
+- [After an upgrade or an import, hosts had no region (9.2)](imported-hosts-had-no-region.md)
+- [A large scrape passed the ceiling, or kept failing (6.1, 7.5)](large-scrapes.md)
+- [A restore's late DELETE stopped the store (2.8)](late-delete-of-a-restore.md)
+- [An upgrade carried no queries if the new nodes had run first (9.5)](late-upgrade-dropped-the-queries.md)
+- [Reads of long labels passed the ceiling (6.3)](long-labels-passed-the-ceiling.md)
+- [Mistyped rules were dropped, and the install exited 0 (4.7)](mistyped-rules-were-dropped.md)
+- [No series equalled its own maximum (3.4)](no-series-equalled-its-own-maximum.md)
+- [`store.logs` was refused for a folder, and a refused `--logs` was saved (7.8)](number-of-logs-refused-and-saved.md)
+- [Old OTLP senders got 200, and nothing was stored (1.12)](old-otlp-senders-stored-nothing.md)
+- [One dead agent stopped all rounds (5.2)](one-dead-agent-stops-rounds.md)
+- [One ended series held back the pages of healthy hosts (4.2, 4.9, 4.10)](one-ended-series-held-back-pages.md)
+- [One engine's full disk took queries off summaries (5.6, partly fixed)](one-full-disk-empties-the-plan.md)
+- [One pause made every write list the bucket (1.9)](one-pause-made-every-write-list.md)
+- [One file with a read error closed a log, or could not be repaired (1.15)](one-unreadable-file.md)
+- [The past pods of an import stopped writes and summaries (1.6)](past-pods-stopped-writes.md)
+- [Queries that left summaries kept them stale (5.1)](queries-keep-summaries-stale.md)
+- [A blank quota was 0, and `250.000` was 250 (7.7)](quotas-were-misread.md)
+- [A raw node refused the restored store (2.12)](raw-node-refused-the-restored-store.md)
+- [A reload that relabelled series left doubles and holes (9.8)](reload-doubled-relabelled-series.md)
+- [Remote Read made Prometheus count a long series twice (9.3)](remote-read-counted-a-series-twice.md)
+- [Remote Read was empty for a Prometheus with `prometheus_replica` (7.4)](remote-read-was-empty-for-a-replica.md)
+- [Removing the last scrape job kept an agent from starting (9.10)](removing-the-last-job-stopped-the-agent.md)
+- [`repair-block` gave up sound blocks behind a proxy (1.10)](repair-gave-up-sound-blocks.md)
+- [A restart undid a longer retention (1.1)](restart-undoes-retention.md)
+- [A restore took the retention and the quotas back (1.3)](restore-takes-retention-back.md)
+- [At the end of retention a sum had only some logs' hosts (1.14)](retention-edge-had-some-logs.md)
+- [Rules acted on the hole that a restore left (2.2, 2.10)](rules-acted-on-a-restored-hole.md)
+- [`upgrade --salvage` dropped samples with no gap (1.11)](salvaged-upgrade-dropped-samples.md)
+- [A second YAML document was passed over (7.9)](second-document-was-passed-over.md)
+- [Retention and quotas were still lost in five ways (10.1 to 10.5)](settings-after-their-first-fix.md)
+- [A slow bucket stopped takeovers (1.8)](slow-bucket-stops-takeovers.md)
+- [The scraper's spool trusted a second sync (7.9)](spool-trusted-a-second-sync.md)
+- [A step that does not divide the hour hung its rollout (5.5)](step-off-the-hour-hangs-the-rollout.md)
+- [A subquery split a renamed series (3.11)](subquery-split-a-renamed-series.md)
+- [An upgrade deleted all history past 35 days (1.2)](upgrade-loses-retention.md)
+- [An agent that wiped its samples during a resend vouched for them (bug 2.14)](wipe-during-a-resend.md)
+- [Writes within the limits got a 413 (7.6, 9.4)](writes-within-the-limits-got-413.md)
+- [The sign of zero, a window's fraction, and unsorted instants (3.12)](zeros-windows-and-order.md)
 
 ### Values in answers
 

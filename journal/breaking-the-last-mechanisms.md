@@ -20,7 +20,7 @@ No acknowledged write was lost, and no query's value was found wrong. Each find 
 | An alert reads `ALERTS_FOR_STATE`, and its engine is killed. | It was restored without `terrace_rule`, went back to pending, and showed twice in `ALERTS`. | Alerts never have that label. |
 | An engine restarts, and a late sample has ended an alert's condition. | The engine evaluated the last time again. Its staleness marker met the stored value and was dropped, so `ALERTS` went on showing the resolved alert. | Such an alert ends at the next evaluation. |
 | An unplanned graph of over 241 steps, such as `rate(x[5m])`, ends where a series changes between floats and histograms. | The estimate panicked, and the connection was closed. One of the first 6,000 random requests met it. | Fixed |
-| A rule is removed while its engine is paused. | Nothing resolves its alerts, and Alertmanager must let them expire. | [Open](../docs/known-issues.md#wrong-answers) |
+| A rule is removed while its engine is paused. | Nothing resolves its alerts, and Alertmanager must let them expire. | [Open](../README.md#known-issues) |
 
 The four finds in rules came from reading the code. Random kills found none of them.
 

@@ -1,37 +1,6 @@
 # The bugs of 0.4.0
 
-"Fixed" means merged, with its script passing at least once. No new tester has tried any fix, and no full CI run has passed with them.
-
-## CI fails
-
-One run on c1a7d8ca was stopped before the results of the simulations, the history checker and the upgrades.
-
-| Failure | State |
-|---|---|
-| Lint: a needless conversion at replica/handover_test.go:44 | Open |
-| `TestAStoreThatKeepsFailingPages` is unsteady | unmerged/ruler-follow-up.patch passes 100 of 100 |
-| `TestLogsStayWithOwnersThatOnlySeemDead/the_bucket_stalls` failed 2 of 5 runs outside CI | Not traced. 72f1785a, the fix of 1.8 and 1.9, is suspected. |
-
-## Patches that are not merged
-
-| In [unmerged](unmerged) | State |
-|---|---|
-| ruler-follow-up | Tested. It also corrects the manual and the journal, which overstate 2.2. |
-| error-codes-journal | The journal files of 1.4, 2.9 and 5.6 |
-| 1.6 | Partial: an import is refused by batch, not before it writes. Scripts pass; controls were not run. |
-| 2.13-2.14 | Scripts and controls pass. `clear-gap` still takes a failing resend for quiet. |
-| 5.1-5.2-5.4-5.5 | 5.1 is partial. Rerun its script and 5.2's, which passed only with 5.3's patch too. 5.4 adds catalog fields with no new version. 5.5 has no Go test. |
-| 2.3 | Unfit: it breaks `TestAnAgentLeavesAloneTheLogsThatItHasNoUseFor`. Try a flag on the existing `Confirm`. |
-| 5.3 | Unfit: it breaks nine tests. For one thing, `latePaneWait` exceeds its deadline. |
-| [3.2, beside its entry](handover-by-series.md) | Unfit: it passes one of the oracle's ceilings. |
-
-## What the merged fixes still owe
-
-- The new tests of 1.4, 1.5, 2.9, 6.3 and most of the ruler's were not seen to fail without their fix. The controls of 1.4, 2.9 and the ruler's rows with no star were not run.
-- Nobody has reviewed these changed tests: `TestRetentionDeletesOnlyWhatIsPastIt`, `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` (its old scene still takes 4 minutes to expire), columns/disk_test.go, and the planted bug of takeover.go.
-- Block descriptions gained key 13 with no new version. 0.4.0's data, wedged or not, is not in the upgrade tests.
-- No cost was measured. The changelog lacks the fixes and their upgrade steps. docs/known-issues.md still has its older list.
-- Open bugs with neither a script nor an earlier mark have no test. The scripts in test/faults/open have not been run from there.
+"Fixed" means merged, with a Go test, and with its script passing if it has one. The scripts of open bugs are in test/faults/open/testdata.
 
 ## Known bugs
 
@@ -46,17 +15,17 @@ One run on c1a7d8ca was stopped before the results of the simulations, the histo
 | 1.7 ★ | fixed | A blank `regex:` drops every sample, with 204. |
 | 1.8 ★ | fixed | At 0.6 s for a request to the bucket, a dead owner's logs never move. |
 | 1.9 ★ | fixed | With slow listings, one pause makes every later write list the bucket. |
-| 1.10 | open | Behind a proxy that chunks its replies, `repair-block` gives up sound blocks. |
-| 1.11 | open | `upgrade --salvage` drops samples with no gap. |
-| 1.12 | open | Old OTLP senders get 200, and nothing is stored. |
-| 1.13 | open | The fleet's flag beats a machine's own, so the wrong relabelling drops samples. |
-| 1.14 | open | At the end of retention a sum has only some logs' hosts: 5 for 16. |
-| 1.15 | open | One file with a read error closes a log, or cannot be repaired. |
+| 1.10 | fixed | Behind a proxy that chunks its replies, `repair-block` gives up sound blocks. |
+| 1.11 | fixed | `upgrade --salvage` drops samples with no gap. |
+| 1.12 | fixed | Old OTLP senders get 200, and nothing is stored. |
+| 1.13 | fixed | The fleet's flag beats a machine's own, so the wrong relabelling drops samples. |
+| 1.14 | fixed | At the end of retention a sum has only some logs' hosts: 5 for 16. |
+| 1.15 | fixed | One file with a read error closes a log, or cannot be repaired. |
 | 1.16 | open | A log that loses both copies of a roll-up's piece does not open. |
 | 1.17 | open | A flood of host names keeps real new hosts out, until retention. |
 | 1.18 | open | A takeover takes 49 to 207 s, partly untraced. |
 | 1.19 | open | A lost claim leaves two owners. |
-| 1.20 | open | One unanswered refresh of credentials, or a very long listing, stops a node. |
+| 1.20 | open in part. A listing that has only empty pages, as in a versioned bucket, can stop a node. | One unanswered refresh of credentials, or a very long listing, stops a node. |
 | 2.1 ★ | open | `clear-gap` ends the warning while an agent is down. |
 | 2.2 ★ | open: the ruler holds only for the 2 minutes of refusal | Rules resolve alerts and record zeros over the hole. |
 | 2.3 ★ | open | A deposed owner confirms lost positions, so an agent resends 0 of 100 samples. |
@@ -64,43 +33,43 @@ One run on c1a7d8ca was stopped before the results of the simulations, the histo
 | 2.5 | open | A second value takes an acknowledged sample's place. |
 | 2.6 | open | An agent that was full, or once emptied, cannot resend. |
 | 2.7 | open | After `repair-block` and resending, a pair shows the wrong replica for good: 68 hosts up, of 100. |
-| 2.8 | open | A restore's late DELETE stops the store. |
+| 2.8 | fixed | A restore's late DELETE stops the store. |
 | 2.9 | fixed | Aggregators ignore `--replace-store`, so summaries never return. |
 | 2.10 | fixed | A restore pages for resolved alerts, and stops all real pages for 2 minutes, unsaid. |
 | 2.11 | open | After a restore, a quota refuses active series. |
-| 2.12 | open | A raw node that started once on an empty disk refuses the restored store. |
-| 2.13 ★ | open | One damaged block stops the resend of other hosts, and `clear-gap` takes that for quiet: 60 of 360 samples, with no warning. |
-| 2.14 ★ | open | An agent that wipes damaged samples during a resend vouches for what it lacks. |
-| 2.15 | open | A backup of a half-done upgrade succeeds, and its restore lacks the history. |
+| 2.12 | open in part. A backup from before the upgrade to 0.4.0 starts only with `--replace-store`. | A raw node that started once on an empty disk refuses the restored store. |
+| 2.13 ★ | fixed | One damaged block stops the resend of other hosts, and `clear-gap` takes that for quiet: 60 of 360 samples, with no warning. |
+| 2.14 ★ | fixed | An agent that wipes damaged samples during a resend vouches for what it lacks. |
+| 2.15 | fixed | A backup of a half-done upgrade succeeds, and its restore lacks the history. |
 | 3.1 ★ | fixed | A follower's reload ends the healthy leader's series: a sum of 20 reads 4. |
 | 3.2 ★ | open | A change of leader doubles or loses a scrape, even with no fault. |
-| 3.3 ★ | open | After damage to an engine's disk, an old cached graph is served as fresh: 1 for 1,001. |
-| 3.4 ★ | open | No series equals its own maximum, for `deriv` and deviations of large values: 0 points for 60. |
+| 3.3 ★ | fixed | After damage to an engine's disk, an old cached graph is served as fresh: 1 for 1,001. |
+| 3.4 ★ | fixed | No series equals its own maximum, for `deriv` and deviations of large values: 0 points for 60. |
 | 3.5 | open | Replicas that agree get a hole, a double or a torn histogram in 119 of 300 worlds with faults, and on another seed in 210 of 600. |
 | 3.6 | open | Samples that the leader lacks are not filled in. |
 | 3.7 | open | A gauge's spike is held for 90 s. |
 | 3.8 | open | A histogram has two replicas' buckets. |
 | 3.9 | open | A changed label counts twice. |
 | 3.10 | open | Two pairs with one target hide each other's new series for minutes, and nothing says so. |
-| 3.11 | open | A subquery across a renamed metric gives 0 for -1,000. |
-| 3.12 | open | A quantile loses the sign of zero. |
+| 3.11 | fixed | A subquery across a renamed metric gives 0 for -1,000. |
+| 3.12 | fixed | A quantile loses the sign of zero. |
 | 3.13 | open | `sources_behind` and `sources_silent` miscount. |
 | 3.14 | open | Refreshes may go back once many panels have evicted their floors. |
 | 3.15 | open | Suspected: in one run with kills and a damaged agent, 3 of 1,895 summary answers lacked late histograms, despite their `as_of`. |
-| 3.16 | open | `absent(x{a!="1",a="1"})` has a label that Prometheus's lacks. |
+| 3.16 | fixed | `absent(x{a!="1",a="1"})` has a label that Prometheus's lacks. |
 | 4.1 ★ | fixed | Groups that read each other record 450 for 600 at every evaluation, and their alerts never fire. |
 | 4.2 ★ | fixed | One ended `up` series holds back the pages of hosts that are still sending, for 266 s. |
 | 4.3 ★ | fixed | A stall of 55 s starts every `for` again, so a flaky link never pages. |
-| 4.4 ★ | open: fixed only for senders with `up` | A reboot pages falsely, resolves real alerts, and records zeros. |
+| 4.4 ★ | open in part. After a reboot, senders with no `up` series can page falsely, resolve real alerts, and record zeros. | A reboot pages falsely, resolves real alerts, and records zeros. |
 | 4.5 ★ | fixed | A dead man's switch outlives all engines by an hour. |
 | 4.6 ★ | fixed | A comment, a new folder or another rule's label resolves firing alerts. |
 | 4.7 ★ | fixed | A mistyped file or document is dropped with exit 0. |
 | 4.8 | fixed | A group is evaluated at a past time, or twice: sums double, and ended alerts page. |
 | 4.9 | fixed | A lost region's alerts resolve: the hold begins late, ends early, or never comes. |
 | 4.10 | fixed | The hold silences hosts outside its outage. |
-| 4.11 | open: an engine that reaches only Alertmanager is left | An engine keeps groups that it cannot run or deliver, or pages from stale state. |
+| 4.11 | open in part. An engine that reaches only Alertmanager pages from stale state. | An engine keeps groups that it cannot run or deliver, or pages from stale state. |
 | 4.12 | fixed | Alerts do not resolve. |
-| 4.13 | open: the stuck edit is left | Rules or rollouts stop, and no alert says so. |
+| 4.13 | open in part. No alert says that an edit is stuck. | Rules or rollouts stop, and no alert says so. |
 | 4.14 | fixed | Under load, the list of alerts is a 200 with none, while 20,000 fire. |
 | 4.15 | open | A lost region's low sums are recorded for good, with no sign. |
 | 5.1 ★ | open | Queries that leave summaries stop the rounds, so all queries leave summaries. |
@@ -119,7 +88,7 @@ One run on c1a7d8ca was stopped before the results of the simulations, the histo
 | 5.14 | open | `terrace_engine_lag_seconds` reads 26 at most while a summary is over 200 s behind, so its alert misses a collapse. |
 | 5.15 | open | In an outage the console blames the wrong role, and says that writes go on. |
 | 5.16 | open | A repeated token gets another generation's number. |
-| 6.1 ★ | open | One scrape within the limits takes a default agent to 1,552 MiB of 1,024. |
+| 6.1 ★ | fixed | One scrape within the limits takes a default agent to 1,552 MiB of 1,024. |
 | 6.2 ★ | fixed | A storm of alerts takes an engine to twice its ceiling. |
 | 6.3 | fixed | Merges and look-ups of long labels pass a raw node's ceiling, and the merge fails each minute. |
 | 6.4 | open | So can the roll-up of one source's backlog. |
@@ -128,18 +97,18 @@ One run on c1a7d8ca was stopped before the results of the simulations, the histo
 | 6.7 | open | In the soaks, a default raw node's memory, an agent's, and aggregators' files did not level off. |
 | 6.8 | open | Look-ups, and the repeat of a write that just fitted, can get 503 for good. |
 | 6.9 | open | Any agent's key writes any source, and then reads it. |
-| 6.10 ★ | open | One call with any agent's key gives a healthy store a gap over all its history, and queries fail. |
-| 6.11 ★ | open | An agent's key passes the limits on series and on future times, by saying that it is resending. |
-| 6.12 | open | A raw node's public port takes any number of connections. |
-| 7.1 ★ | open | An export loses samples at its receiver: with no fault, and half of them when it catches up. |
-| 7.2 ★ | open | An import by the manual doubles sums, or merges two servers' series, for good. |
-| 7.3 | open | An export's repeats raise VictoriaMetrics's sums by a third. |
-| 7.4 | open | Remote Read is empty for a Prometheus with `prometheus_replica`. |
-| 7.5 | open | Scrapes well within the limits keep failing, with nothing logged. |
-| 7.6 | open | A write within the limits gets a 413, which vmagent repeats for ever. |
-| 7.7 | open | A blank quota is 0, and `250.000` is 250. |
-| 7.8 | open | `store.logs` is refused for a folder. |
-| 7.9 | open | The scraper's spool trusts a second sync. |
+| 6.10 ★ | fixed | One call with any agent's key gives a healthy store a gap over all its history, and queries fail. |
+| 6.11 ★ | fixed | An agent's key passes the limits on series and on future times, by saying that it is resending. |
+| 6.12 | open in part. A raw node's public port takes any number of connections. | A raw node's public port takes any number of connections. |
+| 7.1 ★ | fixed | An export loses samples at its receiver: with no fault, and half of them when it catches up. |
+| 7.2 ★ | fixed | An import by the manual doubles sums, or merges two servers' series, for good. |
+| 7.3 | fixed | An export's repeats raise VictoriaMetrics's sums by a third. |
+| 7.4 | fixed | Remote Read is empty for a Prometheus with `prometheus_replica`. |
+| 7.5 | fixed | Scrapes well within the limits keep failing, with nothing logged. |
+| 7.6 | fixed | A write within the limits gets a 413, which vmagent repeats for ever. |
+| 7.7 | open in part. Each change of owner lets a team further past its quota. | A blank quota is 0, and `250.000` is 250. |
+| 7.8 | fixed | `store.logs` is refused for a folder. |
+| 7.9 | fixed | The scraper's spool trusts a second sync. |
 | 8.1 ★ | fixed | CI failed on unchanged main, on an idle machine. |
 | 8.2 | open | The whole history checker has never passed on a bucket, nor the soak on this store. |
 | 8.3 | open | Tests were eased after they failed: a pair's count, the pairs' ceilings, CI's idle machine, upgrades six at a time, the soak's cache, and more. |
@@ -151,22 +120,65 @@ One run on c1a7d8ca was stopped before the results of the simulations, the histo
 
 ## New finds
 
-Models testing the clients and the operator's tools found these on 3b452cf. The scripts are in test/faults/open/testdata.
+Found by models testing the clients and the operator's tools, on 3b452cf:
 
-| Id | State | What happens | Cause | Script |
-|---|---|---|---|---|
-| 9.1 | open | `clear-gap` ends the warning while a restarted agent is still resending. | samplelog/transaction.go:374, storeapi/mending.go:22 | operator2/clear-gap-takes-a-repeated-resend-for-quiet.py |
-| 9.2 | open | An upgrade leaves hosts with no region, so a lost region's alerts resolve. | samplelog/import.go:295, append.go:330 | operator2/upgrade-strips-hosts-of-their-region.py |
-| 9.3 | open | Remote Read makes Prometheus count a series of over 1 MiB twice. | remoteread/server.go:158 | clients2/remote-read-counts-a-long-series-twice.py |
-| 9.4 | open | A default-size OTLP batch of histograms gets 413, and is dropped. | remotewrite/otlp.go:68 | clients2/collectors-default-batch-gets-413.py |
-| 9.5 | open | An upgrade carries no queries if the new nodes ran first. | controller/rules/void.go:37 | operator2/late-upgrade-drops-all-queries.py |
-| 9.6 | open | After a change of authority, a renewal lets the old keys back in. | certs/authority.go | operator2/renewal-brings-the-old-authority-back.py |
-| 9.7 | open | Running agents do not use added raw nodes when the first stops. | storeapi/route.go | operator2/grown-raw-nodes-are-unknown-to-running-agents.py |
-| 9.8 | open | A reload that relabels scraped series leaves doubles and holes. | scraper/clash.go:38 | clients2/reload-doubles-relabelled-series.py |
-| 9.9 | open | A planned drop-down lacks a value from before its `as_of`. | query/presence.go:93 | clients2/drop-down-lacks-a-value-before-its-as-of.py |
-| 9.10 | open | Removing the last scrape job keeps an agent from starting. | scraper/scraper.go:132 | clients2/removing-the-last-job-stops-the-agent.py |
-| 9.11 | open | A resend of two days can outlast the promised 5 minutes. | agent/resend.go; one run, on shared cores | operator2/resend-of-two-days-outlasts-five-minutes.py |
-| 9.12 | open | Metadata can list an old description first. | storeapi/querier.go:223 | clients2/metadata-lists-the-old-description-first.py |
+| Id | State | What happens |
+|---|---|---|
+| 9.1 | open | `clear-gap` ends the warning while a restarted agent is still resending. |
+| 9.2 | open | An upgrade leaves hosts with no region, so a lost region's alerts resolve. |
+| 9.3 | fixed | Remote Read makes Prometheus count a series of over 1 MiB twice. |
+| 9.4 | fixed | A default-size OTLP batch of histograms gets 413, and is dropped. |
+| 9.5 | open | An upgrade carries no queries if the new nodes ran first. |
+| 9.6 | open | After a change of authority, a renewal lets the old keys back in. |
+| 9.7 | open | Running agents do not use added raw nodes when the first stops. |
+| 9.8 | fixed | A reload that relabels scraped series leaves doubles and holes. |
+| 9.9 | open | A planned drop-down lacks a value from before its `as_of`. |
+| 9.10 | fixed | Removing the last scrape job keeps an agent from starting. |
+| 9.11 | open | A resend of two days can outlast the promised 5 minutes. |
+| 9.12 | open | Metadata can list an old description first. |
 
-A model testing the core found no loss or wrong answer under 151 faults on a folder. It judged only some promises, and no bucket, restore or quota. Eight of its checker's flags were not traced.
-Its best lead: under failing system calls and full disks, 3 of 4 agents deleted their samples as damaged.
+Found by a model testing the operator's tools and disks, on 699ba519:
+
+| Id | State | What happens |
+|---|---|---|
+| 10.1 | fixed | An upgrade to a bucket ignores a longer `--retention`, and deletes history. |
+| 10.2 | fixed | A restore undoes a raised `--retention`. |
+| 10.3 | fixed | A restore takes older quotas than the backup's. |
+| 10.4 | fixed | A restore that is killed and repeated takes the retention back. |
+| 10.5 | fixed | A disk's snapshot brings back an old retention, which deletes while the gap is open. |
+| 10.6 | fixed | One failed sync makes an agent delete its two days. |
+| 10.7 | fixed | One failed open makes an agent drop its newest writes. |
+| 10.8 | open | At the upgrade from 0.4.0, a remembered `--retention` undoes an admin's shorter one. |
+| 10.9 | open | An agent that restarts on a full disk resends nothing. |
+| 10.10 | open | Fetched history fills an agent's disk, and writes get 503 until it restarts. |
+
+Found by a model testing rules and alerts, on e747b268, and an unsteady test:
+
+| Id | State | What happens |
+|---|---|---|
+| 11.1 | open | A page that is put off for a late `up` is lost if its condition ends meanwhile. |
+| 11.2 | open | A rule that moves into a group with `query_offset` stops that group. |
+| 11.3 | open | Targets whose scrapes time out are held, and do not page. |
+| 11.4 | open | A slow group stretches `for`. |
+| 11.5 | open | A host that dies just before a scale-down gets no page. |
+| 11.6 | open | A restart soon after a rule file is renamed resolves firing alerts. |
+| 11.7 | open | A crashed engine pages again for an alert that it had resolved. |
+| 11.8 | open | A lost region resolves an alert on a regional sum. |
+| 11.9 | open | A lost evaluation leaves a recorded series unended, which pages falsely. |
+| 11.10 | open | Removing one of two rules with one name resolves the other's alert. |
+| 11.11 | open | A shorter interval pages for a condition that has ended. |
+| 11.12 | open | A file whose only rule lacks the colon after `expr` is dropped. |
+| 11.13 | open | After a crash a time is evaluated twice, which changes a recorded `topk`. |
+| 11.14 | open | A short reboot records low sums. |
+| 11.15 | open | A sending host with no `up` is held by another region's outage. |
+| 11.16 | open | If an outage tears its last scrape, an alert can resolve or page falsely. |
+
+Found by a model checking a record of requests on a bucket, on 699ba519:
+
+| Id | State | What happens |
+|---|---|---|
+| 12.1 | open | A raw node's restart lets each log admit a team's whole quota again. |
+| 12.2 | open | At 1.1 s for a request to the bucket, a new raw node gets no log. |
+| 12.3 | open | At 1.5 s for a request to the bucket, installs fail, and status says falsely that logs take no writes. |
+| 12.4 | open | At 4 s for a request to the bucket, nearly all raw queries are refused. |
+| 12.5 | open | A raw node answers 422, and not 503, when it cannot read a pair's chunk. |

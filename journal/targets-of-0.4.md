@@ -85,7 +85,7 @@ kind is on record. A smaller run is given where there is one.
 | The simulation and the history checker keep their faults, and gain the bucket's | [Done](simulation-on-the-log-store.md), and [reviewed](review-of-the-switched-tests.md) | met |
 | The upgrade loses nothing, even if it is killed | [Three releases, each killed 14 to 16 times, and a real Cortex with two rings](upgrade-to-the-log-store.md) | met |
 | The 147 reproducers of old bugs run again | [108 hold, 26 cannot happen or lost their promise, 3 failed and 10 were not run](old-bugs-on-the-log.md). [A later run](old-cases-run-again.md) of 183 cases found no wrong answer, and one ceiling passed. | missed |
-| No known wrong answer or loss beyond the five limits | [Three wrong answers of HA pairs](../docs/known-issues.md#wrong-answers), and [a removed rule's alerts that nothing resolves](breaking-the-last-mechanisms.md#what-broke) | missed |
+| No known wrong answer or loss beyond the five limits | [Three wrong answers of HA pairs](../README.md#known-issues), and [a removed rule's alerts that nothing resolves](breaking-the-last-mechanisms.md#what-broke) | missed |
 | An independent record of clients' requests keeps every promise | [175 faults and 23,121 answers](breaking-the-switch.md). That check found five bugs, which are fixed. | met |
 | The whole history checker passes on a folder and a bucket, with seed 60173 and a new one | [With a new seed it passed on a folder, and 3 of 43 clusters failed on a bucket](promise-check-on-the-log.md). Seed 60173 was not run whole again. | missed |
 

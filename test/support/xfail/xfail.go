@@ -36,7 +36,7 @@ func Always(t *testing.T, bug string) {
 	reported := func(verdict string) bool { return bytes.Contains(output, []byte("--- "+verdict+": "+t.Name()+" (")) }
 	switch {
 	case reported("PASS"):
-		t.Fatalf("the test passes, but is marked as expected to fail (%s): delete the mark, and its row in docs/known-issues.md", bug)
+		t.Fatalf("the test passes, but is marked as expected to fail (%s): delete the mark, and its line in the README's known issues", bug)
 	case reported("SKIP"):
 		t.Skipf("open bug, not tried here: %s", bug)
 	case reported("FAIL"), bytes.Contains(output, []byte("\npanic: ")):
