@@ -182,15 +182,17 @@ func (a *alerting) sendFiring() {
 	a.send(func(alert *alert) bool { return alert.State == rules.StateFiring })
 }
 
-// resolveAll ends the alerts of a rule that was removed.
+// resolveAll ends the alerts of a rule that was removed. It repeats no resolve, since another rule may have that alert by now.
 func (a *alerting) resolveAll() {
 	now := a.ruler.env.Now()
+	ended := map[*alert]bool{}
 	a.each(func(alert *alert) {
 		if alert.State == rules.StateFiring {
 			alert.resolve(now)
+			ended[alert] = true
 		}
 	})
-	a.sendResolved()
+	a.send(func(alert *alert) bool { return ended[alert] })
 }
 
 // send notifies Alertmanager, and notes that in the mirror.
@@ -210,7 +212,9 @@ func (a *alerting) send(wanted func(*alert) bool) {
 	link := a.ruler.settings.ExternalURL.String() + strutil.TableLinkForExpression(a.text.Query().String())
 	isQueued := a.ruler.notifier.Delivery().Slow
 	notices := make([]*notifier.Alert, len(due))
+	resolves := false
 	for i, alert := range due {
+		resolves = resolves || alert.State == rules.StateInactive && alert.LastSentAt.IsZero()
 		alert.LastSentAt, alert.ValidUntil = now, now.Add(validFor)
 		if alert.State == rules.StateInactive {
 			alert.ValidUntil = alert.ResolvedAt
@@ -221,6 +225,9 @@ func (a *alerting) send(wanted func(*alert) bool) {
 		}
 		a.ruler.mirror.noteSent(a.id, sent)
 		notices[i] = &notifier.Alert{Labels: sent.Labels, Annotations: sent.Annotations, StartsAt: sent.FiredAt, EndsAt: sent.ValidUntil, GeneratorURL: link}
+	}
+	if resolves { // After a crash, the engine would take the alert from its disk and page again.
+		a.ruler.saves.await()
 	}
 	a.ruler.notifier.Send(notices...)
 }

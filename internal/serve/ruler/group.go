@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 const (
 	// leastUnwatched is the shortest break in a rule's evaluations that does not count towards `for`. A takeover is shorter.
 	leastUnwatched = time.Minute
+	// recheckStep rounds the times that addOwed asks for, so that hosts share its queries.
+	recheckStep = 5 * time.Second
 	// sampleBytes is what one sample of a result takes on its way to the store, besides three copies of its labels.
 	sampleBytes = 200
 )
@@ -150,6 +153,10 @@ func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, inGap []*
 	if r.alerting != nil {
 		return g.evaluateAlerts(ctx, r, out)
 	}
+	if !g.follows(out.at, r.inheritsAfter) {
+		g.ruler.setOutcome(r, nil)
+		return nil
+	}
 	samples, err := r.Eval(ctx, 0, out.at, g.ruler.asker(g.definition, r.spec, g.writesBefore), nil, g.Limit)
 	if err != nil {
 		return err
@@ -199,23 +206,67 @@ type verdict struct {
 	hostsReturn bool
 }
 
-func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time) (v verdict, _ error) {
+func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time) (v verdict, err error) {
 	ctx, release := g.ruler.charged(ctx)
 	defer release()
 	a, ask := r.alerting, g.ruler.asker(g.definition, r.spec, g.writesBefore)
-	result, err := ask(ctx, r.Query().String(), at)
+	v.found, v.excess, err = a.find(ctx, at, ask, g.Limit)
 	if err != nil {
 		return v, err
 	}
-	// A template drops the result of its query at once, so that is not charged to the rule.
-	v.found, v.excess, err = a.expand(memory.With(ctx, nil), at, result, ask, g.Limit)
+	held, err := a.addOwed(ctx, at, v.found, ask, g.Limit)
 	if err != nil {
 		return v, err
 	}
 	lack := g.ruler.missing()
 	lack.mayBegin = lack.mayBegin && g.interval <= time.Minute
-	v.delays, v.hostsReturn, err = lack.delays(ctx, g.ruler.env.Fleet, at, a.changes(at, v.found, a.periods()), a.delays)
+	changes := a.changes(at, v.found, a.periods())
+	v.delays, v.hostsReturn, err = lack.delays(ctx, g.ruler.env.Fleet, at, changes, a.delays)
+	for key, d := range v.delays {
+		d.owed = time.Time{}
+		if changes[key].to == rules.StateFiring && d.missing.IsZero() {
+			d.owed = cmp.Or(held[key], at)
+		}
+		v.delays[key] = d
+	}
 	return v, err
+}
+
+// addOwed adds to found the alerts whose firing was put off, and whose condition has ended since. It returns when each held.
+// It leaves out one that only the lack of samples caused: that holds neither at that time, now that more have arrived,
+// nor at the time of the last sample that its host had sent.
+func (a *alerting) addOwed(ctx context.Context, now time.Time, found alertSet, ask rules.QueryFunc, limit int) (held map[uint64]time.Time, _ error) {
+	byTime := map[time.Time][]uint64{}
+	for key, d := range a.delays {
+		if found[key] == nil && now.Sub(d.owed) < validFor { // A time that can no longer be read must not fail the rule for good.
+			heard := earlier(d.heard.Add(recheckStep-1).Truncate(recheckStep), d.owed)
+			byTime[heard] = append(byTime[heard], key)
+			byTime[d.owed] = append(byTime[d.owed], key)
+		}
+	}
+	held = map[uint64]time.Time{}
+	for at, keys := range byTime {
+		then, _, err := a.find(ctx, at, ask, limit)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			if then[key] != nil {
+				found[key], held[key] = then[key], a.delays[key].owed
+			}
+		}
+	}
+	return held, nil
+}
+
+// find returns what expand makes of the rule's result at a time.
+func (a *alerting) find(ctx context.Context, at time.Time, ask rules.QueryFunc, limit int) (found alertSet, excess, err error) {
+	result, err := ask(ctx, a.text.Query().String(), at)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A template drops the result of its query at once, so that is not charged to the rule.
+	return a.expand(memory.With(ctx, nil), at, result, ask, limit)
 }
 
 // asker returns the function that answers a rule's expression, and the queries in its templates.

@@ -114,3 +114,28 @@ func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
 		w.requirePages("Broken 0 resolved")
 	})
 }
+
+func TestATakeoverAfterARenameResolvesNothing(t *testing.T) {
+	for _, stopped := range []string{"0", "1"} {
+		inWorld(t, 2, func(w *world) {
+			w.install(time.Minute, groupOf("old", watchdog))
+			w.install(35*time.Second, groupOf("new", watchdog))
+			w.stop(stopped)
+			time.Sleep(time.Minute)
+			w.requirePages("Watchdog resolved", "Watchdog")
+		})
+	}
+}
+
+func TestAnEngineThatCrashesAsItResolvesAnAlertDoesNotPageAgain(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "broken", oneFor(time.Minute, 0))
+		w.install(90*time.Second, groupOf("g", `{alert: Broken, expr: broken == 1}`))
+		e := w.stop("0")
+		e.disk.Alerts = e.atFirstResolve
+		w.set(faults{storeDown: true})
+		w.start("0")
+		time.Sleep(45 * time.Second)
+		w.requirePages("Broken 0 resolved")
+	})
+}

@@ -42,6 +42,10 @@ type missing struct {
 type delay struct {
 	// since is the first evaluation that did so, and missing the last at which the alert's host was.
 	since, missing time.Time
+	// A host with a sample after heard is sending, however late.
+	heard time.Time
+	// owed is the last time at which the alert would have fired, unless its host has turned out to be part of an outage.
+	owed time.Time
 }
 
 // delays returns the changes to put off, given those that the last evaluation did. It also reports whether it lets one
@@ -65,21 +69,22 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 	}
 	for i, host := range hosts {
 		d, wasDelayed := last[keys[i]]
-		if !wasDelayed {
-			d.since = at
-		}
 		p, ends := pulses[host.Source], changes[keys[i]].from == rules.StateFiring
+		if !wasDelayed {
+			d.since, d.heard = at, p.last
+		}
 		var waits bool
 		switch {
 		case host == Host{}:
 			waits = ends && isKnown
 		case m.includes(host, p, at):
-			waits, d.missing = true, at
+			waits, d.missing, d.heard = true, at, at
 		case ends && (m.everywhere || at.Sub(d.missing) < holdAfter):
 			waits = true
 		default:
 			patience := p.interval + countedWithin
-			waits = m.mayBegin && p.isOverdue(at, scrapeJitter) && !p.isOverdue(at, patience) && at.Sub(d.since) < patience
+			hasStopped := p.isOverdue(at, scrapeJitter) && !p.last.After(d.heard)
+			waits = m.mayBegin && hasStopped && !p.isOverdue(at, patience) && at.Sub(d.since) < patience
 		}
 		if waits {
 			delays[keys[i]] = d

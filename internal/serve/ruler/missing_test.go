@@ -1,11 +1,15 @@
 package ruler
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
@@ -154,5 +158,44 @@ func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
 		w.set(faults{})
 		time.Sleep(2 * time.Minute)
 		w.requireRecorded("total", time.Time{}, 12)
+	})
+}
+
+// scrapeLate has some hosts send `up` for the times that are 3 s before a multiple of an interval. Each sample arrives late.
+func (w *world) scrapeLate(hosts int, interval, late time.Duration, valueOf func(host int, at time.Time) float64) {
+	go func() {
+		for at := time.Now().Truncate(interval).Add(-3 * time.Second); await.Sleep(w.t.Context(), time.Until(at.Add(late))); at = at.Add(interval) {
+			for host := range hosts {
+				w.put(labels.FromStrings("__name__", "up", "host", fmt.Sprint(host)), at.UnixMilli(), valueOf(host, at))
+			}
+		}
+	}()
+}
+
+func TestAPageThatIsPutOffIsSentThoughItsConditionEnds(t *testing.T) {
+	for _, lasts := range []time.Duration{scrapeInterval, 2 * scrapeInterval, 3 * scrapeInterval} {
+		inWorld(t, 1, func(w *world) {
+			from := time.Now().Add(2 * time.Minute)
+			w.scrapeLate(12, scrapeInterval, 12*time.Second, func(host int, at time.Time) float64 {
+				if host == 0 && at.After(from) && at.Before(from.Add(lasts)) {
+					return 0
+				}
+				return 1
+			})
+			w.install(5*time.Minute, groupOf("g", fmt.Sprintf(`{alert: Down, expr: up == 0, for: %v}`, lasts-scrapeInterval)))
+			w.requirePages("Down 0 resolved")
+		})
+	}
+}
+
+func TestAPageThatIsPutOffIsDroppedIfLateSamplesDisproveIt(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(70*time.Second, groupOf("g, interval: 5s", idleAlert))
+		w.set(faults{stalled: true})
+		time.Sleep(17 * time.Second)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		w.requirePages()
 	})
 }

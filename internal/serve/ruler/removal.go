@@ -88,16 +88,18 @@ func chooseHeirs(removed []*removal, added []output) {
 	}
 }
 
-// lastOfPredecessors returns the last time that another group may have recorded for a rule that one of d's replaces.
-func (r *Ruler) lastOfPredecessors(d *definition) (last time.Time) {
+// holdBackHeirs keeps a group's rules from the times that other groups may have recorded for the rules that they replace.
+func (r *Ruler) holdBackHeirs(g *group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, gone := range r.removals {
-		if gone.group.key != d.key && slices.ContainsFunc(d.specs, func(s *spec) bool { return s.id == gone.heir }) {
-			last = later(last, gone.group.due(gone.noticed.Add(2*tick))) // Its engine may hear of the install later.
+		for _, heir := range g.rules {
+			if gone.group.key != g.key && heir.spec.id == gone.heir {
+				last := gone.group.due(gone.noticed.Add(2 * tick)) // Its engine may hear of the install later.
+				heir.inheritsAfter = later(heir.inheritsAfter, last)
+			}
 		}
 	}
-	return last
 }
 
 // inheritSeries has a recording rule end the series of the removed rules that it replaces.

@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -85,6 +86,8 @@ type rule struct {
 	alerting *alerting
 	// written has the series that it must end when it no longer gives them.
 	written seriesSet
+	// inheritsAfter is the last time that is left to the rules which it replaces.
+	inheritsAfter time.Time
 	// clashes counts the evaluations in a row of which the store already had other values.
 	clashes int
 }

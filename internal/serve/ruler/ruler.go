@@ -76,8 +76,10 @@ type Ruler struct {
 	outages  outages
 	catchUp  catchUp
 	mirror   mirror
-	room     room
-	jobs     sync.WaitGroup
+	// saves is nil if the engine has no disk.
+	saves *saves
+	room  room
+	jobs  sync.WaitGroup
 	// listing lets one request at a time gather the alerts, whose size is known only then.
 	listing  await.Gate
 	lastView atomic.Pointer[view]
@@ -183,6 +185,7 @@ func (r *Ruler) Run(ctx context.Context, disk *Disk) {
 	defer r.jobs.Wait()
 	if disk != nil {
 		r.load(disk)
+		r.saves = &saves{wanted: make(chan chan struct{}), stopped: ctx.Done()}
 		r.jobs.Go(func() { r.keepSaving(ctx, disk) })
 	}
 	r.jobs.Go(func() { r.watch(ctx) })
@@ -317,7 +320,7 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 		g.rules = r.newRules(d)
 		r.retireOwn(ctx, old.definition, g.inherit(old))
 	}
-	g.begun = later(g.begun, r.lastOfPredecessors(d))
+	r.holdBackHeirs(g)
 	g.finished.Store(g.begun.UnixMilli())
 	r.replace(d.key, g)
 	return g
@@ -340,7 +343,7 @@ func (g *group) inherit(old *group) (removed []*rule) {
 			removed = append(removed, before)
 			continue
 		}
-		r.written = before.written
+		r.written, r.inheritsAfter = before.written, before.inheritsAfter
 		r.SetHealth(before.Health())
 		r.SetLastError(before.LastError())
 		r.SetEvaluationTimestamp(before.GetEvaluationTimestamp())

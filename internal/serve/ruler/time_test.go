@@ -106,3 +106,14 @@ func TestATakeoverAddsNothingToARecordedTime(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleThatMovesDoesNotStopItsNewGroup(t *testing.T) {
+	const late, moved = "late, query_offset: 2m", `{record: moved, expr: "1"}`
+	const stays = `{record: stays, expr: "1"}, {record: points, expr: "count_over_time(stays[1m])"}`
+	inWorld(t, 1, func(w *world) {
+		w.install(5*time.Minute, groupOf("prompt", moved), groupOf(late, stays))
+		w.install(5*time.Minute, groupOf(late, stays, moved))
+		w.requireRecorded("points", w.installed.Add(-3*time.Minute), 4)
+		require.NotContains(w.t, w.samples()[`{__name__="moved"}`], "NaN")
+	})
+}

@@ -275,14 +275,25 @@ type engine struct {
 	// alone is set while it reaches only Alertmanager.
 	alone atomic.Bool
 	stop  func()
+	// atFirstResolve is its file of alerts as a crash at that moment would have left it.
+	atFirstResolve *kept[[]SentAlert]
 }
 
 // kept is a file.
-type kept[T any] struct{ value T }
+type kept[T any] struct {
+	mu    sync.Mutex
+	value T
+}
 
-func (k *kept[T]) Load() (T, error) { return k.value, nil }
+func (k *kept[T]) Load() (T, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.value, nil
+}
 
 func (k *kept[T]) Save(value T) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	k.value = value
 	return nil
 }
@@ -297,6 +308,10 @@ func (e *engine) Send(alerts ...*notifier.Alert) {
 	e.w.mu.Lock()
 	defer e.w.mu.Unlock()
 	for _, alert := range alerts {
+		if e.atFirstResolve == nil && e.disk != nil && alert.ResolvedAt(e.env.Now()) {
+			saved, _ := e.disk.Alerts.Load()
+			e.atFirstResolve = &kept[[]SentAlert]{value: saved}
+		}
 		pages := e.w.pages[alert.Labels.String()]
 		switch last := len(pages) - 1; {
 		case e.mute.Load():
