@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 const (
-	// longestWait is how long other queries may be expected to hold one up. A dashboard gives up after 30 seconds
-	// without telling its deadline, and then shows no reason.
-	longestWait = 10 * time.Second
+	// decideWithin is how soon a request that must be refused should learn it.
+	decideWithin = time.Second
 	// maxAdmitted bounds the time that an estimate takes.
 	maxAdmitted = 2048
 	// minBatches must have ended before a query is judged by them, and minSpent have been spent on those.
@@ -21,8 +21,8 @@ const (
 
 // progress is what one request has cost so far. All times are of the wall, so on a busy machine work counts as longer.
 type progress struct {
-	node     *Node
-	deadline time.Time
+	node              *Node
+	arrived, deadline time.Time
 	// calls and within are the request's.
 	calls  float64
 	within time.Duration
@@ -33,6 +33,10 @@ type progress struct {
 	ended, costliest batchTotals
 	// running is the time so far of those that have not.
 	running time.Duration
+	// turns counts those that the request holds. It has held none since idleSince, and for waited before that.
+	turns     int
+	idleSince time.Time
+	waited    time.Duration
 }
 
 type batchTotals struct {
@@ -43,7 +47,7 @@ type batchTotals struct {
 func (t batchTotals) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
 
 func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources int) (*progress, error) {
-	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, sources: sources}
+	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, sources: sources, arrived: time.Now(), idleSince: time.Now()}
 	p.deadline, _ = ctx.Deadline()
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -61,11 +65,41 @@ func (p *progress) end() {
 	p.node.admitted = slices.DeleteFunc(p.node.admitted, func(other *progress) bool { return other == p })
 }
 
-// spend adds to the time of the batches that are running.
-func (p *progress) spend(took time.Duration) {
+// beginTurn notes that a batch has got a core.
+func (p *progress) beginTurn() {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	p.waited = p.waitedSoFar()
+	p.turns++
+}
+
+// endTurn adds a turn to the time of the batches that are running.
+func (p *progress) endTurn(took time.Duration) {
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
 	p.running += took
+	p.turns--
+	p.idleSince = time.Now()
+}
+
+// waitedSoFar returns for how long, in all, the request has had no core.
+func (p *progress) waitedSoFar() time.Duration {
+	if p.turns > 0 {
+		return p.waited
+	}
+	return p.waited + time.Since(p.idleSince)
+}
+
+// patience returns how long the request may wait in all. To refuse it throws its work away, so that is at least as long as the work took.
+func (p *progress) patience() time.Duration {
+	return max(schedule.LongestWait, (p.running+p.ended.took)/time.Duration(min(max(p.sources, 1), p.node.workers)))
+}
+
+// patienceLeft returns how much longer the request may be without a core.
+func (p *progress) patienceLeft() time.Duration {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	return p.patience() - p.waitedSoFar()
 }
 
 // endBatch takes in a batch whose time has been spent. One that failed has done no sources.
@@ -121,7 +155,15 @@ func (p *progress) workAhead() (ahead time.Duration) {
 			ahead += min(other.left(), own)
 		}
 	}
-	return ahead + time.Duration(unknown)*min(longest, longestWait)
+	return ahead + time.Duration(unknown)*min(longest, schedule.LongestWait)
+}
+
+// slack returns what is added to a new request's expected wait, so that one which only just fits is not refused later.
+func (p *progress) slack(wait time.Duration) time.Duration {
+	if p.projected() == 0 || time.Since(p.arrived) > decideWithin {
+		return 0
+	}
+	return wait / 8
 }
 
 // review returns when the request is expected to end, or why it must not go on.
@@ -139,14 +181,13 @@ func (p *progress) review() (time.Duration, error) {
 	estimate.Wall = wait + estimate.Work/cores
 	timeLeft := time.Until(p.deadline)
 	late := !p.deadline.IsZero() && estimate.Wall > timeLeft && timeLeft > 0
-	// To refuse a request throws its work away, so it may wait as long as that took.
-	patience := max(longestWait, (p.running+p.ended.took)/time.Duration(min(max(p.sources, 1), p.node.workers)))
+	waitsTooLong := wait+p.slack(wait) > p.patience()
 	switch {
 	// Only the query's own work can send it to the agents. If its wait could, an overload here would spread to them.
-	case p.within > 0 && estimate.Work/cores > p.within && wait <= patience:
+	case p.within > 0 && estimate.Work/cores > p.within && !waitsTooLong:
 		return 0, estimate
-	case wait > patience || late && estimate.Wall-wait <= timeLeft:
-		return 0, wire.Errorf(wire.Busy, "the raw store is overloaded: the query needs about %v of processor time there, and would wait %v for earlier ones. "+
+	case waitsTooLong || late && estimate.Wall-wait <= timeLeft:
+		return 0, wire.Errorf(wire.Busy, "the raw store is overloaded: the query needs about %v of processor time there, and would wait %v for other queries. "+
 			"Try again shortly, or add the busiest queries to the plan", max(own, estimate.Work).Round(time.Millisecond), wait.Round(time.Millisecond))
 	case late:
 		return 0, wire.Errorf(wire.Busy, "the query is too costly: %v on one log, and %v is left of its timeout. "+

@@ -227,7 +227,7 @@ func TestAShortQueryPassesOnesThatNeverYield(t *testing.T) {
 		var clients sync.WaitGroup
 		for range 6 {
 			clients.Go(func() {
-				sum, _, err := ask(t.Context(), n, newLog(1, host{1, 20 * time.Second}), sumOf(1))
+				sum, _, err := ask(t.Context(), n, newLog(1, host{1, 5 * time.Second}), sumOf(1))
 				assert.NoError(t, err)
 				assert.Equal(t, 1, sum)
 			})
@@ -237,6 +237,36 @@ func TestAShortQueryPassesOnesThatNeverYield(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, took, 20*time.Millisecond)
 		clients.Wait()
+	})
+}
+
+func TestAQueryIsRefusedOnceItHasWaitedTenSecondsForACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, endless := NewNode(4), newLog(1, host{1, time.Minute})
+		var clients sync.WaitGroup
+		for range 3 {
+			clients.Go(func() {
+				_, _, err := ask(t.Context(), n, endless, sumOf(1))
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(time.Second)
+		_, took, err := ask(t.Context(), n, endless, sumOf(1))
+		require.ErrorContains(t, err, "overloaded")
+		require.Less(t, took, 11*time.Second)
+		clients.Wait()
+	})
+}
+
+func TestQueriesKeepToHalfOfTheCoresWhileARoundReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := NewNode(4)
+		room, err := n.MakeRoom(schedule.With(t.Context(), schedule.Urgent))
+		require.NoError(t, err)
+		defer room.Leave()
+		_, took, err := ask(t.Context(), n, newLog(300, host{10, time.Millisecond}), sumOf(1))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, took, 1500*time.Millisecond)
 	})
 }
 

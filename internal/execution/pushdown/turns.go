@@ -1,6 +1,7 @@
 package pushdown
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -9,13 +10,19 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // slice is how long a batch keeps its core before it queues again. It is above batchTime, so only a very large source takes several.
 const slice = 2 * batchTime
 
-var errEvicted = errors.New("the batch gave way to others")
+var (
+	errEvicted       = errors.New("the batch gave way to others")
+	errWaitedTooLong = wire.Errorf(wire.Busy, "the raw store is overloaded: the query has waited over %v there for its turn. "+
+		"Try again shortly, or add the busiest queries to the plan", schedule.LongestWait)
+)
 
 // turns is the turns of one attempt at a batch. One goroutine uses it.
 type turns struct {
@@ -53,10 +60,32 @@ func (t *turns) take() error {
 			}
 		}
 	}
-	t.held, err = t.progress.node.turns.Enter(schedule.With(t.ctx, schedule.Query), work)
+	t.held, err = t.await(work)
 	t.began = time.Now()
 	began.Store(new(t.began))
 	return err
+}
+
+// await waits for a core, for as long as the request's patience lasts. Later and cheaper requests go first,
+// so no estimate bounds the wait.
+func (t *turns) await(work schedule.Work) (*schedule.Turn, error) {
+	waiting, stopWaiting := context.WithCancel(t.ctx)
+	defer stopWaiting()
+	watch := time.AfterFunc(t.progress.patienceLeft(), func() {
+		for t.progress.patienceLeft() > 0 { // Its other batches have had turns meanwhile.
+			if !await.Sleep(waiting, max(t.progress.patienceLeft(), slice)) {
+				return
+			}
+		}
+		t.stop(errWaitedTooLong)
+	})
+	defer watch.Stop()
+	turn, err := t.progress.node.turns.Enter(schedule.With(t.ctx, schedule.Query), work)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(t.ctx), err)
+	}
+	t.progress.beginTurn()
+	return turn, nil
 }
 
 func (t *turns) leave() {
@@ -65,7 +94,7 @@ func (t *turns) leave() {
 	}
 	took := time.Since(t.began)
 	t.spent += took
-	t.progress.spend(took)
+	t.progress.endTurn(took)
 	t.held.Leave()
 	t.held = nil
 }

@@ -31,7 +31,7 @@ const (
 	timesKept = 32
 	// A pane is due 5 seconds after its time. One that a second round must confirm can take a step more.
 	paneWait = 12 * time.Second
-	// A request waits up to latePaneWait for panes that are steadily late, which ends before a dashboard gives up.
+	// A request waits up to latePaneWait for panes that are steadily late, which ends before lastWorkWithin.
 	// A query has such waits for longWaitsFor in each longWaitsEvery.
 	latePaneWait, longWaitsFor, longWaitsEvery = 24 * time.Second, 90 * time.Second, 5 * time.Minute
 	// A viewer who asks for times further ahead than aheadBy has a clock of their own, and sets no floor for those who do not.

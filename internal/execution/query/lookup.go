@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,6 +27,9 @@ type Lookup struct {
 	Origin Origin
 	// Draw means the same as Request.Draw.
 	Draw bool
+
+	// began is when the look-up arrived, if it has tried summaries first.
+	began time.Time
 }
 
 func (l Lookup) span() pane.Span { return pane.Span{From: l.Start, To: l.End} }
@@ -40,7 +44,12 @@ func (e *Answerer) LabelNames(ctx context.Context, l Lookup) ([]string, annotati
 // LabelValues returns the sorted values that the series have for a label, and an answer without a value that describes them.
 func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]string, *Answer, error) {
 	r := &request{Answerer: e, Request: Request{MaxLag: l.MaxLag, Origin: l.Origin, Draw: l.Draw}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
-	limited, cancel := context.WithTimeout(ctx, e.limits.Timeout)
+	l.began = time.Now()
+	limit := e.limits.Timeout
+	if !hasTimeout(ctx) {
+		limit = min(limit, freshGraphWithin)
+	}
+	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	values, err := r.presentValues(limited, name, l)
 	if err == nil {
@@ -116,7 +125,9 @@ func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, n
 // lookUp may call use more than once.
 func (e *Answerer) lookUp(ctx context.Context, what string, l Lookup, use func(context.Context, storage.Querier) error) error {
 	kind := func() string { return fmt.Sprint(what, l.End-l.Start, l.Selectors) }
+	due := cmp.Or(l.began, time.Now()).Add(lastWorkWithin)
 	return e.withReader(ctx, kind, func(ctx context.Context, reader *rawReader) error {
+		defer reader.refuseAt(due, l.Draw)()
 		q := &rawQuerier{reader: reader, mint: l.Start, maxt: l.End}
 		defer func() { _ = q.Close() }() // what was read stands
 		return use(ctx, q)

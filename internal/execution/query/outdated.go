@@ -31,17 +31,23 @@ func (e *Answerer) CheckStore(ctx context.Context) { e.raw.Check(ctx) }
 // acceptsOutdated reports whether the request would rather have what summaries last knew than some failure.
 func (r Request) acceptsOutdated(failure error) bool {
 	_, lacksRaw := errors.AsType[nothingFresh](failure)
-	return lacksRaw && r.Draw && r.Step > 0 && r.MaxLagIsDefault && !r.Origin.forbidsSummaries()
+	return lacksRaw && r.mayBeOutdated()
+}
+
+// mayBeOutdated reports whether the request is for a graph that old summaries may serve.
+func (r Request) mayBeOutdated() bool {
+	return r.Draw && r.Step > 0 && r.MaxLagIsDefault && !r.Origin.forbidsSummaries()
 }
 
 // answerOutdated answers a graph from summaries of any age, without the steps after their last. It returns nil if
 // they have none of its steps, or lack an earlier one. The refusal is why nothing fresh could be had.
-func (e *Answerer) answerOutdated(ctx context.Context, req Request, refusal error) *Answer {
+func (e *Answerer) answerOutdated(ctx context.Context, req Request, began time.Time, refusal error) *Answer {
 	patient := req
 	patient.MaxLag, patient.Origin = anyLag, FromSummary
 	var r *request
 	err := e.withReader(ctx, patient.kind, func(ctx context.Context, reader *rawReader) error {
 		r = e.newRequest(patient, reader)
+		defer reader.refuseAt(began.Add(lastWorkWithin), req.Draw)()
 		err := r.trySummaries(ctx)
 		if err != nil {
 			return err

@@ -22,6 +22,12 @@ type rawAvailability struct {
 	whole context.Context
 	// planned is set once the query is bound to a plan that serves it.
 	planned atomic.Bool
+	// withinHistory is set if that plan also has the request's times.
+	withinHistory atomic.Bool
+	// hasTimeout says that the caller has given one.
+	hasTimeout bool
+	// queued is how long the request's attempts have waited for turns at the store.
+	queued time.Duration
 	// unwatch is set once the store is watched, and silent once it is found so.
 	unwatch func() bool
 	silent  atomic.Bool

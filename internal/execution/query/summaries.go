@@ -40,6 +40,7 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	}
 	if r.prepared.Agents || !r.alwaysRaw() {
 		r.reader.planned.Store(true)
+		r.reader.withinHistory.Store(r.isWithinHistory())
 	}
 	r.loadFloor()
 	if r.prepared.Agents {

@@ -15,6 +15,8 @@ type Work struct {
 	Kind string
 	// Cost is the least that the work is expected to take.
 	Cost time.Duration
+	// Patience, if not 0, is how long a query waits before it is refused. Only a queue with a Backlog heeds it.
+	Patience time.Duration
 	// Evict, if set, must make the work stop soon and leave its turn. It must not block or use the queue.
 	// The caller then enters again, with the Cost that it was given.
 	Evict func(cost time.Duration)
@@ -66,7 +68,7 @@ func (q *Queue) Enter(ctx context.Context, w Work) (*Turn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	t := &Turn{queue: q, ctx: ctx, priority: PriorityOf(ctx), kind: kindOf(w.Kind), evict: w.Evict, least: w.Cost, arrived: time.Now()}
+	t := &Turn{queue: q, ctx: ctx, priority: PriorityOf(ctx), kind: kindOf(w.Kind), evict: w.Evict, least: w.Cost, patience: w.Patience, arrived: time.Now()}
 	q.mu.Lock()
 	t.expect(q.costs[t.kind], t.arrived)
 	q.join(t, ClientOf(ctx))
@@ -124,6 +126,9 @@ func (q *Queue) Do(ctx context.Context, w Work, f func(context.Context)) error {
 			return nil
 		}
 		w.Cost = t.cost
+		if w.Patience != 0 {
+			w.Patience = PatienceAfter(w.Patience, t.began.Sub(t.arrived))
+		}
 	}
 }
 

@@ -10,6 +10,13 @@ import (
 // A refusal is of use only if it is quick, but what a heavy query costs is known only once one has ended. So the queue decides
 // within a query's first second, on a guess that errs towards refusing. A later refusal means that even this was too hopeful.
 
+// LongestWait is how long other work may hold a query up on one node before it is refused. A dashboard gives up
+// after 30 seconds without telling its deadline, and then shows no reason.
+const LongestWait = 10 * time.Second
+
+// PatienceAfter returns the Work.Patience that is left after a wait. It is never 0, which would mean no limit.
+func PatienceAfter(patience, waited time.Duration) time.Duration { return max(patience-waited, 1) }
+
 const (
 	decideWithin = time.Second
 	// A query that gives up within shortWait learns soon enough by waiting, so no guess turns it away.
@@ -52,6 +59,7 @@ func (q *Queue) shed() {
 		return
 	}
 	defer q.shedLater()
+	q.refuseOverdue()
 	if waiting := q.waiting[Query]; len(waiting) > q.backlog {
 		// The client with the most in the queue loses its costliest, so a flood cannot keep others out.
 		newestFirst := slices.Clone(waiting)
@@ -109,6 +117,16 @@ func (q *Queue) shed() {
 			continue
 		}
 		ahead[own] += cost
+	}
+}
+
+// refuseOverdue refuses the queries whose patience has run out, whatever was expected when they came.
+func (q *Queue) refuseOverdue() {
+	now := time.Now()
+	for _, t := range slices.Backward(q.waiting[Query]) {
+		if t.patience != 0 && now.Sub(t.arrived) >= t.patience {
+			q.refuse(t, "the query has waited too long for its turn")
+		}
 	}
 }
 

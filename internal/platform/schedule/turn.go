@@ -14,9 +14,9 @@ type Turn struct {
 	kind         kind
 	evict        func(time.Duration)
 	origin, user *share
-	// least is Work.Cost.
-	least   time.Duration
-	arrived time.Time
+	// least is Work.Cost, and patience Work.Patience.
+	least, patience time.Duration
+	arrived         time.Time
 	// decided is closed when a turn that had to wait gets a lane or a refusal.
 	decided chan struct{}
 
