@@ -129,7 +129,7 @@ func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, que
 	g.notes = notes
 
 	up := *g.catalog
-	up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && n.Down })
+	up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && g.catalog.PassesOver(n) })
 	fleet := c.seen.facts().countFleet(g.catalog)
 	g.topology = planner.TopologyOf(&up, len(fleet.agents), c.agentBudget(measured.AgentBudget))
 	g.topology.Sources, g.topology.AgentCores = max(g.topology.Sources, fleet.sources), c.options.AgentCores

@@ -106,7 +106,7 @@ func (c *Change) Remove(id string) error {
 func Engines(catalog *plan.Catalog) []string {
 	var ids []string
 	for _, n := range catalog.Nodes {
-		if n.Tier == plan.Engine && !n.Draining && !n.Down {
+		if n.Tier == plan.Engine && !n.Draining && !catalog.PassesOver(n) {
 			ids = append(ids, n.ID)
 		}
 	}
