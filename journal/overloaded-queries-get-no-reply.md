@@ -5,7 +5,7 @@ A model testing overload found it, with raw-queries-hang-unrefused.py: 58 and 73
 **Cause.** A raw node predicted a query's wait from earlier queries only. Later and cheaper ones go first, and the time already
 waited was never counted. An engine's queues refused only by the timeout of 2 minutes.
 
-**Fix.** A raw node adds up the time for which a query has had no core, and refuses it at 10 s. An engine does the same in its
+**Fix.** A raw node adds up the time for which a query has had no core, and refuses it at 10 s plus the time that it has run. An engine does the same in its
 queues, and ends a planned or drawn request within 25 s. A graph stops 2.5 s sooner, to leave time for old summaries.
 A request's own `timeout` lifts the engine's two limits.
 
@@ -13,7 +13,7 @@ A request's own `timeout` lifts the engine's two limits.
 
 - A limit of 10 s in every queue, whatever the timeout, broke the scheduler's tests. The limit now belongs to the work.
 - Adding the time waited to the prediction refused a query after 9.9 s. A new query's prediction now has an eighth of slack instead.
-  Slack for all queries threw away work: 53 of 180 were answered in a test that wants over 55.
+- A flat 10 s threw away work: as few as 53 of 180 queries were answered in a test, against 63 to 65 before. With the time run added, 60 to 64 are.
 - Cutting the wait for late panes from 24 s to 22 s kept panels on raw for good if their panes were 32 to 35 s late. It stays at 24 s.
 
 **Tests.** query/deadline_test.go, and `TestAQueryIsRefusedOnceItHasWaitedTenSecondsForACore`. Two older tests expected waits of

@@ -90,16 +90,17 @@ func (p *progress) waitedSoFar() time.Duration {
 	return p.waited + time.Since(p.idleSince)
 }
 
-// patience returns how long the request may wait in all. To refuse it throws its work away, so that is at least as long as the work took.
-func (p *progress) patience() time.Duration {
-	return max(schedule.LongestWait, (p.running+p.ended.took)/time.Duration(min(max(p.sources, 1), p.node.workers)))
+// ran returns about how long the request would have taken so far, had it been alone.
+func (p *progress) ran() time.Duration {
+	return (p.running + p.ended.took) / time.Duration(min(max(p.sources, 1), p.node.workers))
 }
 
-// patienceLeft returns how much longer the request may be without a core.
+// patienceLeft returns how much longer the request may be without a core. To refuse it throws its work away,
+// so it may wait as much longer as that took.
 func (p *progress) patienceLeft() time.Duration {
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
-	return p.patience() - p.waitedSoFar()
+	return schedule.LongestWait + p.ran() - p.waitedSoFar()
 }
 
 // endBatch takes in a batch whose time has been spent. One that failed has done no sources.
@@ -181,7 +182,7 @@ func (p *progress) review() (time.Duration, error) {
 	estimate.Wall = wait + estimate.Work/cores
 	timeLeft := time.Until(p.deadline)
 	late := !p.deadline.IsZero() && estimate.Wall > timeLeft && timeLeft > 0
-	waitsTooLong := wait+p.slack(wait) > p.patience()
+	waitsTooLong := wait+p.slack(wait) > max(schedule.LongestWait, p.ran())
 	switch {
 	// Only the query's own work can send it to the agents. If its wait could, an overload here would spread to them.
 	case p.within > 0 && estimate.Work/cores > p.within && !waitsTooLong:
