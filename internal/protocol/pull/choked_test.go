@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -31,7 +32,7 @@ func (l *narrowLink) RoundTrip(ctx context.Context, to wire.Peer, method string,
 			return PanesReply{}, ctx.Err()
 		}
 		if len(request.Echo) == 0 {
-			time.Sleep(l.work)
+			await.Sleep(ctx, l.work)
 		}
 		return PanesReply{Patches: []byte(to.ID)}, ctx.Err()
 	})
@@ -78,21 +79,4 @@ func TestOnlyAnAggregatorThatLosesLargePacketsIsPassedOver(t *testing.T) {
 		network.broken.Store(false)
 		require.Equal(t, "first", afterRounds())
 	})
-}
-
-func TestAMoveRestartsALargeMergeOnlyIfQueriesNeedIt(t *testing.T) {
-	for priority, want := range map[schedule.Priority]error{schedule.History: nil, schedule.Background: nil, schedule.Repair: errAskAgain, schedule.Live: errAskAgain} {
-		synctest.Test(t, func(t *testing.T) {
-			catalog := &plan.Catalog{Nodes: []plan.Node{{ID: "first", Tier: plan.Aggregator, URL: "first"}}}
-			router := NewRouter(&narrowLink{work: time.Minute}, func() *plan.Catalog { return catalog })
-			var request ShardPanesRequest
-			for shard := range 80 {
-				request.Floors = append(request.Floors, Floor{Shard: shard, Aggregator: "first"})
-			}
-			time.AfterFunc(15*time.Second, func() { router.restartPulls(7) })
-			_, err := router.panes(schedule.With(t.Context(), priority), []string{"first"}, request)
-			require.Equal(t, want, err, priority)
-			time.Sleep(time.Minute)
-		})
-	}
 }

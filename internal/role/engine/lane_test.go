@@ -53,3 +53,13 @@ func TestHistoryIsPulledOnAGridWithNoPaneOnTheHour(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchThatRunsOutOfTimeIsAskedForInSmallerOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.paneTime = time.Second // An hour's panes take twice a pull's time limit.
+		a := r.start("a", t.TempDir())
+		time.Sleep(12 * time.Minute)
+		require.InDelta(t, 1, a.drawn().value, 0)
+	})
+}

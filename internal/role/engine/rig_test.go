@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
@@ -48,6 +49,8 @@ type rig struct {
 	old int64
 	// hooks has, by method, what each call must do first.
 	hooks sync.Map
+	// paneTime is how long the aggregator takes for each pane.
+	paneTime time.Duration
 }
 
 // before has f run when a method is next called. All its calls wait for that.
@@ -124,6 +127,9 @@ func (r *rig) serveShards(p *plan.Plan) {
 	pull.ShardPanes.Handle(server, func(ctx context.Context, request pull.ShardPanesRequest) (pull.PanesReply, error) {
 		if len(request.Floors) == 0 { // It only tests the link.
 			return pull.PanesReply{}, nil
+		}
+		for _, want := range request.Wants {
+			await.Sleep(ctx, r.paneTime*time.Duration(len(want.Times(cmp.Or(request.Plan, p)))))
 		}
 		floor := request.Floors[0]
 		table, err := raw.Sources(ctx, 0, storeapi.SourcesRequest{Shards: []int{floor.Shard}})
