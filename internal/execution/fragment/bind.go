@@ -48,6 +48,8 @@ type Binding struct {
 	Named bool
 	// Short is set if some summary lacks the oldest times asked for.
 	Short bool
+	// Coarse is set for an instant query if some summary has no pane near most times.
+	Coarse bool
 	// JoinsParts is set if one value may come from several parts of a summary.
 	JoinsParts bool
 }
@@ -197,6 +199,7 @@ func (x *Index) bind(expr parser.Expr, steps Steps) Binding {
 		out.Reason = "it reads no series"
 	default:
 		out.Short = slices.ContainsFunc(b.leaves, b.tooShort)
+		out.Coarse = slices.ContainsFunc(b.leaves, b.tooCoarse)
 		out.JoinsParts = joinsParts(bound, b.leaves)
 		for _, i := range rankedLeaves(bound, b.leaves) {
 			b.leaves[i].Ranks = true
@@ -241,9 +244,9 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 	}
 	found, reason := b.ways(expr)
 	if found != nil {
-		// A way whose summaries are too short is taken only if no other has the history.
-		var short parser.Expr
-		var shortLeaves []Leaf
+		// A way with a flaw is taken only if no other is better.
+		var best parser.Expr
+		var bestLeaves []Leaf
 		first := len(b.leaves)
 		for w := range found {
 			b.under.mark(expr, w)
@@ -252,16 +255,16 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 				if reason == nil || miss.offGrid {
 					reason = miss
 				}
-			case !slices.ContainsFunc(b.leaves[first:], b.tooShort):
+			case b.flawOf(b.leaves[first:]) == flawless:
 				return bound, nil
-			case short == nil:
-				short, shortLeaves = bound, slices.Clone(b.leaves[first:])
+			case best == nil || b.flawOf(b.leaves[first:]) < b.flawOf(bestLeaves):
+				best, bestLeaves = bound, slices.Clone(b.leaves[first:])
 			}
 			b.leaves = b.leaves[:first]
 		}
-		if short != nil {
-			b.leaves = append(b.leaves, shortLeaves...)
-			return short, nil
+		if best != nil {
+			b.leaves = append(b.leaves, bestLeaves...)
+			return best, nil
 		}
 	}
 	var inner error
@@ -319,6 +322,30 @@ func (b *binder) tooShort(leaf Leaf) bool {
 	return b.split == nil && leaf.Summary.History < b.back(leaf.Timing, leaf.Offset+leaf.Window)
 }
 
+// tooCoarse reports whether the query is an instant one, and the leaf has no pane near most times.
+func (b *binder) tooCoarse(leaf Leaf) bool {
+	return b.split == nil && b.steps.Step == 0 && slices.Min(leaf.Summary.Grid) > FreshStep
+}
+
+// flaw is why some leaves may not serve a request. A higher one is worse.
+type flaw int
+
+const (
+	flawless flaw = iota
+	coarseGrid
+	shortHistory
+)
+
+func (b *binder) flawOf(leaves []Leaf) flaw {
+	switch {
+	case slices.ContainsFunc(leaves, b.tooShort):
+		return shortHistory
+	case slices.ContainsFunc(leaves, b.tooCoarse):
+		return coarseGrid
+	}
+	return flawless
+}
+
 // find returns the cheapest summary that has all the times asked for, or else the one that goes back furthest.
 func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	var best Leaf
@@ -353,7 +380,7 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 			Offset: need.Offset,
 			Timing: timing,
 		}
-		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= FreshStep) {
+		if s.History >= back && !b.tooCoarse(leaf) {
 			return leaf, nil
 		}
 		if best.Summary == nil || min(s.History, back) > best.Summary.History {

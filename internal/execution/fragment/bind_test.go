@@ -249,3 +249,13 @@ func BenchmarkBind(b *testing.B) {
 		}
 	}
 }
+
+func TestAnInstantQueryPassesOverAWayWhoseGridIsCoarse(t *testing.T) {
+	const query = `topk(2, m)`
+	p := planOf(t, query, "last:"+query)
+	coarse, fine := p.Summaries[0], p.Summaries[1]
+	coarse.Grid, fine.History = pane.Grid{3_600_000}, 3_600_000
+	index := NewIndex(p)
+	require.Same(t, fine, index.Bind(parse(t, query), Steps{Start: day, End: day}).Leaves[0].Summary)
+	require.Same(t, coarse, index.Bind(parse(t, query), Steps{Now: day}).Leaves[0].Summary, "only that reaches back a day")
+}

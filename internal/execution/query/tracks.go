@@ -44,6 +44,7 @@ const (
 	reachesNothing reach = iota
 	reachesAgents
 	reachesRecent
+	reachesCoarsely
 	reachesAll
 )
 
@@ -61,6 +62,8 @@ func (c choice) reach() reach {
 		return reachesNothing
 	case c.bound.Short:
 		return reachesRecent
+	case c.bound.Coarse:
+		return reachesCoarsely
 	}
 	return reachesAll
 }

@@ -1,0 +1,9 @@
+# Instant requests of a planned query went to raw (5.10)
+
+A model testing the tiers found it, with planned-instant-binds-to-the-coarse-summary.py: a `topk` with `steps: [1h]`.
+
+**Cause.** The binder preferred a fine grid only among the summaries of one way. Between ways, and between plans, it looked only at history.
+
+**Fix.** For an instant request, a way or a plan with a coarse grid ranks below one with a fine grid, and above one whose history is too short.
+
+**Test.** `TestAnInstantQueryPassesOverAWayWhoseGridIsCoarse`.
