@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -24,6 +26,8 @@ const (
 type reported struct {
 	at        time.Time
 	summaries controlapi.SummaryReports
+	// lag is that of the summary whose newest panes are furthest behind.
+	lag time.Duration
 }
 
 func (c *collector) reportGenerations() (reports []controlapi.GenerationReport) {
@@ -50,6 +54,7 @@ func (c *collector) reportSummaries(g *generation) controlapi.SummaryReports {
 		c.mu.RLock()
 		for _, l := range some {
 			next.summaries = append(next.summaries, c.reportSummary(l))
+			next.lag = max(next.lag, c.lagOf(l))
 		}
 		c.mu.RUnlock()
 	}
@@ -83,4 +88,32 @@ func (c *collector) reportSummary(l *ledger) controlapi.SummaryReport {
 		report.Problem = wire.ErrorOf(c.problem)
 	}
 	return report
+}
+
+// lagOf returns how far the newest answer from a summary is behind: by its as_of, or by the first pane that it lacks.
+// It is 0 for a summary that has never served, or has outgrown its room. The caller holds the lock.
+func (c *collector) lagOf(l *ledger) time.Duration {
+	runs, problem := l.runs(c.asOf, c.through), l.lastProblem()
+	if len(runs) == 0 || problem != nil && problem.Code == wire.OverBudget {
+		return 0
+	}
+	newest := slices.MaxFunc(runs, func(a, b pane.Run) int { return cmp.Compare(a.Spans.Hull().To, b.Spans.Hull().To) })
+	lacked := l.summary.Grid.Next(newest.Spans.Hull().To)
+	return c.clock.now().Sub(time.UnixMilli(min(cmp.Or(newest.AsOf, lacked), lacked)))
+}
+
+// laggingPanes returns the highest lagOf in the last reports of the installed generations that are active.
+func (c *collector) laggingPanes() (lag time.Duration) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, track := range installedTracks {
+		g := c.generations[c.follower.Catalog().Rollout(track).Active]
+		if g == nil {
+			continue
+		}
+		if last := g.reported.Load(); last != nil {
+			lag = max(lag, last.lag)
+		}
+	}
+	return lag
 }
