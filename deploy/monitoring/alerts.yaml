@@ -100,7 +100,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its summary memory."}
       - alert: TerraceRolloutStuck
-        expr: max by (job) (terrace_controller_staged_generation) > 0
+        expr: max by (job) (terrace_controller_building_generation) > 0
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "Generation {{ $value }} is still not active."}
+        annotations: {summary: "Generation {{ $value }} is still being built."}

@@ -10,7 +10,7 @@ tests:
       - {series: 'terrace_ready{job="terrace", instance="e", role="engine"}', values: 1x20 0 1x98}
       - {series: 'terrace_controller_serving{job="terrace", instance="c"}', values: 1x120}
       - {series: 'terrace_controller_leader{job="terrace", instance="c"}', values: 1x20 0x1 1x97}
-      - {series: 'terrace_controller_staged_generation{job="terrace", instance="c"}', values: 0x10 2x20 0x88}
+      - {series: 'terrace_controller_building_generation{job="terrace", instance="c"}', values: 0x10 2x20 0x88}
       - {series: 'terrace_certificate_expiry_timestamp_seconds{job="terrace", instance="e"}', values: 31536000x120}
       - {series: 'terrace_write_requests_total{job="terrace", instance="a", code="204"}', values: 0+100x120}
       - {series: 'terrace_write_requests_total{job="terrace", instance="a", code="503"}', values: 0x20 10x99}
@@ -39,7 +39,7 @@ tests:
       - {series: 'terrace_ready{job="terrace", instance="e", role="engine"}', values: 0x120}
       - {series: 'terrace_controller_serving{job="terrace", instance="c"}', values: 0x120}
       - {series: 'terrace_controller_leader{job="terrace", instance="c"}', values: 1x120}
-      - {series: 'terrace_controller_staged_generation{job="terrace", instance="c"}', values: 2x120}
+      - {series: 'terrace_controller_building_generation{job="terrace", instance="c"}', values: 2x120}
       - {series: 'terrace_certificate_expiry_timestamp_seconds{job="terrace", instance="e"}', values: 864000x120}
       - {series: 'terrace_write_requests_total{job="terrace", instance="f", code="204"}', values: 0+100x120}
       - {series: 'terrace_write_requests_total{job="terrace", instance="f", code="503"}', values: 0+10x120}

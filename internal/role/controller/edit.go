@@ -24,7 +24,11 @@ func (c *controller) installEdit(ctx context.Context, a *attempt) (admin.Planned
 		c.metrics.plans.WithLabelValues("rejected").Inc()
 		return outcome, nil
 	}
-	err = c.change(ctx, func(ch *rules.Change) error { return a.record(ch, cmp.Or(a.after.GenerationFor(a.Owner), ch.Next())) })
+	var expected uint64
+	err = c.change(ctx, func(ch *rules.Change) error {
+		expected = cmp.Or(a.after.GenerationFor(a.Owner), ch.Next())
+		return a.record(ch, expected)
+	})
 	if err != nil {
 		return admin.Planned{}, err
 	}
@@ -33,6 +37,13 @@ func (c *controller) installEdit(ctx context.Context, a *attempt) (admin.Planned
 	generation := state.GenerationFor(a.Owner)
 	outcome.Generation, outcome.Waits = cmp.Or(generation, state.Next()), generation == 0
 	outcome.OnlyNew = len(unfolded) < len(a.Queries)
+	if a.token != "" && (outcome.Waits || outcome.Generation != expected) {
+		// The install stands even if this fails.
+		c.warn(ctx, "Cannot record the result of an install", c.change(ctx, func(ch *rules.Change) error {
+			ch.Amend(a.token, outcome.Generation, outcome.Waits)
+			return nil
+		}))
+	}
 	return outcome, nil
 }
 
@@ -81,7 +92,8 @@ func (c *controller) admit(ctx context.Context, a *attempt, queries []plan.Query
 	}
 	a.Use = d.record.Use
 	err = a.computeAfter()
-	if err != nil || len(d.record.Plan.Summaries) == 0 || a.after.FoldUse().Admissible() {
+	takesRoom := len(d.record.Plan.Summaries) > 0 || a.before.Revives(&a.Wanted)
+	if err != nil || !takesRoom || a.after.FoldUse().Admissible() {
 		return d.Planned, err
 	}
 	whole, err := c.checkWhole(ctx, a.intent())

@@ -36,10 +36,20 @@ func (c *controller) registerMetrics() {
 	gauge("serving", "Whether this controller has the catalog, and reaches its log.", func(*rules.State) float64 { return count(c.ready() == nil) })
 	gauge("active_generation", "The large plan's active generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis(plan.Large).Active) })
 	gauge("staged_generation", "The large plan's staged generation, or 0.", func(s *rules.State) float64 { return float64(s.Basis(plan.Large).Staged) })
+	gauge("building_generation", "The oldest generation of installed queries that is staged or partial, in any plan, or 0.", buildingGeneration)
 	gauge("nodes_down", "Aggregators and engines that are not heard from.", func(s *rules.State) (down float64) {
 		for _, n := range s.Catalog().Nodes {
 			down += count(n.Down)
 		}
 		return down
 	})
+}
+
+func buildingGeneration(s *rules.State) float64 {
+	for _, g := range s.Catalog().Generations {
+		if g.Building() && g.Track != plan.Auto {
+			return float64(g.Number)
+		}
+	}
+	return 0
 }

@@ -70,7 +70,7 @@ func (c *controller) recordNodes(ctx context.Context, heard []plan.Node, silent 
 
 func (c *controller) advanceRollout(ctx context.Context, track plan.Track) error {
 	stepOf := func(s *rules.State) func(*rules.Change) {
-		return rules.Step(s.Catalog().Rollout(track), func(number uint64) rules.Assessment {
+		return s.Step(track, func(number uint64) rules.Assessment {
 			return rules.Assess(s.Installed(number).Plan, s.Catalog(), c.reports.within(recent))
 		})
 	}

@@ -268,3 +268,25 @@ func TestALateOfferOfAnOlderPlanDoesNotCostTheNewerInASecondRestore(t *testing.T
 		require.Equal(c, []string{"newer"}, c.inputs(plan.Active))
 	})
 }
+
+func TestARepeatedTokenGetsTheFirstResultOfAnInstallThatWaits(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.holdBack(plan.Large)
+		c.installAs("red", "r")
+		request := summing("q")
+		request.Owner, request.Token, request.IfChanged = "blue", "t", true
+		first, again := ask(c, admin.InstallMethod, request), ask(c, admin.InstallMethod, request)
+		require.True(c, first.Waits)
+		require.True(c, again.Waits)
+		require.Equal(c, first.Generation, again.Generation)
+	})
+}
+
+func TestAnEditThatIsBeingBuiltShowsInTheMetrics(t *testing.T) {
+	servingMany(t, func(c *cluster) {
+		require.Zero(c, buildingGeneration(c.state()))
+		c.holdBack(plan.Small)
+		edit := c.installAs("red", "r")
+		require.EqualValues(c, edit.Generation, buildingGeneration(c.state()))
+	})
+}

@@ -206,6 +206,26 @@ func (s *State) Unfolded(w *Wanted) []plan.Query {
 	return planner.Select(w.Queries, func(i int) bool { return !large.has(w.Needs[i]) })
 }
 
+// Revives reports whether an install brings back a query that the large plan has, and that nobody wants.
+// That query's room may have been promised to another since.
+func (s *State) Revives(w *Wanted) bool {
+	large, wanted := s.Newest(plan.Large), s.wantedNeeds()
+	unwanted := func(need planner.Need) bool { return !contains(wanted, need) }
+	if large == nil || !slices.ContainsFunc(large.Needs, unwanted) {
+		return false
+	}
+	return slices.ContainsFunc(w.Needs, func(need Need) bool { return large.has(need) && unwanted(need.Digest) })
+}
+
+// AbortNeedsRoom reports whether an owner's abort would bring back a query whose room another owner may have been given since.
+func (s *State) AbortNeedsRoom(name string) bool {
+	owner, wanted := s.Catalog().Owner(name), s.wantedNeeds()
+	if owner.Active || owner.Install.Number == s.Catalog().Installs {
+		return false
+	}
+	return slices.ContainsFunc(s.Wanted(s.before(owner)).Needs, func(need Need) bool { return !contains(wanted, need.Digest) })
+}
+
 // addition is the needs of one owner that the small plan should have, and lacks.
 type addition struct {
 	owner plan.Owner
