@@ -5,5 +5,6 @@ A model testing the tiers found it, with planned-instant-binds-to-the-coarse-sum
 **Cause.** The binder preferred a fine grid only among the summaries of one way. Between ways, and between plans, it looked only at history.
 
 **Fix.** For an instant request, a way or a plan with a coarse grid ranks below one with a fine grid, and above one whose history is too short.
+That alone did not mend the script: its fine summary is of the operand. So a coarse way also gives way to fine summaries of the operands.
 
 **Test.** `TestAnInstantQueryPassesOverAWayWhoseGridIsCoarse`.

@@ -262,11 +262,27 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 			}
 			b.leaves = b.leaves[:first]
 		}
+		if b.flawOf(bestLeaves) == coarseGrid { // The operands may have finer summaries.
+			bound, err := b.bindOperands(expr)
+			if err == nil && b.flawOf(b.leaves[first:]) == flawless {
+				return bound, nil
+			}
+		}
 		if best != nil {
-			b.leaves = append(b.leaves, bestLeaves...)
+			b.leaves = append(b.leaves[:first], bestLeaves...)
 			return best, nil
 		}
 	}
+	bound, inner := b.bindOperands(expr)
+	// The outermost missing summary is the most useful thing to name. Failing that, the innermost cause is.
+	if inner != nil && reason != nil && (found != nil || errors.Is(inner, errSelector)) {
+		return bound, reason
+	}
+	return bound, inner
+}
+
+// bindOperands is bind for an expression that is itself evaluated here.
+func (b *binder) bindOperands(expr parser.Expr) (parser.Expr, error) {
 	var inner error
 	outer, under, exact, first := b.timing, b.under, b.exact, len(b.leaves)
 	b.timing, b.under = outer.within(expr), under.within(expr)
@@ -280,14 +296,7 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 		bound, b.leaves[first].part = dialect.Leaf(first, expr.PositionRange()), nil
 	}
 	b.timing, b.under, b.exact = outer, under, exact
-	if err != nil {
-		inner = err
-	}
-	// The outermost missing summary is the most useful thing to name. Failing that, the innermost cause is.
-	if inner != nil && reason != nil && (found != nil || errors.Is(inner, errSelector)) {
-		return bound, reason
-	}
-	return bound, inner
+	return bound, cmp.Or(err, inner)
 }
 
 // take binds all of a way's fragments, or none.

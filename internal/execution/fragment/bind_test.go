@@ -252,9 +252,10 @@ func BenchmarkBind(b *testing.B) {
 
 func TestAnInstantQueryPassesOverAWayWhoseGridIsCoarse(t *testing.T) {
 	const query = `topk(2, m)`
-	p := planOf(t, query, "last:"+query)
+	p := planOf(t, query, query)
 	coarse, fine := p.Summaries[0], p.Summaries[1]
-	coarse.Grid, fine.History = pane.Grid{3_600_000}, 3_600_000
+	coarse.Grid = pane.Grid{3_600_000}
+	fine.Kind, fine.K, fine.History = plan.Series, 0, 3_600_000
 	index := NewIndex(p)
 	require.Same(t, fine, index.Bind(parse(t, query), Steps{Start: day, End: day}).Leaves[0].Summary)
 	require.Same(t, coarse, index.Bind(parse(t, query), Steps{Now: day}).Leaves[0].Summary, "only that reaches back a day")
