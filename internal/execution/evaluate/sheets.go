@@ -190,7 +190,7 @@ func (r *scanner) readSheet(ctx context.Context, snapshot *samples.Snapshot, sca
 	times := scan.tasks[0].feeds[0].job.times
 	panes := pane.Span{From: times[0], To: times[len(times)-1]}
 	// A sheet holds what is stored, and replicas have to be merged.
-	if snapshot.MayHaveCopies(replica.CopySpan(scan.span).From - 2*sheetReach) {
+	if snapshot.MayHaveCopies(replica.NearSpan(scan.span).From - 2*sheetReach) {
 		return false
 	}
 	h := r.sheets.borrow(name, panes)

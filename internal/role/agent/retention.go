@@ -18,7 +18,7 @@ const (
 	hour = int64(time.Hour / time.Millisecond)
 	// retentionMargin allows for clocks that differ.
 	retentionMargin = hour
-	// readMargin also allows for what an election of replicas reads before a window.
+	// readMargin also allows for some of what a merge of replicas reads before a window. A pane that needs more comes from the raw store.
 	readMargin = 2 * hour
 	// resendWindow is how long after a write the agent can still send its samples again.
 	resendWindow = plan.AgentsKeep + retentionMargin

@@ -10,8 +10,8 @@ import (
 type term struct {
 	replica  string
 	from, to int64
-	// shownTo is when its samples stop being shown: to, or half an interval sooner if another term follows.
-	shownTo int64
+	// earliest is the first time at which its election may change what is shown. See bridges.
+	earliest int64
 	// since is when the replica's last break or failure before the term ended, or about a lookback before the term if that is later.
 	since int64
 	// partial is the last beat of the leader before, which may have sent only a part of those samples.
@@ -21,8 +21,13 @@ type term struct {
 // timeline is all that a merge needs to know of a target.
 type timeline struct {
 	terms []term
+	// won has each term whose earliest is before its start, even if a later election has replaced it.
+	// That election may have come too late to change those times.
+	won []term
 	// elected is when the last term's leader won its first vote.
 	elected int64
+	// lastBeat is that leader's newest at the last vote that it won.
+	lastBeat int64
 	// starts has, for each replica, the first beat after each of its breaks.
 	starts map[string][]int64
 	// witnesses are in order of name.
@@ -69,14 +74,9 @@ type candidate struct {
 	// since is when its last break ended. All that are seasoned have the same.
 	since    int64
 	seasoned bool
-	// spare is its newest beat's.
-	spare bool
 }
 
 func (c candidate) outranks(other candidate) bool {
-	if c.spare != other.spare {
-		return other.spare
-	}
 	if c.failures != other.failures {
 		return c.failures < other.failures
 	}
@@ -87,10 +87,9 @@ func (c candidate) outranks(other candidate) bool {
 //
 // A replica takes the lead at any beat of its own at which it ranks first. Of those that are not silent, that is the one
 // with the fewest failing scrapes, then the longest time without a break up to a lookback, and then the first name.
-// A spare beat wins nothing.
 func elect(witnesses []*witness) *timeline {
 	line := &timeline{starts: map[string][]int64{}, witnesses: witnesses}
-	markSpares(witnesses)
+	markBreaks(witnesses)
 	passed := make([]int, len(witnesses))
 	var candidates []candidate
 	for {
@@ -105,19 +104,15 @@ func elect(witnesses []*witness) *timeline {
 				passed[r]++
 			}
 			newest := passed[r] - 1
-			if newest < 0 || w.beats[newest].until < now {
+			if newest < 0 || w.beats[newest].until() < now {
 				continue
 			}
 			since := w.beats[newest].since
 			if since == now {
 				line.starts[w.replica] = append(line.starts[w.replica], now)
 			}
-			if w.beats[newest].isUneven() {
-				since = max(since, ofAge+1) // Or it would take the lead in each round, and lose it again.
-			}
 			candidates = append(candidates, candidate{
-				witness: w, newest: newest, failures: w.failing(now), since: max(since, ofAge), seasoned: since <= ofAge,
-				spare: w.beats[newest].spare,
+				witness: w, newest: newest, failures: w.failing(w.beats[newest].t), since: max(since, ofAge), seasoned: since <= ofAge,
 			})
 		}
 		line.vote(now, candidates)
@@ -138,7 +133,7 @@ func nextBeat(witnesses []*witness, passed []int) (t int64, found bool) {
 	return t, found
 }
 
-// vote prolongs the last term or begins another, if the best candidate has a beat now.
+// vote prolongs the best candidate's term, or begins one. It takes the lead from another only at a beat of its own.
 func (l *timeline) vote(now int64, candidates []candidate) {
 	best := candidates[0]
 	for _, c := range candidates[1:] {
@@ -146,34 +141,39 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 			best = c
 		}
 	}
-	if best.spare || best.beats[best.newest].t != now {
-		return
-	}
 
-	next := term{replica: best.replica, from: now, to: now + lookback, shownTo: now + lookback, since: best.since, partial: math.MinInt64}
+	newest := best.beats[best.newest].t
+	next := term{replica: best.replica, from: now, to: now + lookback, earliest: now, since: best.since, partial: math.MinInt64}
 	if n := len(l.terms); n > 0 && now < l.terms[n-1].to {
 		last := &l.terms[n-1]
 		if last.replica == best.replica {
-			last.to, last.shownTo = now+lookback, now+lookback
+			last.to, l.lastBeat = now+lookback, newest
+			return
+		}
+		if newest != now {
 			return
 		}
 		// The old leader's last scrape may have come in part. If it has died, so may several before that.
 		// But those are better than none, from an heir that reaches less.
-		lastBeat := last.to - lookback
+		lastBeat := l.lastBeat
 		doubtful, limit := lastBeat-flush, now-best.backdateAt(now)
-		alive := slices.ContainsFunc(candidates, func(c candidate) bool { return c.replica == last.replica })
+		alive := slices.ContainsFunc(candidates, func(c candidate) bool { return c.replica == last.replica && c.beats[c.newest].since <= lastBeat })
 		if !alive && best.seasoned && best.failures <= l.witness(last.replica).failing(lastBeat) {
 			doubtful = limit
 		}
-		from, margin := best.backdated(doubtful, limit)
-		l.endBefore(from, margin)
+		from := best.backdated(doubtful, limit)
+		l.endBefore(from)
 		next.from, next.partial = from, lastBeat
 		next.since = max(best.beats[best.newest].since, ofAgeAt(from))
 		if best.failing(from-1) > best.failures {
 			next.since = from
 		}
+		next.earliest = min(max(limit, next.since), from)
+		if next.earliest < from {
+			l.won = append(l.won, next)
+		}
 	}
-	l.elected = now
+	l.elected, l.lastBeat = now, newest
 	l.terms = append(l.terms, next)
 }
 
@@ -188,31 +188,21 @@ func (c candidate) backdateAt(now int64) int64 {
 }
 
 // backdated returns the beat at which a new leader's term begins: the last one up to a doubtful time, or the nearest
-// to that from which the replica has been as healthy as it is now.
-//
-// A scrape of the old leader within the margin before that would be one too many.
-func (c candidate) backdated(doubtful, limit int64) (from, margin int64) {
+// to that from which the replica has been as healthy as it is now. It leaves half a round after the limit for bridges.
+func (c candidate) backdated(doubtful, limit int64) int64 {
 	i := c.newest
-	earliest := max(c.since, limit)
+	earliest := max(c.since, limit+c.beats[i].period/2)
 	for i > 0 && c.beats[i].t > doubtful && c.beats[i-1].t >= earliest && c.failing(c.beats[i-1].t) <= c.failures {
 		i--
 	}
-	from = c.beats[i].t
-	var interval int64
-	if i > 0 && c.beats[i-1].t >= c.since {
-		interval = from - c.beats[i-1].t
-	} else if i < c.newest {
-		interval = c.beats[i+1].t - from
-	}
-	return from, min(interval/2, from-limit)
+	return c.beats[i].t
 }
 
-// endBefore takes all times from t on out of the terms, and has the last show nothing in a margin before.
-func (l *timeline) endBefore(t, margin int64) {
+// endBefore takes all times from t on out of the terms.
+func (l *timeline) endBefore(t int64) {
 	n := sort.Search(len(l.terms), func(i int) bool { return l.terms[i].from >= t })
 	l.terms = l.terms[:n]
 	if n > 0 {
 		l.terms[n-1].to = min(l.terms[n-1].to, t)
-		l.terms[n-1].shownTo = min(l.terms[n-1].shownTo, t-margin)
 	}
 }

@@ -44,7 +44,11 @@ type election struct {
 // SelectElections selects what is needed to merge series in a span. The matchers must hold for every series of the targets
 // that are wanted. Nothing is read before the first merge, so that a store can answer several selects from one snapshot.
 func SelectElections(ctx context.Context, q storage.Querier, span pane.Span, matchers ...*labels.Matcher) *Elections {
-	e := &Elections{needed: Needed(span), targets: map[string]*election{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
+	return selectVotes(ctx, q, Needed(span), matchers)
+}
+
+func selectVotes(ctx context.Context, q storage.Querier, needed pane.Span, matchers []*labels.Matcher) *Elections {
+	e := &Elections{needed: needed, targets: map[string]*election{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
 	for _, name := range ElectionMetrics() {
 		metric := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)
 		hints := &storage.SelectHints{Start: e.needed.From, End: e.needed.To}

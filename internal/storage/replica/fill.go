@@ -13,7 +13,7 @@ func fill(copies []*copyOf, led samples) []pick {
 				first = i + 1
 				continue
 			}
-			for c.samples[first].T < s.T-fillReach {
+			for c.samples[first].T < s.T-fillReach && (first < i-1 || c.samples[first].T < s.T-longestRound) {
 				first++
 			}
 			o := offer{copy: c, run: c.samples[first : i+1], t: s.T, led: led, earlier: copies[:n]}
@@ -29,7 +29,7 @@ func fill(copies []*copyOf, led samples) []pick {
 type offer struct {
 	copy *copyOf
 	t    int64
-	// run is the copy's samples up to that one, since its last marker and within fillReach.
+	// run is the copy's samples up to that one, since its last marker. They are within fillReach, or else the last two.
 	run samples
 	// led and earlier are the samples that go before the copy's.
 	led     samples
@@ -37,20 +37,28 @@ type offer struct {
 }
 
 func (o offer) isTaken() bool {
-	line := o.copy.line
-	leading := line.at(o.t)
+	leading := o.copy.line.at(o.t)
 	switch {
 	case leading == term{}:
-		own, _ := line.witness(o.copy.replica).beatAt(o.t)
-		return !own.spare && o.isAloneSince(o.t-lag)
-	case leading.replica == o.copy.replica || len(o.run) < 2:
+		return o.isAloneSince(o.t - lag)
+	case leading.replica == o.copy.replica || len(o.run) < 2 || o.failedAlone(leading):
 		return false
+	case o.interval() > fillReach:
+		return o.isAloneInRound(o.interval())
 	}
 	return o.wasMissedIn(leading) || o.hasLasted()
 }
 
+// failedAlone reports whether the sample is of a scrape that failed, while the leader's last ones did not.
+func (o offer) failedAlone(leading term) bool {
+	return o.copy.witness().failedAt(o.t) && o.copy.line.witness(leading.replica).failingAtLastBeat(o.t) == 0
+}
+
+// isAloneSince reports whether no sample that goes before the copy's lies between a time and this one.
 func (o offer) isAloneSince(t int64) bool {
-	return !o.led.liveBetween(t, o.t) && !anyLive(o.earlier, t, o.t)
+	leader := o.copy.line.at(o.t).replica
+	mayFillIn := func(c *copyOf) bool { return c.replica != leader && c.liveBetween(t, o.t) }
+	return !o.led.liveBetween(t, o.t) && !slices.ContainsFunc(o.earlier, mayFillIn)
 }
 
 func (o offer) interval() int64 { return o.t - o.run[len(o.run)-2].T }
@@ -68,19 +76,25 @@ func (o offer) wasMissedIn(leading term) bool {
 	if !isLive(last) && !unreached {
 		return false
 	}
-	// Replicas evaluate a rule at the very same times, whole seconds apart. Otherwise the leader has an interval, and some jitter.
-	_, hasBeat := leader.beatAt(o.t)
-	interval := max(o.interval(), recent.intervalAt(o.t)) // A follower may sample more often.
-	if hasBeat && last.T == o.t-interval && interval%1000 == 0 {
-		return o.isAloneSince(o.t)
+	return o.isAloneInRound(max(o.interval(), recent.intervalAt(o.t))) // A follower may sample more often.
+}
+
+// isAloneInRound reports whether the copy alone has a sample in the interval that ends with this one.
+//
+// Replicas evaluate a rule at the very same times, whole seconds apart, so a sample at its very start is of the round before.
+// They also share the stamps of an exporter, but have no duty to see each of those.
+func (o offer) isAloneInRound(interval int64) bool {
+	start := o.t - interval
+	if interval%1000 == 0 || o.copy.line.at(start).replica == o.copy.replica {
+		start++
 	}
-	return o.isAloneSince(o.t - interval*5/4)
+	return o.isAloneSince(start)
 }
 
 // hasLasted reports whether the copy alone has had the series for too long to be merely ahead of the leader, or behind it.
 //
 // A server that restarts forgets to end series, and its rules go on recording their last values for a lookback.
-// So a lag is long enough only for a series that has risen meanwhile.
+// So a lag is long enough only for a series that is scraped, or has risen meanwhile.
 func (o offer) hasLasted() bool {
 	alone := o.run
 	for _, s := range slices.Backward(o.led.between(o.run[0].T, o.t)) {
@@ -93,5 +107,12 @@ func (o offer) hasLasted() bool {
 	if old < 0 || !o.isAloneSince(alone[old].T) {
 		return false
 	}
-	return alone[1:].everRise() || o.t-alone[0].T+o.interval() > lookback+lag
+	return o.isScraped() || alone[1:].everRise() || o.t-alone[0].T+o.interval() > lookback+lag
+}
+
+// isScraped reports whether the sample is of a scrape that the replica has made for a lookback.
+// A newer one may have labels that the leader is about to get too.
+func (o offer) isScraped() bool {
+	up := o.copy.witness().scrapeAt(o.t)
+	return up.liveBetween(o.t-longestRound, o.t-lookback) && o.copy.line.settled(o.copy.replica, o.t)
 }

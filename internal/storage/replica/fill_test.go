@@ -59,7 +59,7 @@ func TestAnHeirThatReachesLessHidesOnlyTheDeadLeadersLastScrapes(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{instance="i",__replica__="a"}`, scrapes(0, 1000, 0)...)
 	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_100_000, 10_000, 0)...)
-	assert.Equal(t, "970@970 980@980 stale@993", s.shows("x", seconds(970, 1100)))
+	assert.Equal(t, "970@970 980@980 990@990 stale@993", s.shows("x", seconds(970, 1100)))
 }
 
 func TestAQueueThatWasMinutesLateWhenItsLeaderDiedTearsNoScrape(t *testing.T) {
@@ -70,4 +70,26 @@ func TestAQueueThatWasMinutesLateWhenItsLeaderDiedTearsNoScrape(t *testing.T) {
 		s.write(metric+`{instance="i",__replica__="b"}`, scrapes(3, 1093, 0)...)
 	}
 	assert.Equal(t, s.shows("prompt", allTimes), s.shows("late", allTimes))
+}
+
+func TestTheFirstScrapeThatALateQueueOwesIsFilledIn(t *testing.T) {
+	s := healthyPair(t, 1)
+	s.write(`x{instance="i",__replica__="a"}`, scrapes(0, 900, 0)...)
+	s.write(`x{instance="i",__replica__="b"}`, scrapes(1, 1501, 0)...)
+	assert.Equal(t, "900@900 911@911 921@921", s.shows("x", seconds(900, 925)))
+}
+
+func TestAnEvaluationThatAQuickRestartCostsIsFilledIn(t *testing.T) {
+	s := healthyPair(t, 3)
+	rule := rounds(5000, 1_500_000, 30_000, 1)
+	s.write(`x{instance="i",__replica__="a"}`, slices.Concat(rule[:30], rule[31:])...)
+	s.write(`x{instance="i",__replica__="b"}`, rule...)
+	assert.Equal(t, "1@875 1@905 1@935", s.shows("x", seconds(870, 940)))
+}
+
+func TestAScrapedSeriesThatOnlyAFollowerHasShowsAfterALag(t *testing.T) {
+	s := healthyPair(t, 3)
+	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_500_000, 10_000, 1)...)
+	s.write(`x{instance="i",__replica__="b"}`, rounds(903_000, 1_500_000, 10_000, 1)...)
+	assert.Equal(t, "1@993", s.shows("x", seconds(900, 1000)))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 var usualIntervals = []int64{10_000, 15_000, 30_000, 60_000}
@@ -30,7 +29,6 @@ func (s *testStore) timesShown(metric string, span pane.Span) (times []float64) 
 
 // The first replica starts late and takes the lead. It then stops, for a while or for good.
 func TestEachSeriesHasEachRoundOnceAtAChangeOfLeader(t *testing.T) {
-	xfail.Always(t, "a term has one margin for all the intervals of its target")
 	const end = 50 * minute
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

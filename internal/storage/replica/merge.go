@@ -19,6 +19,8 @@ type copyOf struct {
 	samples
 }
 
+func (c *copyOf) witness() *witness { return c.line.witness(c.replica) }
+
 // pick is a sample that is shown. Its copy is nil for a staleness marker that the merge adds.
 type pick struct {
 	series.Sample
@@ -27,23 +29,16 @@ type pick struct {
 	borrowed bool
 }
 
-// merge returns the samples that a series shows in a span. The copies are in order of name. Plain is what was stored
-// with no replica, as by an earlier release. It needs the copies' samples in CopySpan, and the plain ones in the span.
-func merge(copies []*copyOf, plain samples, span pane.Span) samples {
-	if leader := steadyLeader(copies, widen(span, seriesReach, 0)); leader != nil && len(plain) == 0 {
-		return leader.between(span.From, span.To)
-	}
-	return applyRules(copies, plain, span)
-}
-
 // steadyLeader returns a copy if no rule can change its samples in a span, as is usual. That spares most of a merge's work.
+// It needs the copies' samples only in NearSpan.
 func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
+	span = widen(span, nearReach, 0)
 	if len(copies) == 0 {
 		return nil
 	}
 	line := copies[0].line
 	terms := line.overlapping(span.From, span.To)
-	if len(terms) != 1 {
+	if len(terms) != 1 || len(line.reachingInto(span)) > 0 {
 		return nil
 	}
 	i := slices.IndexFunc(copies, func(c *copyOf) bool { return c.replica == terms[0].replica })
@@ -53,7 +48,7 @@ func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
 	leader, newest := copies[i], span.From
 	for _, c := range copies {
 		own := c.between(span.From, span.To)
-		unled := len(own) > 0 && (own[0].T < terms[0].from || own[len(own)-1].T >= terms[0].shownTo)
+		unled := len(own) > 0 && (own[0].T < terms[0].from || own[len(own)-1].T >= terms[0].to)
 		if c.line != line || unled || c != leader && (c.acrossTargets || slices.ContainsFunc(own, series.Sample.Stale)) {
 			return nil
 		}
@@ -64,13 +59,15 @@ func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
 			newest = max(newest, own[len(own)-1].T)
 		}
 	}
-	if len(copies) > 1 && !leader.fills(max(span.From, terms[0].from), newest) {
+	if len(copies) > 1 && !leader.fills(span.From, newest) {
 		return nil
 	}
 	return leader
 }
 
-func applyRules(copies []*copyOf, plain samples, span pane.Span) samples {
+// merge returns the samples that a series shows in a span. The copies are in order of name. Plain is what was stored
+// with no replica, as by an earlier release. It needs the copies' samples in CopySpan, and the plain ones in the span.
+func merge(copies []*copyOf, plain samples, span pane.Span) samples {
 	var picks []pick
 	for i, c := range copies {
 		if !slices.ContainsFunc(copies[:i], func(earlier *copyOf) bool { return earlier.line == c.line }) {
@@ -78,7 +75,7 @@ func applyRules(copies []*copyOf, plain samples, span pane.Span) samples {
 		}
 	}
 	picks = union(picks, fill(copies, samplesOf(picks)))
-	picks = union(picks, endings(copies, picks))
+	picks = withoutRepeats(union(picks, endings(copies, picks)))
 	for _, c := range copies {
 		if c.acrossTargets {
 			borrow(picks, c)
@@ -88,75 +85,19 @@ func applyRules(copies []*copyOf, plain samples, span pane.Span) samples {
 	return samplesOf(picks).between(span.From, span.To)
 }
 
-// CopySpan returns the times of the copies' samples that a merge of a span depends on.
-func CopySpan(span pane.Span) pane.Span { return widen(span, seriesReach, backdate) }
-
 // follow takes each leader's samples. Where a term begins, a marker ends a series that the new leader does not have.
 func follow(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	var picks []pick
 	for _, t := range line.overlapping(span.From, span.To) {
-		leader := &copyOf{}
-		if i := slices.IndexFunc(copies, func(c *copyOf) bool { return c.line == line && c.replica == t.replica }); i >= 0 {
-			leader = copies[i]
-		}
-		if shownAt(picks, t.from) && !leader.continuesIn(t) {
-			picks = append(picks, pick{Sample: marker(t.from)})
+		leader := copyIn(copies, line, t.replica)
+		if last, found := lastAt(picks, t.from); found && isLive(last.Sample) && !leader.continuesIn(t) {
+			picks = append(picks, leader.endIn(t, last)...)
 		}
 		for _, s := range leader.between(t.from, t.to-1) {
-			// A scrape that is one too many still ends series, and gives new ones the two samples that a rate needs.
-			if s.T < t.shownTo || !isLive(s) || !shownAt(picks, s.T) || !shownAt(picks[:len(picks)-1], s.T) {
-				picks = append(picks, pick{Sample: s, copy: leader})
-			}
+			picks = append(picks, pick{Sample: s, copy: leader})
 		}
 	}
-	return picks
-}
-
-// continuesIn reports whether a new leader has the series as its term begins. One that has only just started has
-// some time in which to show it.
-func (c *copyOf) continuesIn(t term) bool {
-	known := c.between(max(t.since, t.from-lookback), t.from)
-	if len(known) == 0 {
-		return len(c.between(t.from, t.since+lag)) > 0
-	}
-	newest := known[len(known)-1]
-	return newest.T == t.from || isLive(newest)
-}
-
-// endings returns the markers that end a series which is still shown. The marker of a copy that fills in counts at once,
-// and so does any if no copy is shown, for the sake of plain samples. Another copy's counts once all have been silent
-// for an interval and a half, or the leader's sample is overdue, since a leader that restarts forgets which series it had.
-func endings(copies []*copyOf, picks []pick) []pick {
-	var markers []pick
-	for _, c := range copies {
-		for i, s := range c.samples {
-			if isLive(s) {
-				continue
-			}
-			last, found := lastAt(picks, s.T)
-			if fills := last.copy == c && c.line.at(last.T).replica != c.replica; fills || !found {
-				markers = append(markers, pick{Sample: s, copy: c})
-				continue
-			}
-			due := s.T + lag
-			if i > 0 && c.samples[i-1].T >= s.T-lookback {
-				// A marker may come at any moment after the last sample, and the replicas' intervals may differ.
-				interval := max(s.T-c.samples[i-1].T, c.samples[:i].intervalAt(s.T))
-				if last.copy != nil {
-					interval = cmp.Or(last.copy.intervalAt(s.T), interval)
-				}
-				patience := interval * 5 / 4
-				if c.acrossTargets {
-					patience = 2 * interval // After an empty disk, a rule waits for a scrape.
-				}
-				due = max(s.T, min(last.T+patience, s.T+interval*3/2))
-			}
-			if shownAt(picks, due) && !anyLive(copies, s.T, due) {
-				markers = append(markers, pick{Sample: marker(due)})
-			}
-		}
-	}
-	return markers
+	return union(picks, bridges(copies, line, span))
 }
 
 // borrow gives a copy's values to the picks that are below what it had a lag before, if it has only risen for a counterSpan.
@@ -178,33 +119,6 @@ func borrow(picks []pick, c *copyOf) {
 			picks[i] = pick{Sample: series.Sample{T: p.T, F: newest.F, H: newest.H}, copy: c, borrowed: true}
 		}
 	}
-}
-
-// hold keeps a change of copy from showing a fall that the new copy has not had itself, which would pass for a counter's
-// reset. For up to a lag, its lower values read as the last one before the change.
-func hold(picks []pick) []pick {
-	held := slices.Clone(picks)
-	for i := 1; i < len(picks); i++ {
-		before, c := picks[i-1], picks[i].copy
-		if c == nil || c == before.copy {
-			continue
-		}
-		for j := i; j < len(picks) && picks[j].copy == c && picks[j].T <= before.T+lag; j++ {
-			since := before.T - lag
-			own, found := c.line.witness(c.replica).beatAt(picks[j].T)
-			if found && c.line.at(own.t).replica == c.replica {
-				since = max(since, own.since)
-			}
-			if before.borrowed && !before.copy.wasAbove(picks[j].Sample) {
-				since = before.T // The leader's own fall was not shown.
-			}
-			if trendOf(before.Sample, picks[j].Sample) != falling || !c.between(since, picks[j].T).onlyRise() {
-				break
-			}
-			held[j].F, held[j].H = before.F, before.H
-		}
-	}
-	return held
 }
 
 // unreplicated returns the plain samples at which no copy has had the series for a lag.

@@ -28,9 +28,9 @@ func TestTheHeirOfADeadLeaderLeadsFromBeforeTheDeath(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{__replica__="a"}`, scrapes(0, 1000, 0)...)
 	s.write(`x{__replica__="b"}`, scrapes(3, 1013, 0)...)
-	assert.Equal(t, "890@890 900@900 910@910", s.shows("x", seconds(890, 915)))
+	assert.Equal(t, "900@900 910@910 920@920", s.shows("x", seconds(900, 925)))
 	s.write(`x{__replica__="b"}`, scrapes(1023, 1023, 0)...)
-	assert.Equal(t, "890@890 900@900 903@903 913@913", s.shows("x", seconds(890, 915)))
+	assert.Equal(t, "900@900 910@910 923@923", s.shows("x", seconds(900, 925)))
 }
 
 func TestALeaderWhoseScrapeFailsLosesTheLead(t *testing.T) {
@@ -38,7 +38,7 @@ func TestALeaderWhoseScrapeFailsLosesTheLead(t *testing.T) {
 	s.write(`up{__replica__="a"}`, append(scrapes(0, 990, 1), series.Sample{T: 1_000_000}, series.Sample{T: 1_010_000})...)
 	s.write(`x{__replica__="a"}`, append(scrapes(0, 990, 0), marker(1_000_000))...)
 	s.write(`x{__replica__="b"}`, scrapes(3, 1013, 0)...)
-	assert.Equal(t, "983@983 993@993 1003@1003 1013@1013", s.shows("x", seconds(980, 1100)))
+	assert.Equal(t, "980@980 993@993 1003@1003 1013@1013", s.shows("x", seconds(980, 1100)))
 }
 
 func TestAChangeOfLeaderEndsTheSeriesThatTheHeirLacks(t *testing.T) {
@@ -46,7 +46,7 @@ func TestAChangeOfLeaderEndsTheSeriesThatTheHeirLacks(t *testing.T) {
 	s.write(`x{__replica__="a"}`, scrapes(880, 900, 0)...)
 	s.write(`y{__replica__="a"}`, scrapes(0, 1000, 0)...)
 	s.write(`y{__replica__="b"}`, scrapes(3, 1023, 0)...)
-	assert.Equal(t, "880@880 890@890 900@900 stale@903", s.shows("x", allTimes))
+	assert.Equal(t, "880@880 890@890 900@900 stale@913", s.shows("x", allTimes))
 }
 
 func asHistograms(floats []series.Sample, hint histogram.CounterResetHint) []series.Sample {
@@ -62,28 +62,28 @@ func TestAChangeOfLeaderShowsNoFalseReset(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{__replica__="a"}`, scrapes(100, 1000, 0)...)
 	s.write(`x{__replica__="b"}`, scrapes(103, 1023, -20)...)
-	assert.Equal(t, "900@900 900@903 900@913 903@923", s.shows("x", seconds(900, 925)))
+	assert.Equal(t, "910@910 910@923 913@933", s.shows("x", seconds(910, 935)))
 
 	s.write(`counter{__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.UnknownCounterReset)...)
 	s.write(`counter{__replica__="b"}`, asHistograms(scrapes(103, 1023, -20), histogram.UnknownCounterReset)...)
-	assert.Equal(t, "h900@900 h900@903 h900@913 h903@923", s.shows("counter", seconds(900, 925)))
+	assert.Equal(t, "h910@910 h910@923 h913@933", s.shows("counter", seconds(910, 935)))
 
 	s.write(`gauge{__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.GaugeType)...)
 	s.write(`gauge{__replica__="b"}`, asHistograms(scrapes(103, 1023, -20), histogram.GaugeType)...)
-	assert.Equal(t, "h900@900 h883@903 h893@913 h903@923", s.shows("gauge", seconds(900, 925)))
+	assert.Equal(t, "h910@910 h903@923 h913@933", s.shows("gauge", seconds(910, 935)))
 }
 
 func TestAResetThatTheHeirSawFirstIsShown(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{host="h",__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.UnknownCounterReset)...)
 	s.write(`x{host="h",__replica__="b"}`, asHistograms(slices.Concat(scrapes(103, 883, 0), scrapes(893, 1023, -890)), histogram.UnknownCounterReset)...)
-	assert.Equal(t, "h900@900 h13@903", s.shows("x", seconds(900, 905)))
+	assert.Equal(t, "h910@910 h33@923", s.shows("x", seconds(910, 925)))
 
 	// The store says "no reset" of that sample, and PromQL would believe it.
 	set := s.view(allTimes).Select(t.Context(), false, nil, s.matchers("x")...)
 	require.True(t, set.Next())
 	it := set.At().Iterator(nil)
-	require.Equal(t, chunkenc.ValFloatHistogram, it.Seek(903_000))
+	require.Equal(t, chunkenc.ValFloatHistogram, it.Seek(923_000))
 	_, h := it.AtFloatHistogram(nil)
 	assert.Equal(t, histogram.UnknownCounterReset, h.CounterResetHint)
 }
@@ -127,13 +127,13 @@ func FuzzSpans(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		const end = 3 * 3600
+		const end = 6 * 3600
 		r := rand.New(rand.NewPCG(seed, 0))
 		s := newTestStore(t)
 		for _, replica := range []string{"", "a", "b", "c"} {
 			for _, metric := range []string{"x", "up"} {
 				var sent []series.Sample
-				interval, calm := 5+r.Int64N(10<<r.IntN(6)), 2+r.IntN(40)
+				interval, calm := 5+r.Int64N(10<<r.IntN(6+int(seed%2)*4)), 2+r.IntN(40)
 				for second := r.Int64N(100); second < end; second += interval {
 					sample := series.Sample{T: second * 1000, F: float64(second - r.Int64N(interval))}
 					switch r.IntN(3 * calm) {
@@ -188,10 +188,10 @@ func TestTheShortCutForASteadyLeaderChangesNothing(t *testing.T) {
 		for _, c := range copies {
 			c.line, c.samples = line, c.between(CopySpan(span).From, CopySpan(span).To)
 		}
-		if steadyLeader(copies, widen(span, seriesReach, 0)) != nil {
+		if leader := steadyLeader(copies, span); leader != nil {
 			taken++
+			require.Equal(t, fmt.Sprint(merge(copies, nil, span)), fmt.Sprint(leader.between(span.From, span.To)), seed)
 		}
-		require.Equal(t, fmt.Sprint(applyRules(copies, nil, span)), fmt.Sprint(merge(copies, nil, span)), seed)
 	}
 	require.Greater(t, taken, 500)
 }
@@ -225,5 +225,5 @@ func TestAnHeirThatLeadsFromItsFirstScrapeAddsNoSample(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{instance="i",__replica__="a"}`, scrapes(0, 100, 0)...)
 	s.write(`x{instance="i",__replica__="b"}`, scrapes(92, 142, 0)...)
-	assert.Equal(t, "70@70 80@80 92@92 102@102", s.shows("x", seconds(70, 105)))
+	assert.Equal(t, "70@70 80@80 90@90 102@102", s.shows("x", seconds(70, 105)))
 }

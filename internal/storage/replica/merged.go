@@ -98,9 +98,8 @@ func (it *mergedIterator) decode(s storage.Series) *copyOf {
 	}
 	it.decoders = it.made[:len(it.decoders)+1]
 	d := it.decoders[len(it.decoders)-1]
-	d.it = s.Iterator(d.it)
-	d.next = d.it.Next()
-	d.window.samples = d.window.samples[:0]
+	d.stored = s
+	d.rewind()
 	return &d.window
 }
 
@@ -145,19 +144,23 @@ func (it *mergedIterator) nextWindow() (samples, error) {
 
 	oldest := int64(math.MaxInt64)
 	for _, d := range it.decoders {
-		oldest = min(oldest, d.dropBefore(CopySpan(span).From))
+		oldest = min(oldest, d.startAt(NearSpan(span).From))
 	}
 	span.From = max(span.From, oldest)
 	if end := widen(pane.Span{From: span.From, To: span.From}, 0, window).To; end < span.To {
 		it.rest = pane.Span{From: end + 1, To: span.To}
 		span.To = end
 	}
-	for _, d := range it.decoders {
-		err := d.decodeThrough(CopySpan(span).To)
-		if err != nil {
-			it.rest.To = math.MinInt64
-			return nil, err
-		}
+	err := it.decodeSpan(NearSpan(span))
+	if err != nil {
+		return nil, err
+	}
+	if leader := steadyLeader(it.copies, span); leader != nil && (it.plain == nil || len(it.plain.samples) == 0) {
+		return leader.between(span.From, span.To), nil
+	}
+	err = it.decodeSpan(CopySpan(span))
+	if err != nil {
+		return nil, err
 	}
 	if it.plain == nil {
 		return merge(it.copies, nil, span), nil
@@ -165,16 +168,42 @@ func (it *mergedIterator) nextWindow() (samples, error) {
 	return merge(it.copies, it.plain.samples, span), nil
 }
 
+// decodeSpan moves all windows to a span. An error ends the iteration.
+func (it *mergedIterator) decodeSpan(span pane.Span) error {
+	for _, d := range it.decoders {
+		d.startAt(span.From)
+		err := d.decodeThrough(span.To)
+		if err != nil {
+			it.rest.To = math.MinInt64
+			return err
+		}
+	}
+	return nil
+}
+
 // decoder keeps a sliding window of one stored series.
 type decoder struct {
+	stored storage.Series
 	window copyOf
-	it     chunkenc.Iterator
+	// start is the time before which samples may have been dropped.
+	start int64
+	it    chunkenc.Iterator
 	// next is the type of the sample that it is at, which is the first after the window.
 	next chunkenc.ValueType
 }
 
-// dropBefore forgets the samples before a time. It returns the time of the first that is left, or math.MaxInt64.
-func (d *decoder) dropBefore(t int64) int64 {
+func (d *decoder) rewind() {
+	d.it = d.stored.Iterator(d.it)
+	d.next = d.it.Next()
+	d.window.samples, d.start = d.window.samples[:0], math.MinInt64
+}
+
+// startAt has the window begin at a time. It returns the time of the first sample from then on, or math.MaxInt64.
+func (d *decoder) startAt(t int64) int64 {
+	if t < d.start {
+		d.rewind()
+	}
+	d.start = t
 	first, _ := series.Find(d.window.samples, t)
 	d.window.samples = slices.Delete(d.window.samples, 0, first)
 	if len(d.window.samples) > 0 {

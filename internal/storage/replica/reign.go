@@ -26,8 +26,6 @@ type reign struct {
 	young bool
 	// rivals has the last beats of the other replicas, while none is young.
 	rivals map[string]samples
-	// pauses are the leader's shortest and longest, if the reign lasts only while its beats are regular. See keepsPace.
-	pauses []int64
 }
 
 // reignFrom returns the reign that begins at a time, or nil if there is none. The witnesses must have all their later beats.
@@ -38,18 +36,13 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 	}
 	leader := witnesses[slices.IndexFunc(witnesses, func(w *witness) bool { return w.replica == terms[0].replica })]
 	since := leader.beats[len(leader.beats)-1].since
-	if since >= from || leader.failing(from) > 0 || slices.ContainsFunc(leader.ups, func(up samples) bool { return up.between(from, math.MaxInt64).fail() }) {
+	if since >= from || leader.failingAtLastBeat(from) > 0 || slices.ContainsFunc(leader.ups, func(up samples) bool { return up.between(from, math.MaxInt64).fail() }) {
 		return nil
-	}
-	for i := max(0, leader.beatsThrough(from)-1); i < len(leader.beats); i++ {
-		for range leader.slowRounds(i) {
-			return nil // Another replica could make its beats spare. Otherwise none can, while they are at most a lag apart.
-		}
 	}
 
 	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}}
 	for _, w := range witnesses {
-		open := slices.IndexFunc(w.beats, func(b beat) bool { return b.until >= from })
+		open := slices.IndexFunc(w.beats, func(b beat) bool { return b.until() >= from })
 		if open < 0 {
 			continue // Like a replica that is yet to come, it cannot come of age before r.to.
 		}
@@ -64,9 +57,6 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 		}
 	}
 	r.beats = lastBeats(leader)
-	if leader.mayBeKeptPaceWith(from, witnesses) {
-		r.pauses = pausesOf(leader.beats[leader.beatsThrough(from-longestRound-1):])
-	}
 	if !r.holdsFrom(len(r.beats)) {
 		return nil
 	}
@@ -89,7 +79,7 @@ func (r *reign) continues(rival string, t int64) bool {
 		return known
 	}
 	r.rivals[rival] = append(beats[max(0, at+1-keptBeats):], series.Sample{T: t})
-	return t <= beatsAt(beats)[at-1].until
+	return t <= beatsAt(beats)[at-1].due
 }
 
 // extend takes in a write's beats and `up` of the target, and reports whether the reign goes on. If not, r is of no more use.
@@ -123,19 +113,12 @@ func (r *reign) holdsFrom(index int) bool {
 		return false
 	}
 	beats := beatsAt(r.beats)[index-1:]
-	if len(r.pauses) > 0 {
-		all := slices.Concat(r.pauses, pausesOf(beats))
-		r.pauses = []int64{slices.Min(all), slices.Max(all)}
-		if r.pauses[0] <= r.pauses[1]-flush {
-			return false
-		}
-	}
 	for i, b := range beats {
-		next := r.newest
+		next, limit := r.newest, b.until()
 		if i+1 < len(beats) {
-			next = beats[i+1].t
+			next, limit = beats[i+1].t, b.due
 		}
-		if next > b.until || next > b.t+lag {
+		if next > limit || next > b.t+lag {
 			return false
 		}
 	}

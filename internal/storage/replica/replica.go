@@ -19,11 +19,11 @@ import (
 
 // Times are in milliseconds.
 const (
-	// lookback is PromQL's. It is also the longest interval, and how long a replica that is back ranks below the others.
+	// lookback is PromQL's. It is also how long a replica that is back ranks below the others.
 	lookback = 5 * 60_000
 	// lag is how far apart two healthy replicas' views of a series may be: a scrape, and then a rule.
 	lag = 90_000
-	// counterSpan is how long a series must not have fallen to pass for a counter. With a lag, it is within seriesReach.
+	// counterSpan is how long a series must not have fallen to pass for a counter. With a lag, it is within nearReach.
 	counterSpan = 8 * 60_000
 	// flush is how long a sample may be in a healthy sender's queue.
 	flush = 5_000
@@ -34,17 +34,28 @@ const (
 
 	// fillReach is how far back it matters to a sample that may fill in who had its series. It is over a lookback and a lag.
 	fillReach = 7 * 60_000
-	// seriesReach is how far back a merged sample depends on the copies of its series.
-	seriesReach = lookback + fillReach
-	// beatReach is how far back it depends on its target's beats and `up`.
-	beatReach = longestRound + 29*60_000
+	// nearReach is how far back a merged sample depends on the copies of its series, if their interval is short.
+	nearReach = lookback + fillReach
+	// seriesReach is how far back it does at any interval. It may repeat a sample half a round before, which filled in
+	// because the leaders had none for a round. At both ends of that, the rules for short intervals look further.
+	seriesReach = longestRound*3/2 + 2*nearReach + lookback
+	// termReach is how far back a term depends on its target's beats and `up`: a silence, the round before it, and coming of age.
+	termReach = 2*longestRound + 3*lookback + backdate
+	// Reach is how far back a merged sample depends on those.
+	Reach = seriesReach + termReach
 )
 
 // Needed returns the times of the stored samples that a read of a span depends on.
-func Needed(read pane.Span) pane.Span { return widen(read, beatReach, backdate) }
+func Needed(read pane.Span) pane.Span { return widen(read, Reach, backdate) }
+
+// CopySpan returns the times of the copies' samples that a merge of a span depends on.
+func CopySpan(span pane.Span) pane.Span { return widen(span, seriesReach, backdate) }
+
+// NearSpan returns the times at which a series must have a copy's sample, for any copy to matter to a span.
+func NearSpan(span pane.Span) pane.Span { return widen(span, nearReach, backdate) }
 
 // Touched returns the times at which a write of copies or beats may change what a read shows, in any metric of their target.
-func Touched(written pane.Span) pane.Span { return widen(written, backdate, beatReach) }
+func Touched(written pane.Span) pane.Span { return widen(written, backdate, Reach) }
 
 // widen moves the ends of a span apart without overflow. An empty span stays as it is.
 func widen(span pane.Span, before, after int64) pane.Span {

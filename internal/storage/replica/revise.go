@@ -72,7 +72,7 @@ func (w *Watch) Revises(ctx context.Context, store storage.Queryable, write []se
 		return false, nil
 	}
 
-	onward := Needed(pane.Span{From: span.From - backdate, To: farFuture})
+	onward := votesAround(span.From)
 	q, err := store.Querier(onward.From, onward.To)
 	if err != nil {
 		return true, err
@@ -88,6 +88,11 @@ func (w *Watch) Revises(ctx context.Context, store storage.Queryable, write []se
 	hints := &storage.SelectHints{Start: span.From - backdate, End: span.From, Func: labelsOnly, Limit: 1}
 	plain := q.Select(ctx, false, hints, and(young.matchers(), noCopies, named)...)
 	return plain.Next(), plain.Err()
+}
+
+// votesAround returns the times of the beats and `up` that decide the terms which a write may change, given its oldest sample.
+func votesAround(oldest int64) pane.Span {
+	return widen(pane.Span{From: oldest, To: farFuture}, backdate+termReach, 0)
 }
 
 // Forget must be told of the series of a write that the store did not take whole.
@@ -126,7 +131,7 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 		targets[key] = b.target
 	}
 	past := pane.Span{From: oldest - backdate, To: oldest - 1}
-	stored := SelectElections(ctx, q, pane.Span{From: past.From, To: farFuture}, targets.matchers()...)
+	stored := selectVotes(ctx, q, votesAround(oldest), targets.matchers())
 	defer stored.Release()
 	err := stored.load()
 	if err != nil {
@@ -149,7 +154,7 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 			young[key] = b.target
 		}
 		// Another queue of the pair may be a little behind this one.
-		if r := reignFrom(oldest-shortestBreak, witnesses, is); r != nil {
+		if r := reignFrom(oldest-shortestSilence, witnesses, is); r != nil {
 			r.young = is.hasStartSince(r.from - backdate - lookback)
 			w.keep(key, r)
 		}
@@ -187,20 +192,20 @@ func (e *election) with(votes []series.Series) *election {
 	return after
 }
 
-// clipped returns the parts of the terms that lie in a span.
+// clipped returns the parts of the terms that lie in a span, and then the terms that reach into it.
 func (l *timeline) clipped(span pane.Span) []term {
 	terms := slices.Clone(l.overlapping(span.From, span.To))
 	for i, t := range terms {
 		terms[i].from, terms[i].to = max(t.from, span.From), min(t.to, span.To+1)
-		terms[i].shownTo = min(t.shownTo, span.To+1)
 	}
-	return terms
+	return append(terms, l.reachingInto(span)...)
 }
 
-// awaitsSeries reports whether a leader that took over before a time may yet show that it has a series. See continuesIn.
+// awaitsSeries reports whether a leader that took over before a time is so new that later samples can change how it is joined.
+// See continuesIn and wasSpike.
 func (l *timeline) awaitsSeries(t int64) bool {
 	recent := l.overlapping(t-lag-lookback, t-1)
-	return len(recent) > 1 && slices.ContainsFunc(recent[1:], func(later term) bool { return later.since+lag >= t })
+	return len(recent) > 1 && slices.ContainsFunc(recent[1:], func(later term) bool { return later.from+lag >= t })
 }
 
 // hasStartSince reports whether any replica began, or came back from a break, after a time.

@@ -41,12 +41,13 @@ func TestAPairsDailyScrapeCountsOnce(t *testing.T) {
 	assert.Len(t, strings.Fields(s.shows("x", allTimes)), 4)
 }
 
+// As at any interval, a replica that is just back ranks below the other.
 func TestTheHeirOfASlowLeaderLeadsFromTheFirstRoundThatItMisses(t *testing.T) {
 	for offset, want := range map[int64]string{
-		0:           "1@7200 2@10800 2@14400 1@18000 1@21600",
-		minute:      "1@7200 2@10860 2@14460 1@18000 1@21600",
-		20 * minute: "1@7200 2@12000 2@15600 1@18000 1@21600",
-		59 * minute: "1@7200 2@14340 2@17940 1@21600",
+		0:           "1@7200 2@10800 2@14400 2@18000 1@21600",
+		minute:      "1@7200 2@10860 2@14460 2@18060 1@21600",
+		20 * minute: "1@7200 2@12000 2@15600 2@19200 1@21600",
+		59 * minute: "1@7200 2@14340 2@17940 2@21540",
 	} {
 		s := newTestStore(t)
 		s.write(`x{instance="i",__replica__="a"}`, slices.Concat(rounds(0, 3*hour, hour, -1), rounds(5*hour, 9*hour, hour, -1))...)
@@ -147,6 +148,5 @@ func TestTheHeirOfALeaderWithMixedIntervalsLosesAtMostTwoSamples(t *testing.T) {
 }
 
 func TestHealthyReplicasCountOnceAtVeryManyIntervals(t *testing.T) {
-	xfail.Always(t, "among many intervals, a healthy leader can pause far longer than its partner did in the last hour")
 	assert.Empty(t, miscountedMixes(50742, 1, 16, anyInterval))
 }

@@ -79,16 +79,19 @@ func (s samples) wasAbove(later series.Sample) bool {
 	return len(older) > 0 && trendOf(older[len(older)-1], later) == falling
 }
 
-// intervalAt returns the interval of the live samples in the lookback of a time, or 0 if the last two are not both live.
+// intervalAt returns the interval of the live samples in the longest round up to a time, or 0 if the last two are not both live.
 // It is the shorter of the last two gaps, since a sample may have been missed.
 func (s samples) intervalAt(t int64) (interval int64) {
-	recent := s.between(t-lookback, t)
+	recent := s.between(t-longestRound, t)
 	for i := len(recent) - 1; i >= max(1, len(recent)-2) && isLive(recent[i]) && isLive(recent[i-1]); i-- {
 		gap := recent[i].T - recent[i-1].T
 		interval = min(cmp.Or(interval, gap), gap)
 	}
 	return interval
 }
+
+// shortIntervalAt is intervalAt for the rules that must look back no further than nearReach.
+func (s samples) shortIntervalAt(t int64) int64 { return s.between(t-nearReach, t).intervalAt(t) }
 
 // overdue reports whether a further sample should have come by a time.
 func (s samples) overdue(t int64) bool {

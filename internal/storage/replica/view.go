@@ -111,7 +111,7 @@ func (q *querier) ask(ctx context.Context) error {
 		spans = append(spans, s.span)
 	}
 	span := pane.Set(spans...).Hull()
-	store, closeStore, err := q.open(CopySpan(span))
+	store, closeStore, err := q.open(NearSpan(span))
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func scout(store storage.Querier, batch []*selection) []storage.SeriesSet {
 	var sets []storage.SeriesSet
 	for _, s := range batch {
 		if s.merges() {
-			needed := CopySpan(s.span)
+			needed := NearSpan(s.span)
 			hints := &storage.SelectHints{Start: needed.From, End: needed.To, Func: labelsOnly}
 			sets = append(sets, store.Select(s.ctx, false, hints, copiesOf(s.matchers)...))
 		}

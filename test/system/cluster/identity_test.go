@@ -91,7 +91,7 @@ func TestReplicasCountOnceAtAnyAgent(t *testing.T) {
 	stored := c.Stored(`c{cluster=""}`)
 	require.Len(t, stored, 1)
 	require.Equal(t, map[string]string{"__name__": "c", "host": "h"}, stored[0].Metric)
-	require.Len(t, stored[0].Values, 42, "the term begins a full 2 minutes early, 7 s after the old leader's scrape")
+	require.Len(t, stored[0].Values, 41)
 	each := c.Stored(`c{cluster="",__replica__!=""}`)
 	require.Len(t, each, 2)
 	require.Len(t, each[0].Values, 29)

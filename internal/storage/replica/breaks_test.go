@@ -10,12 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // The replicas' times differ, so one sample more or fewer is no fault.
 func TestTheDeathOfASlowLeaderCostsNoRound(t *testing.T) {
-	xfail.Always(t, "a slow leader counts as dead only after a long silence, and its heir's rounds until then are left out")
 	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 3))
 		s, span := newTestStore(t), pane.Span{From: 2 * hour, To: 8*hour - 1}
@@ -31,7 +29,6 @@ func TestTheDeathOfASlowLeaderCostsNoRound(t *testing.T) {
 func TestAnHeirWithTwoRecentOutagesClosesTheHole(t *testing.T) { requireNoHoleAfterOutages(t, 2) }
 
 func TestAnHeirWithThreeRecentOutagesClosesTheHole(t *testing.T) {
-	xfail.Always(t, "three breaks in an hour pass for a slow schedule, so the heir does not lead from its leader's death")
 	requireNoHoleAfterOutages(t, 3)
 }
 

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// This file joins two copies of a series, so that the gap between them is from a half to one and a half of its interval.
+// A term begins at one time for the whole target, but each of its scrapes and groups of rules has times of its own.
+//
+// A Watch sees only beats. So a choice may depend on a later sample of the series only up to a lag into a term. See awaitsSeries.
+
+// copyIn returns a replica's copy, which is empty if it has none.
+func copyIn(copies []*copyOf, line *timeline, replica string) *copyOf {
+	i := slices.IndexFunc(copies, func(c *copyOf) bool { return c.line == line && c.replica == replica })
+	if i < 0 {
+		return &copyOf{}
+	}
+	return copies[i]
+}
+
+// bridges returns the heirs' samples from just before their terms, where the former leader's next would come too late.
+func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
+	var picks []pick
+	for _, t := range line.reachingInto(span) {
+		heir := copyIn(copies, line, t.replica)
+		for _, s := range heir.between(t.earliest, t.from-1) {
+			former := copyIn(copies, line, line.at(s.T).replica)
+			interval := former.shortIntervalAt(s.T)
+			if isLive(s) && interval > 0 && former.samples[former.last(s.T)].T+interval >= t.from {
+				picks = append(picks, pick{Sample: s, copy: heir})
+			}
+		}
+	}
+	return picks
+}
+
+// reachingInto returns the terms, as they were won, that may show a sample from before their start in a span.
+func (l *timeline) reachingInto(span pane.Span) []term {
+	var terms []term
+	for _, t := range l.won {
+		if t.earliest <= span.To && t.from > span.From {
+			terms = append(terms, t)
+		}
+	}
+	return terms
+}
+
+// withoutRepeats leaves out each pick that is of the same round as the one before it.
+func withoutRepeats(picks []pick) []pick {
+	kept := make([]pick, 0, len(picks))
+	for i, p := range picks {
+		if i == 0 || !p.repeats(picks[i-1]) {
+			kept = append(kept, p)
+		}
+	}
+	return kept
+}
+
+// repeats reports whether a pick follows one of another copy within half an interval.
+func (p pick) repeats(before pick) bool {
+	if p.copy == before.copy || !isLive(p.Sample) || !isLive(before.Sample) {
+		return false
+	}
+	former, own := before.copy.intervalAt(before.T), p.copy.intervalAt(p.T)
+	return p.T-before.T < min(cmp.Or(former, own), cmp.Or(own, former))/2
+}

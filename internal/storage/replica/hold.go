@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// hold keeps a change of copy from showing a fall that the new copy has not had itself, which would pass for a counter's
+// reset. While that copy may be catching up, its lower values read as the last one before the change.
+func hold(picks []pick) []pick {
+	held := slices.Clone(picks)
+	for i := 1; i < len(picks); i++ {
+		before, c := picks[i-1], picks[i].copy
+		if c == nil || c == before.copy {
+			continue
+		}
+		for j := i; j < len(picks) && picks[j].copy == c && picks[j].lagsBehind(before); j++ {
+			held[j].F, held[j].H = before.F, before.H
+		}
+	}
+	return held
+}
+
+// lagsBehind reports whether a pick seems to be an older value of a counter than an earlier pick of another copy.
+func (p pick) lagsBehind(before pick) bool {
+	if trendOf(before.Sample, p.Sample) != falling || p.T > before.T+lag && !p.awaitsScrape(before) {
+		return false
+	}
+	c, since := p.copy, before.T-lag
+	own, found := c.witness().beatAt(p.T)
+	if found && c.line.at(p.T).replica == c.replica {
+		since = max(since, own.since)
+	}
+	if before.borrowed && !before.copy.wasAbove(p.Sample) {
+		since = before.T // The leader's own fall was not shown.
+	}
+	return c.between(since, p.T).onlyRise() && !before.wasSpike(p)
+}
+
+// awaitsScrape reports whether a pick may be a rule's record of a counter that was last scraped before an earlier pick.
+func (p pick) awaitsScrape(before pick) bool {
+	c := p.copy
+	isRecorded := c.witness().scrapeAt(p.T) == nil
+	return isRecorded && p.T < before.T+lookback && !c.between(before.T+1, p.T).everRise() && c.between(p.T-longestRound, p.T).everRise()
+}
+
+// wasSpike reports whether a pick's own copy has come back down towards a later pick. A counter's reset would go below that.
+func (p pick) wasSpike(later pick) bool {
+	end := later.T
+	if t := later.copy.line.at(later.T); t.replica == later.copy.replica && t.from > p.T {
+		end = max(end, t.from+lag) // See awaitsSeries.
+	}
+	return slices.ContainsFunc(p.copy.between(p.T+1, end), func(s series.Sample) bool {
+		return trendOf(p.Sample, s) == falling && trendOf(later.Sample, s) == rising
+	})
+}

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAChangeOfLeaderDoesNotRepeatAGaugesSpike(t *testing.T) {
+	for spike := 40; spike < 66; spike++ {
+		s := newTestStore(t)
+		leaders := rounds(0, 1_000_000, 15_000, 0)
+		leaders[spike].F = 100
+		s.write(`x{instance="i",__replica__="a"}`, leaders...)
+		s.write(`x{instance="i",__replica__="b"}`, rounds(9000, 1_500_000, 15_000, 0)...)
+		assert.LessOrEqual(t, strings.Count(s.shows("x", allTimes), "100@"), 1, "scrape %d", spike)
+	}
+}
+
+func TestARecordedCounterIsLevelUntilTheHeirsNextScrape(t *testing.T) {
+	// recorded has a rule every minute, of the second of a scrape every five.
+	recorded := func(phase, scrapePhase, end int64) samples {
+		sent := rounds(5*minute+phase, end, minute, 0)
+		for i, s := range sent {
+			sent[i].F = float64(s.T-(s.T-scrapePhase)%(5*minute)) / 1000
+		}
+		return sent
+	}
+	s := newTestStore(t)
+	s.write(`x{instance="i",__replica__="a"}`, recorded(0, 0, 30*minute+1)...)
+	s.write(`x{instance="i",__replica__="b"}`, recorded(40_000, 4*minute, hour)...)
+	assert.Equal(t, "1800@1800 1800@1840 1800@1900 1800@1960 1800@2020 2040@2080", s.shows("x", seconds(1800, 2100)))
+}
