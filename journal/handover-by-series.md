@@ -4,26 +4,34 @@
 
 **Cause.** A term had one margin for its whole target: half the gap between any two beats. Each scrape and rule group has its own interval and phase.
 
-**The bug is open.** [A fix](handover-by-series.patch) passes the three scripts and their controls, but fails one existing test, so it is not merged.
-In it the margin is gone, and handover.go joins each series by its own interval. The heir's first sample is left out if it repeats a round.
-A round that neither term has comes from the heir, or from the old leader if the election may not change so early a time.
+**Fix.** The margin is gone, and handover.go joins each series by its own interval. A sample that follows another copy's within half an interval is left out.
+A round that neither term has comes from the heir, or from the old leader if the election may not change so early a time. A term begins half a round after the earliest time allowed, which leaves room for that.
 
-The hard part is that no choice may rest on a later sample of the series, since the store learns of changes to the past only from beats. So the later of two samples is dropped, where the margin dropped the earlier.
+**Tests.** `TestEachSeriesHasEachRoundOnceAtAChangeOfLeader` and `TestAgreeingReplicasCountOnce`. With two real servers, 0 of 150 targets now lose or double a round.
+Several unit tests expected a round twice, at 900 and 903 s, or the later of two samples. They were changed, as was `TestReplicasCountOnceAtAnyAgent`, from 42 samples to 41.
 
-| Measure | 0.4.0 | With the patch |
-|---|---|---|
-| `TestEachSeriesHasEachRoundOnceAtAChangeOfLeader`, failing worlds of 200 | 145 | 0 |
-| agreeing-replicas.py, seed 1, of 300 worlds: a scrape twice | 65 | 10 |
-| The same: a low rate | 16 | 4 |
-| The same: any property | 119 | 69 |
-| The oracle's 12 mixes from seed 50000: doubles, gaps | 698, 437 | 656, 423 |
+## What failed
 
-Eight of the ten doubles are at intervals over 5 minutes. They, and the other properties, wait for a new election (3.5).
+The counts are the oracle's wrong points in 10 runs of a story.
 
-**What blocks it.** The oracle's story "recorded counter" allows no gaps, and gets 4 of 16,692 points. The leader scrapes at 562 and 622 s and dies. Its heir has 572 s, and then nothing until 752 s.
-0.4.0 shows both 562 and 572, so a window of 4 minutes has two samples only because a round is doubled. The patch shows 562 alone.
-The test is not wrong, since a merge that showed 622 would pass, so its ceiling was left alone.
+| Try | Result |
+|---|---|
+| Begin the term at the earliest beat, as before | 4 gaps in one run of "recorded counter": the dropped repeat was the heir's last sample before the series paused. |
+| Drop the earlier of two samples | 42 gaps for 8 in that story, and some in "healthy". |
+| Carry in the series that the heir began or ended just before its term | 48 doubles for 0 there. One replica sees brief labels that the other misses. |
+| Keep a series for 90 s if the heir shows it in that time | 8 doubles for 0. One round does no harm, and was kept. |
 
-A wrong guess: the heir was failing at its election, and should not be backdated so far. Requiring it to reach as much as the leader did at both ends of that time changed nothing.
+A series that the heir lacks now ends at the heir's next round of it, and not where the term begins. That and the last row took the 12 mixes from 625 gaps to 592. They had 605 before.
 
-Several unit tests expect a round twice, at 900 and 903 s, or the later of two samples. The patch changes all but two of them, and nobody has reviewed that.
+## What it costs
+
+With `-long`, three of the oracle's stories pass their ceilings of gaps, which were not raised. So that run fails.
+
+| Story | Gaps | Ceiling | In 40 runs on other seeds: before | After |
+|---|---|---|---|---|
+| rolling, empty disks | 8 | 0 | 33 | 38 |
+| recorded counter | 8 | 0 | 4 | 10 |
+| unseen restart, new names | 15 | 2 | 2 | 43 |
+
+All 31 are a `rate` over four intervals, of a histogram that vanishes for 70 s just as the lead changes. The window then has one sample.
+In the cases that were traced, the old merge had a second one, mostly because it showed a round twice.

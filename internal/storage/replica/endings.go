@@ -37,8 +37,11 @@ func (c *copyOf) endIn(t term, last pick) []pick {
 func (c *copyOf) firstRoundIn(t term, last pick) int64 {
 	known := c.between(t.since, t.from)
 	if n := len(known); n > 1 {
-		ended := pick{Sample: known[n-1], copy: c}
-		if next, made := ended.nextRound(ended.T - known[n-2].T); made {
+		ended, interval := pick{Sample: known[n-1], copy: c}, known[n-1].T-known[n-2].T
+		if ended.T+interval+jitter > t.from+lag {
+			return ended.T + interval // A beat so late may not decide what is shown at the term's start.
+		}
+		if next, made := ended.nextRound(interval); made {
 			return next
 		}
 	}

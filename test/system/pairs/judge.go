@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -91,14 +92,20 @@ func (c check) verdict(v float64, near []float64) Kind {
 }
 
 // Tally counts, by kind, the points that could have had an error and those that had it.
-type Tally struct{ Points, Wrong map[Kind]int }
+type Tally struct {
+	Points, Wrong map[Kind]int
+	// Unexcused counts the wrong points at which the replicas do not differ: each that has an answer has a right one.
+	Unexcused map[Kind]int
+}
 
-func newTally() Tally { return Tally{Points: map[Kind]int{}, Wrong: map[Kind]int{}} }
+func newTally() Tally {
+	return Tally{Points: map[Kind]int{}, Wrong: map[Kind]int{}, Unexcused: map[Kind]int{}}
+}
 
 func (t Tally) String() string {
 	var parts []string
 	for _, kind := range Kinds {
-		parts = append(parts, fmt.Sprintf("%s %d of %d", kind, t.Wrong[kind], t.Points[kind]))
+		parts = append(parts, fmt.Sprintf("%s %d of %d (%d unexcused)", kind, t.Wrong[kind], t.Points[kind], t.Unexcused[kind]))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -191,6 +198,7 @@ func (tr Trace) Judge(ctx context.Context, ask Asker) (Tally, error) {
 	tally := newTally()
 	truth := askerOf(newStore(tr.Truth))
 	slack := int((2*tr.Scrape+tr.Eval+tr.Skew)/Step + 1)
+	replicas := sync.OnceValue(tr.eachAlone)
 	for _, c := range checks {
 		expr := strings.ReplaceAll(c.expr, "$w", fmt.Sprint(max(minute, 4*tr.Scrape, 4*tr.Eval), "ms"))
 		want, err := tr.answer(ctx, truth, expr)
@@ -201,10 +209,13 @@ func (tr Trace) Judge(ctx context.Context, ask Asker) (Tally, error) {
 		if err != nil {
 			return tally, err
 		}
+		var wrong []wrongPoint
 		for series, truths := range want.values {
 			values := got.of(series)
 			for i := slack; i < len(truths)-slack; i++ {
-				if kind := c.verdict(values[i], truths[i-slack:i+slack+1]); kind != right {
+				near := truths[i-slack : i+slack+1]
+				if kind := c.verdict(values[i], near); kind != right {
+					wrong = append(wrong, wrongPoint{kind, series, i, near})
 					tally.Wrong[kind]++
 				}
 			}
@@ -214,6 +225,53 @@ func (tr Trace) Judge(ctx context.Context, ask Asker) (Tally, error) {
 				tally.Points[c.high] += judged
 			}
 		}
+		unexcused, err := tr.unexcused(ctx, c, expr, wrong, replicas)
+		if err != nil {
+			return tally, err
+		}
+		for _, p := range unexcused {
+			tally.Unexcused[p.kind]++
+		}
 	}
 	return tally, nil
+}
+
+type wrongPoint struct {
+	kind   Kind
+	series string
+	step   int
+	// near has the truth's answers around it.
+	near []float64
+}
+
+func (tr Trace) eachAlone() []Asker {
+	var askers []Asker
+	seen := map[string]bool{}
+	for _, s := range tr.Sent {
+		if !seen[s.Replica] {
+			seen[s.Replica] = true
+			askers = append(askers, tr.Alone(s.Replica))
+		}
+	}
+	return askers
+}
+
+// unexcused returns those of a check's wrong points at which some replica alone has a right answer, and none a wrong value.
+func (tr Trace) unexcused(ctx context.Context, c check, expr string, wrong []wrongPoint, replicas func() []Asker) ([]wrongPoint, error) {
+	if len(wrong) == 0 {
+		return nil, nil
+	}
+	var answers []answer
+	for _, alone := range replicas() {
+		own, err := tr.answer(ctx, alone, expr)
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, own)
+	}
+	return slices.DeleteFunc(wrong, func(p wrongPoint) bool {
+		isRight := func(a answer) bool { return c.verdict(a.of(p.series)[p.step], p.near) == right }
+		differs := func(a answer) bool { return !isRight(a) && !math.IsNaN(a.of(p.series)[p.step]) }
+		return !slices.ContainsFunc(answers, isRight) || slices.ContainsFunc(answers, differs)
+	}), nil
 }

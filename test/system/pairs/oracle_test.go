@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -67,6 +68,7 @@ func judgeRuns(t *testing.T, s story, n uint64) (beyond int) {
 			for _, kind := range Kinds {
 				sum.Points[kind] += tally.Points[kind]
 				sum.Wrong[kind] += tally.Wrong[kind]
+				sum.Unexcused[kind] += tally.Unexcused[kind]
 			}
 			return err
 		})
@@ -98,6 +100,15 @@ func TestWrongPointsInEachStory(t *testing.T) {
 func TestMixesHaveNoMoreWrongPointsThanThePrototype(t *testing.T) {
 	xfail.OnRequest(t, "with -long, a few more points are torn than in the design's prototype")
 	assert.Zero(t, judgeRuns(t, mix, runs(12, 400)))
+}
+
+func TestTwoPairsWithOneTargetHideNothing(t *testing.T) {
+	xfail.Always(t, "a second pair's new series passes for a label that a restarted replica still records")
+	i := slices.IndexFunc(stories, func(s story) bool { return s.name == "two pairs" })
+	trace := play(stories[i], *first)
+	tally, err := trace.Judge(t.Context(), trace.Merged())
+	require.NoError(t, err)
+	assert.Empty(t, tally.Unexcused)
 }
 
 func TestTheOracleFindsEveryKindInTheUnionOfReplicas(t *testing.T) {

@@ -1,0 +1,15 @@
+# A pair held a gauge's spike, and let a recorded counter fall (3.7)
+
+**Found by** a model testing the clients, and one testing HA pairs. After a leader stopped, 8 of 10 targets showed a spike of one sample in five or more.
+A counter that was scraped every 5 minutes, and recorded every 2, showed a false reset.
+
+**Cause.** At a change of replica, any lower value read as the old leader's last for 90 s. The merge does not know a metric's type, and a rule can lag by a whole scrape interval.
+
+**Fix.** In hold.go, a value is not held if its own replica came back down to no less than the heir's value. A counter's reset would go below that.
+A recorded series that has risen before is held until it next rises, for at most a lookback.
+
+**Tests.** `TestAChangeOfLeaderDoesNotRepeatAGaugesSpike`, `TestARecordedCounterIsLevelUntilTheHeirsNextScrape` and `TestAgreeingReplicasCountOnce`.
+
+**What is left.** A spike in the very last sample of a replica looks like a counter's rise, and is still held if that sample is shown. An heir's term usually begins minutes before it.
+
+**Cost.** The rule looks ahead in a series. So the writes of the first 90 s of a term always say that they may change the past.
