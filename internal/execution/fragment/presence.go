@@ -1,10 +1,13 @@
 package fragment
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // Drop-downs are served from panes that tile time: wide ones for the history, and narrow ones from the
@@ -29,4 +32,9 @@ func PresenceBy(selector []*labels.Matcher, by []string, width int64) parser.Exp
 	// This function keeps the metric name, so series that differ only in that do not collide.
 	last := &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{samples}}
 	return &parser.AggregateExpr{Op: parser.COUNT, Grouping: by, Expr: last}
+}
+
+// MayBeNarrowPresence reports whether a summary is of the kind and grid that serve the newest part of a drop-down.
+func MayBeNarrowPresence(s *plan.Summary) bool {
+	return s.Kind == plan.Count && slices.Contains(s.Grid, NarrowPresence)
 }

@@ -71,6 +71,7 @@ type servedTime struct {
 type floors struct {
 	mu      sync.Mutex
 	byPanel *lru.Cache[panel, []servedTime]
+	marks   floorMarks
 	// pastPanes is the newest time, up to its own present, that raw has served for a panel.
 	pastPanes int64
 }
@@ -99,9 +100,9 @@ func (r *request) findFloor(ignored Origin) int64 {
 	if r.peer != nil { // The asker has the floor.
 		return floor
 	}
-	served, _ := r.floors.byPanel.Get(r.panel(cmp.Or(r.track.first[0], r.active.plan).Generation))
+	served := r.floors.servedTimes(r.panel(cmp.Or(r.track.first[0], r.active.plan).Generation))
 	if outgoing := r.track.first[1]; outgoing != nil {
-		earlier, _ := r.floors.byPanel.Get(r.panel(outgoing.Generation))
+		earlier := r.floors.servedTimes(r.panel(outgoing.Generation))
 		served = slices.Concat(earlier, served)
 	}
 	for _, s := range served {
@@ -140,9 +141,10 @@ func (r *request) raiseFloor() {
 	// A holder may have answered from a generation that this engine has yet to hear of.
 	active := r.track.first[0].Generation
 	for _, generation := range slices.Compact([]uint64{active, max(active, r.answer.Generation)}) {
-		served, _ := r.floors.byPanel.Get(r.panel(generation))
+		served := r.floors.servedTimes(r.panel(generation))
 		served = withServed(served, servedTime{r.answer.EvaluatedAt, r.arrival, r.answer.Origin})
 		r.floors.byPanel.Put(r.panel(generation), served, 256+32*cap(served))
+		r.floors.marks.raise(r.panel(generation), min(r.answer.EvaluatedAt, r.arrival))
 	}
 }
 

@@ -222,3 +222,13 @@ func TestAnAnswerFromAHoldersLaterGenerationIsAFloorInIt(t *testing.T) {
 	w.plan = w.next
 	require.Equal(t, []any{FromSummary, 3600, 2}, w.ask(3606, panel))
 }
+
+func TestRefreshesDoNotGoBackHoweverManyPanelsThereAre(t *testing.T) {
+	w, panel := newTicking(t), Request{Query: rates}
+	w.undecided = pane.Set(seconds(3585, 3585))
+	require.Equal(t, []any{FromRaw, 3603, 0}, w.ask(3603, panel))
+	for other := range int64(20_000) {
+		w.ask(3605, Request{Query: rates, Start: 3_000_000, End: 3_000_000, Step: (other + 1) * 15_000})
+	}
+	require.Equal(t, []any{FromRaw, 3606, 0}, w.ask(3606, panel), "the pane at 3600 is before the last answer")
+}
