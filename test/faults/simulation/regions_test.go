@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,8 +71,12 @@ func fromEngineToShard(m message) bool {
 
 // oldPanesFromMerger reports whether a merger asks another aggregator for panes that are not live.
 func oldPanesFromMerger(m message) bool {
+	return strings.HasPrefix(m.from, "aggregator") && asksForOldPanes(m)
+}
+
+func asksForOldPanes(m message) bool {
 	wants := pulled(m).Wants
-	return strings.HasPrefix(m.from, "aggregator") && len(wants) > 0 && wants[0].Span.To < time.Now().Add(-5*time.Minute).UnixMilli()
+	return len(wants) > 0 && wants[0].Span.To < time.Now().Add(-5*time.Minute).UnixMilli()
 }
 
 func TestOneMergeServesBothCopies(t *testing.T) {
@@ -80,8 +85,13 @@ func TestOneMergeServesBothCopies(t *testing.T) {
 
 		// The second engine asks some rounds after the first, when other writes have moved every cursor.
 		second := s.all("engine")[1]
+		var lastLost atomic.Int64
 		s.meddle(func(m message) fate {
-			return fate{loseRequest: m.from == second.id && m.method == pull.ShardPanes.Name}
+			lost := m.from == second.id && m.method == pull.ShardPanes.Name
+			if lost && asksForOldPanes(m) {
+				lastLost.Store(time.Now().UnixMilli())
+			}
+			return fate{loseRequest: lost}
 		})
 		s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
 		time.Sleep(25 * time.Second)
@@ -89,6 +99,10 @@ func TestOneMergeServesBothCopies(t *testing.T) {
 			s.writeOne(agent, sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
 		}
 		time.Sleep(25 * time.Second)
+		// The fault ends between two pulls. One that is failing over has passed its merger, and rightly asks another.
+		for time.Now().UnixMilli()-lastLost.Load() < 500 {
+			time.Sleep(100 * time.Millisecond)
+		}
 		require.Zero(s.t, s.count(oldPanesFromMerger, func() { s.reviewBursts(s.sent, s.bursts) }))
 	})
 }
