@@ -8,3 +8,9 @@ A model testing the tiers found it, with planned-instant-binds-to-the-coarse-sum
 That alone did not mend the script: its fine summary is of the operand. So a coarse way also gives way to fine summaries of the operands.
 
 **Test.** `TestAnInstantQueryPassesOverAWayWhoseGridIsCoarse`.
+
+## Saved choices of a dashboard
+
+Two saved choices were not planned either: several values in `{__name__=~"$v"}`, and All with its own `allValue` in `by ($v)`.
+The importer filled in one value at a time, and never read `allValue`. It now also plans the saved choice.
+`TestASavedChoiceOfSeveralValuesOrOfAllIsPlanned` checks the expressions. They were not tried on a cluster.

@@ -180,3 +180,14 @@ func TestWhereDashboardsAreKept(t *testing.T) {
 		require.ErrorContains(t, err, "the text that starts at line 3")
 	}
 }
+
+func TestASavedChoiceOfSeveralValuesOrOfAllIsPlanned(t *testing.T) {
+	const custom = `"type": "custom", "query": "a,b,c", "multi": true, "includeAll": true, `
+	for _, c := range []struct{ saved, expr, form string }{
+		{`"current": {"value": ["a", "c"]}`, `sum({__name__=~"$v"})`, `sum({__name__=~"(a|c)"})`},
+		{`"current": {"value": ["$__all"]}`, `sum({__name__=~"$v"})`, `sum({__name__=~"(a|b|c)"})`},
+		{`"current": {"value": "$__all"}, "allValue": "d, e"`, `sum by ($v) (x)`, `sum by (d, e) (x)`},
+	} {
+		require.Contains(t, forms(t, read(t, withVariable(custom+c.saved, c.expr)).Queries[0]), c.form)
+	}
+}

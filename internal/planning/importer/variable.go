@@ -68,7 +68,26 @@ func (d *dashboard) readVariable(kind string, spec value) {
 	if v.fixed {
 		v.options = options[:min(len(options), 1)]
 	}
+	v.readJointValues(spec)
 	d.vars[name] = v
+}
+
+// readJointValues notes the saved choice if it is All, or several values.
+func (v *variable) readJointValues(spec value) {
+	var saved []string
+	for _, current := range spec.get("current", "value").list() {
+		saved = append(saved, current.text())
+	}
+	switch {
+	case !slices.Contains(saved, "$__all"):
+	case spec.get("allValue").text() != "":
+		v.allValue, saved = spec.get("allValue").text(), nil
+	default:
+		saved = v.options
+	}
+	if len(saved) > 1 {
+		v.several = saved
+	}
 }
 
 // switchValues returns the two values of a switch, with the saved one of schema v2 before them.
