@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
@@ -207,4 +209,32 @@ func TestAQueryRunsWhereItCostsLeastAndOverloadStaysWhereItIs(t *testing.T) {
 	require.Equal(t, query.Unavailable, query.FailureOf(err))
 	require.ErrorContains(t, err, "overloaded")
 	require.Zero(t, n.evaluated)
+}
+
+// unbuilt is slowRawNodes with a plan that has no panes.
+type unbuilt struct {
+	*slowRawNodes
+	active *plan.Plan
+}
+
+func (u unbuilt) Active() *plan.Plan { return u.active }
+
+func (unbuilt) Open(context.Context, *plan.Summary) (query.View, error) {
+	return nil, errors.New("no copy is ready")
+}
+
+func TestAPlannedQueryThatLeavesItsSummariesSparesTheAgents(t *testing.T) {
+	t.Parallel()
+	all := generator{rand.New(rand.NewPCG(17, 18))}.untidy(t)
+	n := &slowRawNodes{fleet: newFleet(t, plan.DefaultSourceLabels(), all, untidyEnd), spare: time.Hour}
+	p := &plan.Plan{SourceLabels: n.names, Summaries: []*plan.Summary{{Kind: plan.Sum, Input: "g", Grid: pane.DefaultGrid(), Reach: 300_000, History: untidyEnd}}}
+	p.SetGeneration(1)
+	e := query.New(unbuilt{n, p}, inStore(t, all), query.Limits{}, nil)
+	e.Agents = n.fleet.fleet
+	for text, via := range map[string]query.Via{"sum(g)": query.ViaStore, "max(g)": query.ViaAgents} {
+		answer, err := e.Query(t.Context(), query.Request{Query: text, Start: 900_000, End: 900_000, MaxLag: query.DefaultMaxLag})
+		require.NoError(t, err)
+		require.Equal(t, via, answer.Via, text)
+		answer.Close()
+	}
 }
