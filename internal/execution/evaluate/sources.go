@@ -80,6 +80,28 @@ type sourceSet struct {
 	unlabelled bool
 	// all stands for every source in place of list.
 	all bool
+	// unnamed is set if selectors need not name the sources.
+	unnamed bool
+}
+
+// Confined is a store that shows only the sources of the call that it is given to.
+type Confined struct{ storage.Queryable }
+
+// maxNamedBytes is the most that the names of a Confined store's sources take in selectors. Compiled, they take many times that.
+const maxNamedBytes = 32 << 10
+
+// within returns s, for reads of a store.
+func (s *sourceSet) within(q storage.Queryable) *sourceSet {
+	if followed, ok := q.(Followed); ok {
+		q = followed.Queryable
+	}
+	_, confined := q.(Confined)
+	size := 0
+	for _, source := range s.list {
+		size += len(source)
+	}
+	s.unnamed = confined && size > maxNamedBytes
+	return s
 }
 
 func newSourceSet(sourceLabels plan.SourceLabels, sources []plan.Source) *sourceSet {
@@ -117,7 +139,7 @@ func (s *sourceSet) hasSeries(series labels.Labels) bool {
 }
 
 func (s *sourceSet) selectors() [][]*labels.Matcher {
-	if s.all {
+	if s.all || s.unnamed {
 		return [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}}
 	}
 	return Select(s.labels, s.list)
@@ -126,7 +148,7 @@ func (s *sourceSet) selectors() [][]*labels.Matcher {
 // selectAll asks for the series of some sources that satisfy the matchers.
 func selectAll(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher) (sets []storage.SeriesSet) {
 	selectors := sources.selectors()
-	if sources.all && len(matchers) > 0 {
+	if (sources.all || sources.unnamed) && len(matchers) > 0 {
 		selectors = [][]*labels.Matcher{nil} // A matcher for all names would have an index list every series.
 	}
 	for _, selector := range selectors {
@@ -206,7 +228,7 @@ func ProgressOfAll(ctx context.Context, q storage.Queryable, sourceLabels plan.S
 
 // Observe gives tails the samples of the sources that Progress would read at a time.
 func Observe(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, at int64, tails *samples.Tails) error {
-	return observe(ctx, q, newSourceSet(sourceLabels, sources), at, nil, tails)
+	return observe(ctx, q, newSourceSet(sourceLabels, sources).within(q), at, nil, tails)
 }
 
 func progress(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector) ([]pane.Progress, error) {
