@@ -95,6 +95,19 @@ func TestACheckpointInDoubtKeepsItsFolderUntilItIsSuperseded(t *testing.T) {
 	}
 }
 
+func TestACheckpointThatArrivesJustBeforeATakeoverLosesNothing(t *testing.T) {
+	for wait := time.Duration(0); wait < 2*time.Minute; wait += 5 * time.Second {
+		inWorld(t, func(t *testing.T, w *world) {
+			o := w.fill()
+			o.path.SetPlan(when(buckettest.Create, "manifest/", buckettest.Fault{Late: time.Hour + 30*time.Second}))
+			require.Error(t, o.cutAt(t.Context(), o.all()))
+			o.path.SetPlan(nil)
+			time.Sleep(59*time.Minute + wait)
+			assert.Equal(t, []string{"a", "b"}, w.take().texts())
+		})
+	}
+}
+
 func TestDataRefusesWhatCouldBeLost(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		o, ctx := w.fill(), t.Context()

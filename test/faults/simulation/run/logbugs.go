@@ -33,7 +33,6 @@ var logBugs = []bug{
 	{"a manifest counts before it has passed the fence", inLog("checkpoint.go", "err = l.barrier(ctx)", "")},
 	{"an owner deletes its successor's objects", inLog("sweep.go", "!ok || n.Epoch > l.epoch", "!ok")},
 	{"an owner deletes a folder that is being filled", inLog("sweep.go", "current.open[folder] = true", "_ = folder")},
-	{"a checkpoint that failed is taken to be absent", inLog("sweep.go", "l.manifestInDoubt || ", "")},
 	{"a checkpoint within a segment frees all of it", inLog("history.go", "m.Resume = holder.first", "")},
 	{"a lost segment passes for the end of the log", inLog("log.go", `if replayed.damage != "" {`, "if false {")},
 	{"a replay skips a lost segment", inLog("replay.go",
@@ -48,6 +47,7 @@ var logBugs = []bug{
 
 // rareLogBugs are named for the scripted test that must catch them.
 var rareLogBugs = []bug{
+	{"TestACheckpointThatArrivesJustBeforeATakeoverLosesNothing", inLog("sweep.go", "l.manifestInDoubt || ", "")},
 	{"TestARestoresGapCoversWhatAFailedTakeoverLeftOut", inLog("gap.go", "From:    math.MinInt64,", "From:    written,")},
 	{"TestOfTwoClaimsByOneNameOneWins", inLog("claim.go",
 		"create(bucket.WithReserve(ctx), objects, claimKey(won.epoch)", "bucket.PutBytes(ctx, objects, claimKey(won.epoch)")},
