@@ -38,7 +38,7 @@ func (r *reader) readEmbedded(plain, encoded []entry) error {
 		if i >= len(plain) {
 			text, err = r.unpack(text)
 		}
-		hasQueries := exprKey.MatchString(text) && (listKey.MatchString(text) || ruleKey.MatchString(text))
+		hasQueries := exprKey.MatchString(text) && (listKey.MatchString(text) || ruleKey.MatchString(text)) || groupsStart.MatchString(text)
 		if err == nil {
 			if !hasQueries && !strings.Contains(text, "datasources") && !strings.Contains(strings.ToLower(text), "librarypanel") {
 				continue

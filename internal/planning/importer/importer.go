@@ -45,6 +45,9 @@ var errUnrelated = errors.New(`not a query file (which starts with "queries:"), 
 // exprKey matches the text of a file that may hold queries, even if it cannot be parsed.
 var exprKey = regexp.MustCompile(`\bexpr["']?\s*:|PrometheusTimeSeriesQuery`)
 
+// groupsStart matches the start of a rule file, which may be broken before its first expr.
+var groupsStart = regexp.MustCompile(`(?m)^groups:\s+(#.*\s+)*-\s+name\b|\brules:\s+(#.*\s+)*-\s+(alert|record)\b`)
+
 // Options are what files may leave unsaid.
 type Options struct {
 	// ScrapeInterval is that of a data source which no provisioning file gives one for. The default is Grafana's, 15s.
@@ -169,7 +172,8 @@ func (r *reader) readContents(name string, contents io.Reader) error {
 	}
 	// A broken file that may hold queries must not be dropped from a plan with only a note.
 	// UTF-16 with no byte order mark has a zero beside each letter.
-	if _, broken := errors.AsType[syntaxError](err); broken && !exprKey.MatchString(strings.ReplaceAll(text, "\x00", "")) {
+	letters := strings.ReplaceAll(text, "\x00", "")
+	if _, broken := errors.AsType[syntaxError](err); broken && !exprKey.MatchString(letters) && !groupsStart.MatchString(letters) {
 		return fmt.Errorf("%w: %w", errUnrelated, err)
 	}
 	if len(r.Queries) > maxQueries {

@@ -66,7 +66,11 @@ func readInFolder(t *testing.T, text string) (Result, error) {
 func TestAMistypedRuleFileIsRefusedWithItsLine(t *testing.T) {
 	const good, mistyped = "groups:\n" + groupList, "Groups:\n" + groupList
 	for text, want := range map[string]string{
-		groupList:                                           "line 3",
+		groupList: "line 3",
+		strings.Replace(good, "expr:", "expr", 1):                               "",
+		good[:strings.Index(good, "xpr")]:                                       "",
+		"groups:\n- name: g\n  rul":                                             "",
+		configMap + indented("    ", strings.Replace(good, "expr:", "expr", 1)): "the text that starts at line 4",
 		mistyped:                                            "line 4",
 		good + "for: 1h\n":                                  `line 6: "for"`,
 		good + "labels: &l {a: b}\n":                        `line 6: "labels"`,

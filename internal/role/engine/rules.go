@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -26,6 +25,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/ruler"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
@@ -186,15 +186,23 @@ func (f rulerFleet) SomeHosts(ctx context.Context, since time.Time) (hosts []rul
 		}
 		hosts = append(hosts, listed...)
 		if len(hosts) >= sampledHosts {
-			hash := func(h ruler.Host) uint32 { return crc32.ChecksumIEEE([]byte(h.Source)) }
-			slices.SortFunc(hosts, func(a, b ruler.Host) int { return cmp.Compare(hash(a), hash(b)) })
+			slices.SortFunc(hosts, func(a, b ruler.Host) int { return cmp.Compare(sampleRank(a), sampleRank(b)) })
 			return hosts[:sampledHosts], nil
 		}
 	}
 	return hosts, nil
 }
 
-// listHosts returns those of some sources of a log, or of all, that have had an `up` series, and any sample since a time.
+// sampleRank puts the hosts with `up` first, since outages are counted by them.
+func sampleRank(h ruler.Host) uint64 {
+	rank := uint64(crc32.ChecksumIEEE([]byte(h.Source)))
+	if h.LacksUp {
+		rank += math.MaxUint32
+	}
+	return rank
+}
+
+// listHosts returns those of some sources of a log, or of all, that not only rules write, and that have a sample since a time.
 func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Source, since int64) (hosts []ruler.Host, _ error) {
 	table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources})
 	if err != nil {
@@ -210,28 +218,31 @@ func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Sourc
 	}
 	for _, row := range table.Sources {
 		isRecent := len(row.Spans) > 0 && row.Spans.Hull().To >= since
-		if isRecent && row.Source != plan.Unlabelled && row.Metrics.Meets(ruler.UpSeries.Metrics()) {
-			hosts = append(hosts, ruler.Host{Source: row.Source, Region: row.RegionIn(regions[row.Shard])})
+		if host, isHost := hostOf(row, regions[row.Shard]); isRecent && isHost {
+			hosts = append(hosts, host)
 		}
 	}
 	return hosts, nil
 }
 
-func (f rulerFleet) ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, chunkenc.Iterator)) error {
+func hostOf(row header.Source, shardRegion string) (_ ruler.Host, isHost bool) {
+	hasUp, hasAgent := row.Metrics.Meets(ruler.UpSeries.Metrics()), len(row.Hints) > 0
+	return ruler.Host{Source: row.Source, Region: row.RegionIn(shardRegion), LacksUp: !hasUp}, row.Source != plan.Unlabelled && (hasUp || hasAgent)
+}
+
+func (f rulerFleet) ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, storage.Series) error) error {
 	layout, err := f.raw.Layout(ctx)
 	if err != nil {
 		return err
 	}
 	for sources := range slices.Chunk(hosts, storeapi.MaxListed) {
-		querier, err := replica.View(f.raw.Queryable(storeapi.ReadOptions{Sources: sources})).Querier(from.UnixMilli(), to.UnixMilli())
+		querier, err := f.querier(sources, from, to)
 		if err != nil {
 			return err
 		}
 		set := querier.Select(ctx, false, nil, ruler.UpSeries...)
 		for err == nil && set.Next() {
-			samples := set.At().Iterator(nil)
-			visit(layout.SourceLabels.Of(set.At().Labels()), samples)
-			err = samples.Err()
+			err = visit(layout.SourceLabels.Of(set.At().Labels()), set.At())
 		}
 		err = errors.Join(err, set.Err(), querier.Close())
 		if err != nil {
@@ -239,4 +250,12 @@ func (f rulerFleet) ReadUp(ctx context.Context, hosts []plan.Source, from, to ti
 		}
 	}
 	return nil
+}
+
+func (f rulerFleet) QuerierOf(host plan.Source, from, to time.Time) (storage.Querier, error) {
+	return f.querier([]plan.Source{host}, from, to)
+}
+
+func (f rulerFleet) querier(sources []plan.Source, from, to time.Time) (storage.Querier, error) {
+	return replica.View(f.raw.Queryable(storeapi.ReadOptions{Sources: sources})).Querier(from.UnixMilli(), to.UnixMilli())
 }

@@ -173,7 +173,8 @@ func (a *alerting) sendNew() {
 func (a *alerting) sendResolved() {
 	now := a.ruler.env.Now()
 	a.send(func(alert *alert) bool {
-		return alert.State == rules.StateInactive && now.Sub(alert.LastSentAt) >= resendEvery
+		isDue := alert.State == rules.StateInactive && now.Sub(alert.LastSentAt) >= resendEvery
+		return isDue && (alert.LastSentAt.IsZero() || !a.ruler.mirror.sentSince(alert.LastSentAt, alert.Labels.Hash()))
 	})
 }
 

@@ -84,12 +84,12 @@ func (c *catchUp) storeFlaps() bool {
 func (r *Ruler) checkBacklogs(ctx context.Context) {
 	c := &r.catchUp
 	c.mu.Lock()
-	began, ended := c.began, c.ended
+	began, ended, wasLacking := c.began, c.ended, c.lacking
 	c.mu.Unlock()
 	if ended.IsZero() {
 		return
 	}
-	lacking, unheard, err := r.judgeBacklogs(ctx, began, ended)
+	lacking, unheard, err := r.judgeBacklogs(ctx, began, ended, wasLacking)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil || !c.ended.Equal(ended) {
@@ -103,17 +103,26 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 }
 
 // judgeBacklogs reports whether many of the hosts from before a break are missing, and whether many have not sent since it.
-func (r *Ruler) judgeBacklogs(ctx context.Context, began, ended time.Time) (lacking, unheard bool, _ error) {
+// Once rules wait, they also wait for the last few hosts while those may still be trying.
+func (r *Ruler) judgeBacklogs(ctx context.Context, began, ended time.Time, wasLacking bool) (lacking, unheard bool, _ error) {
 	if r.anotherIsCaughtUp() {
 		return false, false, nil
 	}
 	now := r.env.Now()
 	began = later(began, r.othersRanUntil())
-	if began.IsZero() || began.After(now.Add(time.Minute)) {
+	isBeganKnown := !began.IsZero() && !began.After(now.Add(time.Minute))
+	if !isBeganKnown {
 		began = now.Add(-restoreWithin)
 	}
-	call, err := callRoll(ctx, r.env.Fleet, began.Add(-r.settings.QueryOffset), r.sealed())
+	call, err := callRoll(ctx, r.env.Fleet, r.readAnyPulses, began.Add(-r.settings.QueryOffset), r.sealed())
 	back := r.sealed().Add(-time.Since(ended))
 	isUnheard := func(p pulse) bool { return !p.ended && p.last.Before(back) }
-	return call.count(call.hosts, call.isMissing).IsLarge(), call.count(call.hosts, isUnheard).IsLarge(), err
+	// A sender with several queues may deliver new samples first. Its pauses double, so each queue tries again
+	// within about as long as the break lasted.
+	mayRetry := isBeganKnown && time.Since(ended) < now.Add(-time.Since(ended)).Sub(began)+overdueGrace
+	short := call.count(call.hosts, func(p pulse) bool {
+		return call.isMissing(p) || isUnheard(p) && call.isLate(p) || mayRetry && p.resumed.After(began)
+	})
+	lacking = short.IsLarge() || wasLacking && mayRetry && short.Behind > 0
+	return lacking, call.count(call.hosts, isUnheard).IsLarge(), err
 }

@@ -48,6 +48,9 @@ type group struct {
 	agenda
 	// evaluated is the time of this engine's last evaluation of it. Only jobs use it.
 	evaluated time.Time
+	// took is how long that evaluation did, unless rules have had to wait since it began. Only jobs use these.
+	began time.Time
+	took  time.Duration
 	// writesBefore is the moment whose earlier writes the present evaluation must reflect. Only jobs use it.
 	writesBefore time.Time
 }
@@ -86,6 +89,10 @@ var errUnrestored = errors.New("reading the state of the group's alerts")
 func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 	defer g.finished.Store(at.UnixMilli())
 	ctx = schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
+	if ableSince.After(g.began) {
+		g.took = 0
+	}
+	g.began = g.ruler.env.Now()
 	// Another engine may have run the group meanwhile.
 	if at.Sub(g.evaluated) > g.interval && !g.restoreState(ctx) {
 		return
@@ -116,7 +123,7 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 		r.SetEvaluationDuration(g.ruler.env.Now().Sub(began))
 		g.ruler.metrics.evaluations.Inc()
 	}
-	g.evaluated = at
+	g.evaluated, g.took = at, g.ruler.env.Now().Sub(g.began)
 	out.flush(ctx)
 	// An alert is sent after its state is stored, and resolved before. So the next engine knows of all that it must resolve.
 	for _, a := range alertingOf(g.rules) {
@@ -162,7 +169,11 @@ func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, inGap []*
 		return err
 	}
 	if g.evaluated.IsZero() {
-		maps.Copy(r.written, g.ruler.seriesGiven(ctx, g.definition, r.spec, out.at.Add(-g.interval)))
+		isRecorded := g.restoreWritten(ctx, r, out.at, samples)
+		if isRecorded {
+			g.ruler.setOutcome(r, nil)
+			return nil
+		}
 	}
 	g.ruler.inheritSeries(ctx, r)
 	out.add(r, samples, nil)
@@ -176,7 +187,7 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
 		return nil
 	}
 	defer a.fitShare()
-	unwatched := at.Sub(a.tracked) - g.interval
+	unwatched := at.Sub(a.tracked) - g.interval - g.took
 	if unwatched >= leastUnwatched && !a.tracked.IsZero() {
 		a.discount(unwatched)
 	}

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/census"
@@ -24,10 +26,12 @@ const (
 	assumedInterval = time.Minute
 )
 
-// Host is a source that has had an `up` series. The zero value stands for none.
+// Host is a source that not only rules write. The zero value stands for none.
 type Host struct {
 	Source plan.Source
 	Region string
+	// LacksUp is set if it has never had an `up` series.
+	LacksUp bool
 }
 
 // Census is what aggregators last counted.
@@ -44,13 +48,17 @@ type Fleet interface {
 	HostsOf(ctx context.Context, alerts []labels.Labels) ([]Host, error)
 	// SomeHosts returns a fair sample of some hundreds of those that may have samples since a time, or all if there are fewer.
 	SomeHosts(ctx context.Context, since time.Time) ([]Host, error)
-	// ReadUp calls visit with the samples of each `up` series of some hosts.
-	ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, chunkenc.Iterator)) error
+	// ReadUp calls visit with each `up` series of some hosts, until that fails.
+	ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, storage.Series) error) error
+	// QuerierOf reads one host's series.
+	QuerierOf(host plan.Source, from, to time.Time) (storage.Querier, error)
 }
 
 // pulse is how a series or a host stood at some time. The zero value has no recent sample.
 type pulse struct {
 	last time.Time
+	// resumed is the time of the last sample that follows a hole.
+	resumed time.Time
 	// due is when the next sample is. It means nothing if ended is set, as by a staleness marker.
 	due      time.Time
 	interval time.Duration
@@ -62,19 +70,28 @@ func (p pulse) isOverdue(at time.Time, grace time.Duration) bool {
 }
 
 // pulseOfSeries takes the shorter of the last two gaps for the interval, so that an outage does not pass for a slow scrape.
-func pulseOfSeries(samples chunkenc.Iterator, from, to time.Time) (p pulse) {
+func pulseOfSeries(s storage.Series, from, to time.Time) (p pulse, _ error) {
+	samples, isUp := s.Iterator(nil), allowsMetric(UpSeries, s.Labels().Get(model.MetricNameLabel))
 	var times []int64
+	var failed bool
 	for kind := samples.Seek(from.UnixMilli()); kind == chunkenc.ValFloat && samples.AtT() <= to.UnixMilli(); kind = samples.Next() {
 		at, v := samples.At()
+		if n := len(times); n > 1 && at-times[n-1] > (times[n-1]-times[n-2])*3/2 {
+			p.resumed = time.UnixMilli(at)
+		}
 		times = append(times[max(0, len(times)-2):], at)
 		p.last, p.ended = time.UnixMilli(at), value.IsStaleNaN(v)
+		failed = isUp && v == 0
 	}
 	p.interval = assumedInterval
 	if n := len(times); n > 1 {
 		p.interval = time.Duration(min(times[1]-times[0], times[n-1]-times[n-2])) * time.Millisecond
 	}
 	p.due = p.last.Add(p.interval)
-	return p
+	if failed { // A sample has the time at which its scrape began, and one that times out may take a whole interval.
+		p.due = p.due.Add(p.interval)
+	}
+	return p, samples.Err()
 }
 
 // pulseOfHost goes by the series that is due first. One that the host has outlived has ended, though it has no marker.
@@ -97,10 +114,12 @@ func readPulses(ctx context.Context, fleet Fleet, hosts []Host, from, at time.Ti
 			series[host.Source] = nil
 		}
 	}
-	err := fleet.ReadUp(ctx, slices.Sorted(maps.Keys(series)), from, at, func(host plan.Source, samples chunkenc.Iterator) {
-		if p := pulseOfSeries(samples, from, at); !p.last.IsZero() {
+	err := fleet.ReadUp(ctx, slices.Sorted(maps.Keys(series)), from, at, func(host plan.Source, s storage.Series) error {
+		p, err := pulseOfSeries(s, from, at)
+		if !p.last.IsZero() {
 			series[host] = append(series[host], p)
 		}
+		return err
 	})
 	pulses := map[plan.Source]pulse{}
 	for host, some := range series {
@@ -118,8 +137,11 @@ type rollCall struct {
 	at     time.Time
 }
 
+// pulseReader is readPulses, or one like it.
+type pulseReader func(ctx context.Context, fleet Fleet, hosts []Host, from, at time.Time) (map[plan.Source]pulse, error)
+
 // callRoll needs only the store, and costs the same in any large fleet.
-func callRoll(ctx context.Context, fleet Fleet, since, at time.Time) (rollCall, error) {
+func callRoll(ctx context.Context, fleet Fleet, read pulseReader, since, at time.Time) (rollCall, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	hosts, err := fleet.SomeHosts(ctx, since.Add(-dialect.Lookback))
@@ -127,7 +149,7 @@ func callRoll(ctx context.Context, fleet Fleet, since, at time.Time) (rollCall, 
 		return rollCall{}, err
 	}
 	until := earlier(since.Add(restoreWithin), at)
-	pulses, err := readPulses(ctx, fleet, hosts, since.Add(-dialect.Lookback), until)
+	pulses, err := read(ctx, fleet, hosts, since.Add(-dialect.Lookback), until)
 	if err != nil {
 		return rollCall{}, err
 	}
@@ -135,7 +157,7 @@ func callRoll(ctx context.Context, fleet Fleet, since, at time.Time) (rollCall, 
 		return pulses[h.Source].ended || pulses[h.Source].isOverdue(since, 3*overdueGrace)
 	})
 	if until.Before(at) {
-		pulses, err = readPulses(ctx, fleet, hosts, at.Add(-dialect.Lookback), at)
+		pulses, err = read(ctx, fleet, hosts, at.Add(-dialect.Lookback), at)
 	}
 	return rollCall{hosts, pulses, at}, err
 }
@@ -153,14 +175,16 @@ func (c rollCall) count(hosts []Host, isBehind func(pulse) bool) census.Shortfal
 
 func (c rollCall) isMissing(p pulse) bool { return p.isOverdue(c.at, overdueGrace) }
 
+func (c rollCall) isLate(p pulse) bool { return p.isOverdue(c.at, scrapeJitter) }
+
 // shortfalls returns that of each region.
-func (c rollCall) shortfalls() (all []census.Shortfall) {
+func (c rollCall) shortfalls(isBehind func(pulse) bool) (all []census.Shortfall) {
 	byRegion := map[string][]Host{}
 	for _, host := range c.hosts {
 		byRegion[host.Region] = append(byRegion[host.Region], host)
 	}
 	for region, hosts := range byRegion {
-		s := c.count(hosts, c.isMissing)
+		s := c.count(hosts, isBehind)
 		s.Region = region
 		all = append(all, s)
 	}

@@ -85,7 +85,9 @@ type mirror struct {
 	mu sync.Mutex
 	// byRule has them by their rule's id, and then by the hash of their labels.
 	byRule map[string]map[uint64]*mirrored
-	bytes  int64
+	// lastSent has the newest time of each hash, by any rule.
+	lastSent map[uint64]time.Time
+	bytes    int64
 	// untold are those that the other engines have yet to hear of.
 	untold map[*mirrored]bool
 	// unsaved is set if the disk lacks any.
@@ -111,6 +113,7 @@ func (m *mirror) add(sent *mirrored) (added bool) {
 	}
 	delete(m.untold, old)
 	m.byRule[sent.rule][key] = sent
+	m.lastSent[key] = later(m.lastSent[key], sent.LastSentAt)
 	m.bytes = others + sent.bytes()
 	m.unsaved = true
 	return true
@@ -151,6 +154,14 @@ func (m *mirror) of(rule string) map[uint64]*mirrored {
 	return maps.Clone(m.byRule[rule])
 }
 
+// sentSince reports whether any rule has sent an alert after a time. An edit may pass an alert to another rule's id,
+// so what was last sent under the old one may be out of date.
+func (m *mirror) sentSince(t time.Time, key uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lastSent[key].After(t)
+}
+
 // all iterates over the alerts. The caller holds the lock.
 func (m *mirror) all(yield func(uint64, *mirrored) bool) {
 	for _, ofRule := range m.byRule {
@@ -181,6 +192,7 @@ func (m *mirror) forget(before time.Time) {
 			delete(m.byRule[sent.rule], key)
 		}
 	}
+	maps.DeleteFunc(m.lastSent, func(_ uint64, sent time.Time) bool { return sent.Before(before) })
 	maps.DeleteFunc(m.byRule, func(_ string, ofRule map[uint64]*mirrored) bool { return len(ofRule) == 0 })
 }
 
@@ -253,7 +265,7 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 	needed := a.alerts.bytes()
 	for key, sent := range a.ruler.mirror.of(a.id) {
 		own, taken := a.alerts[key], &alert{Alert: sent.Alert}
-		if !sent.supersedes(own) || now.Sub(sent.LastSentAt) >= validFor {
+		if !sent.supersedes(own) || now.Sub(sent.LastSentAt) >= validFor || a.ruler.mirror.sentSince(sent.LastSentAt, key) {
 			continue
 		}
 		if own == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -67,6 +68,8 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 	if err != nil && isKnown {
 		return nil, false, fmt.Errorf("finding out which hosts are missing: %w", err)
 	}
+	regions := slices.Collect(maps.Keys(m.regions))
+	falteringRegions := sync.OnceValue(func() []string { return faltering(ctx, fleet, at) })
 	for i, host := range hosts {
 		d, wasDelayed := last[keys[i]]
 		p, ends := pulses[host.Source], changes[keys[i]].from == rules.StateFiring
@@ -75,10 +78,13 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 		}
 		var waits bool
 		switch {
-		case host == Host{}:
-			waits = ends && isKnown
-		case m.includes(host, p, at):
+		case host != Host{} && !host.LacksUp && m.includes(host, p, at):
 			waits, d.missing, d.heard = true, at, at
+		case p.last.IsZero() && !ends: // With no `up` to go by, an alert can begin.
+		case p.last.IsZero() && (m.everywhere || host.mayBeIn(regions)):
+			waits = true
+		case p.last.IsZero():
+			waits = m.mayBegin && at.Sub(d.since) < assumedInterval+countedWithin && host.mayBeIn(falteringRegions())
 		case ends && (m.everywhere || at.Sub(d.missing) < holdAfter):
 			waits = true
 		default:
@@ -98,7 +104,8 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 // includes reports whether a host is missing as part of an outage. One that died by itself is not, and its alerts go their way.
 func (m missing) includes(host Host, p pulse, at time.Time) bool {
 	o, hasOutage := m.regions[host.Region]
-	stoppedWithIt := hasOutage && (o.stopped.IsZero() || !p.last.After(o.stopped))
+	stoppedBefore := !o.whole.IsZero() && p.isOverdue(o.whole, p.interval+countedWithin)
+	stoppedWithIt := hasOutage && !stoppedBefore && (o.stopped.IsZero() || !p.last.After(o.stopped))
 	return p.isOverdue(at, overdueGrace) && (m.everywhere || stoppedWithIt)
 }
 
@@ -119,11 +126,8 @@ func (m missing) lookUp(ctx context.Context, fleet Fleet, at time.Time, alerts [
 		return nil, nil, err
 	}
 	for region, o := range m.regions {
-		if o.stopped.IsZero() || o.stopped.After(at) {
-			continue
-		}
-		silent := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Region != region || !pulses[h.Source].last.IsZero() })
-		since, err := o.readSince(ctx, fleet, silent, at)
+		silent := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Region != region || h.LacksUp || !pulses[h.Source].last.IsZero() })
+		since, err := o.readSilent(ctx, fleet, silent, at)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -132,20 +136,59 @@ func (m missing) lookUp(ctx context.Context, fleet Fleet, at time.Time, alerts [
 	return hosts, pulses, nil
 }
 
-// readSince returns the pulses of those that have sent since the outage, of some hosts that have not for a lookback.
-func (o outage) readSince(ctx context.Context, fleet Fleet, silent []Host, at time.Time) (map[plan.Source]pulse, error) {
-	silent = slices.DeleteFunc(silent, func(h Host) bool {
-		until, isMember := o.members.Load(h.Source)
-		return isMember && at.Sub(until.(time.Time)) < dialect.Lookback
-	})
-	pulses, err := readPulses(ctx, fleet, silent, o.stopped, at)
+// lastPulse is how a host stood when it was read.
+type lastPulse struct {
+	pulse
+	read time.Time
+}
+
+// readSilent returns the pulses of some hosts that have sent nothing for a lookback. It reads far enough back to tell
+// whether each stopped with the outage.
+func (o outage) readSilent(ctx context.Context, fleet Fleet, silent []Host, at time.Time) (map[plan.Source]pulse, error) {
+	pulses, from := map[plan.Source]pulse{}, o.stopped
+	if !o.whole.IsZero() {
+		from = o.whole.Add(-dialect.Lookback)
+	}
+	if from.IsZero() || from.After(at) {
+		return pulses, nil
+	}
+	var unread []Host
+	for _, host := range silent {
+		kept, _ := o.silent.Load(host.Source)
+		if last, _ := kept.(lastPulse); at.Sub(last.read) < dialect.Lookback {
+			pulses[host.Source] = last.pulse
+		} else {
+			unread = append(unread, host)
+		}
+	}
+	read, err := readPulses(ctx, fleet, unread, from, at)
 	if err != nil {
 		return nil, err
 	}
-	for _, host := range silent {
-		if !pulses[host.Source].last.After(o.stopped) {
-			o.members.Store(host.Source, at)
-		}
+	for _, host := range unread {
+		pulses[host.Source] = read[host.Source]
+		o.silent.Store(host.Source, lastPulse{read[host.Source], at})
 	}
 	return pulses, nil
+}
+
+// faltering returns the regions in which an outage may be beginning. If the store cannot tell, there are none.
+func faltering(ctx context.Context, fleet Fleet, at time.Time) (regions []string) {
+	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	defer cancel()
+	call, err := callRoll(ctx, fleet, readPulses, at.Add(-assumedInterval), at)
+	if err != nil {
+		return nil
+	}
+	for _, s := range call.shortfalls(call.isLate) {
+		if s.IsLarge() && canHaveOutage(s) {
+			regions = append(regions, s.Region)
+		}
+	}
+	return regions
+}
+
+// mayBeIn reports whether an alert about the host may depend on any of some regions.
+func (h Host) mayBeIn(regions []string) bool {
+	return slices.ContainsFunc(regions, func(region string) bool { return h == Host{} || h.Region == region })
 }

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
@@ -197,5 +200,152 @@ func TestAPageThatIsPutOffIsDroppedIfLateSamplesDisproveIt(t *testing.T) {
 		w.set(faults{})
 		time.Sleep(time.Minute)
 		w.requirePages()
+	})
+}
+
+func TestTargetsWhoseScrapesTimeOutAreNotMissing(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrapeLate(12, time.Minute, 59*time.Second, func(int, time.Time) float64 { return 0 })
+		time.Sleep(3 * time.Minute)
+		var groups []plan.RuleGroup
+		var want []string
+		for i := range 8 { // They run at different moments of a scrape.
+			groups = append(groups, groupOf(fmt.Sprintf("g%d, interval: 1m", i), fmt.Sprintf(`{alert: A%d, expr: 'up{host="0"} == 0', for: 2m}`, i)))
+			want = append(want, fmt.Sprintf("A%d 0", i))
+		}
+		w.install(6*time.Minute, groups...)
+		w.requirePages(want...)
+	})
+}
+
+const deadAlert = `{alert: Dead, expr: "count_over_time(up[1h]) unless count_over_time(up[3m])", for: %s}`
+
+func (w *world) loseOneHostAndThenMany() {
+	early, late := oneFor(time.Minute, math.NaN()), oneFor(4*time.Minute, math.NaN())
+	w.scrape(30, "up", func(host int) float64 { return []func(int) float64{early, late, one}[min(host, 1+host%2)](host) })
+}
+
+func TestAHostThatDiesBeforeAnOutageIsNotPartOfIt(t *testing.T) {
+	for _, wait := range []string{"1m", "5m"} {
+		inWorld(t, 1, func(w *world) {
+			w.loseOneHostAndThenMany()
+			w.install(15*time.Minute, groupOf("g", fmt.Sprintf(deadAlert, wait)))
+			w.requirePages("Dead 0", "TerraceDataMissing")
+		})
+	}
+}
+
+func TestALostRegionResolvesNoAlertAboutAService(t *testing.T) {
+	eachSeed(t, 6, func(w *world, random *rand.Rand) {
+		w.work(12)
+		w.install(time.Minute+upTo(random, time.Minute), groupOf("g", `{alert: Busy, expr: 'sum(rate(work[1m])) > 11'}`))
+		w.set(faults{stalled: true})
+		time.Sleep(2 * time.Minute)
+		w.set(faults{})
+		time.Sleep(3 * time.Minute)
+		w.requirePages("Busy", "TerraceDataMissing resolved")
+	})
+}
+
+func TestRulesWaitForBacklogsAfterAQuickRebootAndForSendersWithNoUp(t *testing.T) {
+	for name, hostsWithUp := range map[string]int{"up": 5, "none": 0} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 12, func(w *world, random *rand.Rand) {
+				w.scrape(hostsWithUp, "up", one)
+				w.scrape(5, "work", seconds)
+				time.Sleep(2 * time.Minute)
+				w.install(time.Minute+upTo(random, time.Minute), groupOf("g, interval: 5s", `{record: total, expr: "round(sum(rate(work[1m])))"}`, busyAlert, idleAlert))
+				w.set(faults{stalled: true})
+				for id := range w.engines {
+					w.stop(id)
+				}
+				time.Sleep(10*time.Second + upTo(random, 10*time.Second))
+				for id := range w.engines {
+					w.start(id)
+				}
+				time.Sleep(20 * time.Second)
+				w.set(faults{})
+				time.Sleep(time.Minute)
+				w.requirePages("Busy 0")
+				w.requireRecorded("total", time.Time{}, 5)
+			})
+		})
+	}
+}
+
+func TestAnOutageDoesNotHoldAHostWithNoUpInAnotherRegion(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(12, "up", oneFor(time.Minute, math.NaN()))
+		w.install(5*time.Minute, groupOf("g", fmt.Sprintf(`{alert: Broken, expr: vector(time()) < %d, labels: {host: %s}}`, time.Now().Unix()+240, pusher.Source)))
+		w.requirePages("Broken pusher resolved", "TerraceDataMissing")
+	})
+}
+
+func TestAnOutageThatTearsAScrapeChangesNoAlert(t *testing.T) {
+	xfail.Always(t, "a host is judged by `up`, so it passes for whole if that is all that arrived of its last scrape")
+	inWorld(t, 1, func(w *world) {
+		w.scrape(12, "up", oneFor(3*time.Minute+scrapeInterval, math.NaN()))
+		arrives := oneFor(3*time.Minute, math.NaN())
+		w.scrape(12, "work", func(host int) float64 { return arrives(host) * seconds(host) })
+		time.Sleep(2 * time.Minute)
+		w.install(5*time.Minute, groupOf("g", busyAlert, idleAlert))
+		w.requirePages("Busy 0", "TerraceDataMissing")
+	})
+}
+
+func TestRulesWaitForABacklogThatNewSamplesOvertake(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(20)
+		w.install(time.Minute, groupOf("g", `{record: points, expr: "sum(count_over_time(work[1m]))"}`))
+		w.set(faults{stalled: true})
+		w.stop("0")
+		time.Sleep(40 * time.Second)
+		w.mu.Lock()
+		overtaken := w.backlog
+		w.backlog = nil
+		w.mu.Unlock()
+		w.set(faults{})
+		w.start("0")
+		time.Sleep(20 * time.Second)
+		_, _ = w.Write(w.t.Context(), slices.DeleteFunc(slices.Clone(overtaken), func(s series.Series) bool { return s.Labels.Get("host") == "0" }))
+		time.Sleep(15 * time.Second)
+		_, _ = w.Write(w.t.Context(), overtaken)
+		time.Sleep(time.Minute)
+		w.requireRecorded("points", time.Time{}, 80)
+	})
+}
+
+func TestAPageThatIsPutOffOutlivesItsEngine(t *testing.T) {
+	xfail.Always(t, "only the engine's memory has a page that is put off")
+	inWorld(t, 1, func(w *world) {
+		dies := oneFor(2*time.Minute, math.NaN())
+		w.scrape(12, "up", func(host int) float64 { return []func(int) float64{dies, one}[min(host, 1)](host) })
+		w.install(145*time.Second, groupOf("g", fmt.Sprintf(`{alert: A, expr: 'up{host="0"} * time() == %d'}`, time.Now().Unix()+134)))
+		w.stop("0")
+		w.start("0")
+		time.Sleep(2 * time.Minute)
+		w.requirePages("A 0 resolved")
+	})
+}
+
+func TestAnEngineThatStartsInAnOutagePagesForAHostThatDiedBefore(t *testing.T) {
+	xfail.Always(t, "only an engine that saw an outage begin knows when it did")
+	inWorld(t, 1, func(w *world) {
+		w.loseOneHostAndThenMany()
+		w.install(6*time.Minute, groupOf("g", fmt.Sprintf(deadAlert, "5m")))
+		w.stop("0")
+		w.start("0")
+		time.Sleep(9 * time.Minute)
+		w.requirePages("Dead 0", "TerraceDataMissing")
+	})
+}
+
+func TestAnOutageDoesNotHoldASendingHostWithNoUpInItsRegion(t *testing.T) {
+	xfail.Always(t, "only `up` shows that a host is no part of its region's outage")
+	inWorld(t, 1, func(w *world) {
+		w.scrape(12, "up", oneFor(time.Minute, math.NaN()))
+		w.scrape(13, "broken", oneFor(4*time.Minute, 0))
+		w.install(8*time.Minute, groupOf("g", `{alert: Broken, expr: 'broken{host="12"} == 1'}`))
+		w.requirePages("Broken 12 resolved", "TerraceDataMissing")
 	})
 }

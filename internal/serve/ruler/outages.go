@@ -31,10 +31,12 @@ type outage struct {
 	census.Shortfall
 	// stopped is when the last of them did, or zero if more may be stopping. A host that has sent since is not one of them.
 	stopped time.Time
+	// whole is the last time before it at which the region was counted, if this engine has done that.
+	whole time.Time
 	// seen is when the outage was last counted.
 	seen time.Time
-	// members has the hosts that were found to have sent nothing since, up to what time. Rules share it, as the read is long.
-	members *sync.Map
+	// silent has a lastPulse for each host that has sent nothing for a lookback. Rules share it, as the read is long.
+	silent *sync.Map
 }
 
 // outages follows the regions' outages over time.
@@ -48,6 +50,8 @@ type outages struct {
 
 	// These belong to countHosts: the last census that it took in, and when it last read the store.
 	taken, read time.Time
+	// whole also does. It has the last time at which each region had no outage, nor a recent one.
+	whole map[string]time.Time
 }
 
 func (o *outages) current() map[string]outage {
@@ -65,8 +69,9 @@ func (r *Ruler) countHosts(ctx context.Context) {
 	}
 	open, possible := map[string]outage{}, false
 	at := last.Through.Add(-r.settings.QueryOffset)
-	for _, s := range last.Shortfalls(at.Add(-overdueGrace).UnixMilli(), UpSeries) {
-		possible = possible || census.Shortfall{Behind: s.Of, Of: s.Of}.IsOutage()
+	shortfalls := last.Shortfalls(at.Add(-overdueGrace).UnixMilli(), UpSeries)
+	for _, s := range shortfalls {
+		possible = possible || canHaveOutage(s)
 		if !s.IsOutage() {
 			continue
 		}
@@ -84,11 +89,11 @@ func (r *Ruler) countHosts(ctx context.Context) {
 		if last.Taken.IsZero() {
 			at = r.env.Now().Add(-time.Since(r.started) - dialect.Lookback)
 		}
-		call, err := callRoll(ctx, r.env.Fleet, at, r.sealed())
+		call, err := callRoll(ctx, r.env.Fleet, readPulses, at, r.sealed())
 		if err != nil {
 			return
 		}
-		for _, s := range call.shortfalls() {
+		for _, s := range call.shortfalls(call.isMissing) {
 			if s.IsOutage() {
 				open[s.Region] = outage{Shortfall: s, seen: time.Now()}
 			}
@@ -96,6 +101,15 @@ func (r *Ruler) countHosts(ctx context.Context) {
 	}
 	o.taken = last.Taken
 	o.set(open, possible)
+	for _, s := range shortfalls {
+		if _, hasOutage := o.recent[s.Region]; !hasOutage && !s.IsLarge() && canHaveOutage(s) {
+			o.whole[s.Region] = at
+		}
+	}
+}
+
+func canHaveOutage(s census.Shortfall) bool {
+	return census.Shortfall{Behind: s.Of, Of: s.Of}.IsOutage()
 }
 
 // sealed returns the newest time whose samples rules expect to be there.
@@ -127,7 +141,7 @@ func (o *outages) set(open map[string]outage, possible bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for region, present := range open {
-		present.members = cmp.Or(o.recent[region].members, new(sync.Map))
+		present.silent, present.whole = cmp.Or(o.recent[region].silent, new(sync.Map)), o.whole[region]
 		open[region] = present
 	}
 	recent := maps.Clone(open)

@@ -32,7 +32,7 @@ type removal struct {
 
 // noteRemovals compares an owner's groups with those before. The caller holds the lock.
 func (r *Ruler) noteRemovals(owner string, before, after []*definition) {
-	had, has := map[string]bool{}, map[string]bool{}
+	had, has, next := map[string]bool{}, map[string]bool{}, successors(specsIn(before), specsIn(after))
 	for _, d := range after {
 		for _, s := range d.specs {
 			has[s.id] = true
@@ -42,7 +42,7 @@ func (r *Ruler) noteRemovals(owner string, before, after []*definition) {
 	for _, d := range before {
 		for _, s := range d.specs {
 			had[s.id] = true
-			if !has[s.id] {
+			if !has[s.id] && next[s.id] == "" {
 				r.removals = append(r.removals, &removal{group: d, spec: s, noticed: r.env.Now(), due: time.Now().Add(2 * tick)})
 			}
 		}
@@ -63,6 +63,13 @@ func (r *Ruler) noteRemovals(owner string, before, after []*definition) {
 		}
 	}
 	chooseHeirs(heirless, added)
+}
+
+func specsIn(groups []*definition) (all []*spec) {
+	for _, d := range groups {
+		all = append(all, d.specs...)
+	}
+	return all
 }
 
 // chooseHeirs gives each removed rule the added one that is most like it. Those that are equally alike pair off in order.

@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
 // restoreWithin is how old the state of an alert may be, and still be restored. It is Prometheus's default.
@@ -169,6 +171,63 @@ func (t *tracker) takeEnd(s storedAlert) {
 	default:
 		own.resolve(s.seen)
 	}
+}
+
+// restoreWritten finds the series that other engines have written for a recording rule, whose result at a time is given.
+// It reports whether one of them has recorded that time already.
+func (g *group) restoreWritten(ctx context.Context, r *rule, at time.Time, result promql.Vector) (isRecorded bool) {
+	last := g.lastPoints(ctx, r.spec, at)
+	times := map[int64]bool{at.Add(-g.interval).UnixMilli(): true}
+	for _, t := range last {
+		if t < at.UnixMilli() {
+			times[t] = true
+		}
+	}
+	for t := range times {
+		maps.Copy(r.written, g.ruler.seriesGiven(ctx, g.definition, r.spec, time.UnixMilli(t)))
+	}
+	for _, sample := range result {
+		r.written.add(sample.Metric)
+	}
+	for key := range r.written {
+		isRecorded = isRecorded || last[key] == at.UnixMilli()
+	}
+	return isRecorded
+}
+
+// lastPoints returns the time of the last point, up to another time, of each series that a recording rule may have written
+// and has not ended. If the store fails, it returns those that it has read.
+func (g *group) lastPoints(ctx context.Context, s *spec, at time.Time) map[string]int64 {
+	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	defer cancel()
+	ctx, release := g.ruler.charged(ctx)
+	defer release()
+	querier, err := g.ruler.env.Store.Querier(at.Add(-dialect.Lookback).UnixMilli(), at.UnixMilli())
+	if err != nil {
+		return nil
+	}
+	defer querier.Close()
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, s.Record)}
+	s.labels.Range(func(l labels.Label) {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	last := map[string]int64{}
+	for set := querier.Select(ctx, false, nil, matchers...); set.Next(); {
+		var t int64
+		var isLive bool
+		samples := set.At().Iterator(nil)
+		for kind := samples.Next(); kind != chunkenc.ValNone && samples.AtT() <= at.UnixMilli(); kind = samples.Next() {
+			t, isLive = samples.AtT(), true
+			if kind == chunkenc.ValFloat {
+				_, v := samples.At()
+				isLive = !value.IsStaleNaN(v)
+			}
+		}
+		if isLive && at.Sub(time.UnixMilli(t))%g.interval == 0 {
+			last[string(set.At().Labels().Bytes(nil))] = t
+		}
+	}
+	return last
 }
 
 // seriesGiven returns those that a recording rule gives at a time. The store does not say which rule wrote a series, so

@@ -4,7 +4,7 @@
 //
 //  1. A group's time only moves forward, across edits, restarts and takeovers. A new group begins after its install, and
 //     what it replaces ends just then (removal.go). A group sees all that those which it reads record up to its time (order.go).
-//  2. A rule's id follows from its owner, its group's id, its name and its labels (rule.go).
+//  2. A rule's id follows from its owner, its group's id, its name, its labels and its order among namesakes (rule.go).
 //  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
 //     from the store (missing.go). After a break, no rule runs until senders have caught up (catchup.go).
 //  4. An alert outlives its engine (restore.go, mirror.go), and belongs to an installed rule or is resolved (removal.go).
@@ -121,7 +121,8 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 	r := &Ruler{
 		env: env, settings: settings, notifier: notifier, builtIn: builtIn(), listing: await.NewGate(1),
 		started: time.Now(), health: health{Mute: true, Started: time.Now().UnixNano()}, ranUntil: map[string]time.Time{},
-		mirror:  mirror{limit: partOf(env.Memory, mirrorShare), byRule: map[string]map[uint64]*mirrored{}, untold: map[*mirrored]bool{}},
+		mirror:  mirror{limit: partOf(env.Memory, mirrorShare), lastSent: map[uint64]time.Time{}, byRule: map[string]map[uint64]*mirrored{}, untold: map[*mirrored]bool{}},
+		outages: outages{whole: map[string]time.Time{}},
 		room:    room{limit: partOf(env.Memory, roomShare)},
 		byOwner: map[string][]*definition{}, running: map[string]*group{}, heard: map[string]heard{},
 		metrics: metrics{
@@ -319,6 +320,9 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 		g.continueFrom(old)
 		g.rules = r.newRules(d)
 		r.retireOwn(ctx, old.definition, g.inherit(old))
+		if d.interval != old.interval { // Its new times begin with the install.
+			g.begun = later(g.begun, d.due(earlier(d.since, now)))
+		}
 	}
 	r.holdBackHeirs(g)
 	g.finished.Store(g.begun.UnixMilli())
@@ -328,30 +332,46 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 
 func (g *group) continueFrom(old *group) {
 	g.agenda, g.adopted, g.evaluated = old.agenda, old.adopted, old.evaluated
+	g.began, g.took = old.began, old.took
 	g.restored.Store(old.restored.Load())
 }
 
-// inherit takes over the state of the rules that an edit has kept, and returns the others.
+// inherit takes over the state of the rules that an edit has kept, and returns the others that are still to be ended.
 func (g *group) inherit(old *group) (removed []*rule) {
-	byID := map[string]*rule{}
+	byID, next := map[string]*rule{}, successors(old.specs, g.specs)
 	for _, r := range g.rules {
 		byID[r.spec.id] = r
 	}
 	for _, before := range old.rules {
-		r := byID[before.spec.id]
-		if r == nil {
-			removed = append(removed, before)
-			continue
+		if r := byID[before.spec.id]; r != nil && next[before.spec.id] != r.spec.id {
+			// What the store and the mirror have under its id is a namesake's.
+			r.alerting.evaluated, r.alerting.tracked = true, before.alerting.tracked
 		}
-		r.written, r.inheritsAfter = before.written, before.inheritsAfter
-		r.SetHealth(before.Health())
-		r.SetLastError(before.LastError())
-		r.SetEvaluationTimestamp(before.GetEvaluationTimestamp())
-		if r.alerting != nil {
-			r.alerting.tracker = before.alerting.tracker
+	}
+	for _, before := range old.rules {
+		switch r, namesake := byID[next[before.spec.id]], byID[before.spec.id]; {
+		case r != nil:
+			r.continueFrom(before)
+		case namesake != nil:
+			before.alerting.resolveAll()
+			before.alerting.share.close()
+			maps.Copy(namesake.written, before.written)
+		default:
+			removed = append(removed, before)
 		}
 	}
 	return removed
+}
+
+func (r *rule) continueFrom(before *rule) {
+	maps.Copy(r.written, before.written)
+	r.inheritsAfter = before.inheritsAfter
+	r.SetHealth(before.Health())
+	r.SetLastError(before.LastError())
+	r.SetEvaluationTimestamp(before.GetEvaluationTimestamp())
+	if r.alerting != nil {
+		r.alerting.tracker = before.alerting.tracker
+	}
 }
 
 // advance does what is due for a group. Firing alerts are repeated whether or not it can be evaluated.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // appender lets Prometheus's own group write to a world.
@@ -241,4 +242,33 @@ func TestBadSettingsAreRefused(t *testing.T) {
 	err := Config{Alertmanager: []string{"http://me:secret@localhost:9093"}}.Check()
 	require.ErrorContains(t, err, "no user or password")
 	require.NotContains(t, err.Error(), "secret")
+}
+
+const web, db = `{alert: Full, expr: 'x{host="1"} == 0'}`, `{alert: Full, expr: 'x{host="0"} == 1', for: 30s}`
+
+func TestAnEditOfItsNamesakesLeavesAnAlertAlone(t *testing.T) {
+	eachSeed(t, 6, func(w *world, random *rand.Rand) {
+		w.hasController.Store(true)
+		w.scrape(2, "x", func(host int) float64 { return float64(1 - host) })
+		for _, step := range [][]string{{web, db}, {db}, {web, db}, {db, web}, {db}} {
+			w.install(time.Minute+upTo(random, time.Minute), groupOf("g", step...))
+			runner := w.status("g").Engine
+			w.stop(runner)
+			time.Sleep(upTo(random, 20*time.Second))
+			w.start(runner)
+			time.Sleep(time.Minute)
+		}
+		w.requirePages("Full 0", "Full 1 resolved", "Full 1 resolved")
+	})
+}
+
+func TestAnEditOfItsNamesakesDuringATakeoverLeavesAnAlertAlone(t *testing.T) {
+	xfail.Always(t, "the store has the state of namesakes by their order")
+	inWorld(t, 2, func(w *world) {
+		w.scrape(1, "x", one)
+		w.install(2*time.Minute, groupOf("g", db, web))
+		w.stop(w.status("g").Engine)
+		w.install(2*time.Minute, groupOf("g", web, db))
+		w.requirePages("Full 0")
+	})
 }

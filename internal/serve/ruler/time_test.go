@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // eachSeed runs a script in worlds of one to three engines.
@@ -116,4 +117,55 @@ func TestARuleThatMovesDoesNotStopItsNewGroup(t *testing.T) {
 		w.requireRecorded("points", w.installed.Add(-3*time.Minute), 4)
 		require.NotContains(w.t, w.samples()[`{__name__="moved"}`], "NaN")
 	})
+}
+
+func TestTheTimeThatAGroupTakesCountsTowardsFor(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.set(faults{queryTakes: 100 * time.Second})
+		w.install(4*time.Minute, groupOf("g", `{alert: A, expr: vector(1), for: 75s}`))
+		w.requirePages("A")
+	})
+}
+
+func TestAShorterIntervalDoesNotPageForThePast(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		ended := fmt.Sprintf(`{alert: Ended, expr: vector(time()) < %d}`, time.Now().Unix())
+		for _, interval := range []string{"1d", "1h"} {
+			w.install(time.Minute, groupOf("a, interval: "+interval, ended), groupOf("b, interval: "+interval, ended))
+		}
+		w.requirePages()
+	})
+}
+
+func TestASeriesThatEndsAtALostEvaluationIsEnded(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "primary", oneFor(70*time.Second, 0))
+		w.install(time.Minute, groupOf("g", `{record: copy, expr: primary == 1}`))
+		w.stop("0")
+		time.Sleep(time.Minute)
+		w.start("0")
+		time.Sleep(time.Minute)
+		require.Regexp(w.t, "NaN\n$", w.samples()[`{__name__="copy", host="0"}`])
+	})
+}
+
+func TestAnEngineWithNoDiskAddsNothingToARecordedTime(t *testing.T) {
+	w, at := newWorld(t), time.Unix(1_500_000_000, 0)
+	evaluate := func() {
+		w.takeOver(func() time.Time { return at }, groupOf("g", `{record: top, expr: "topk(1, x)"}`)).evaluate(t.Context(), at, at)
+	}
+	w.put(labels.FromStrings("__name__", "x", "host", "prompt"), at.Add(-time.Minute).UnixMilli(), 5)
+	evaluate()
+	w.put(labels.FromStrings("__name__", "x", "host", "late"), at.UnixMilli(), 9)
+	evaluate()
+	w.requireRecorded("top", at, 5)
+}
+
+func TestAnEngineWithNoDiskAddsNothingToAnEmptyResult(t *testing.T) {
+	xfail.Always(t, "an empty result leaves no trace in the store")
+	w, at, g := newWorld(t), time.Now(), groupOf("g", `{record: copy, expr: late}`)
+	w.takeOver(time.Now, g).evaluate(t.Context(), at, at)
+	w.put(labels.FromStrings("__name__", "late"), at.UnixMilli(), 1)
+	w.takeOver(time.Now, g).evaluate(t.Context(), at, at)
+	require.NotContains(t, w.samples(), `{__name__="copy"}`)
 }

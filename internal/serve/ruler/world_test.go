@@ -48,6 +48,8 @@ type faults struct {
 	// stalled keeps the hosts' samples in their queues.
 	stalled  bool
 	writeErr error
+	// queryTakes is how long each does.
+	queryTakes time.Duration
 	// gapIn is a metric of which queries are refused.
 	gapIn string
 	// lostMethod is a call between engines that fails.
@@ -64,6 +66,8 @@ type world struct {
 	ceiling   int64
 	groups    []plan.RuleGroup
 	installed time.Time
+	// With no controller, the engine with the newest rules runs all groups, so they may move for a moment at an install.
+	hasController atomic.Bool
 
 	mu      sync.Mutex
 	faults  faults
@@ -146,6 +150,9 @@ func (w *world) Write(ctx context.Context, all []series.Series) ([]series.Refusa
 
 // query leaves out a backlog that the request need not reflect, as summaries may.
 func (w *world) query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if takes := w.wrong().queryTakes; takes > 0 {
+		await.Sleep(ctx, takes)
+	}
 	w.mu.Lock()
 	stall, gapIn := w.stall, w.faults.gapIn
 	w.mu.Unlock()
@@ -206,32 +213,51 @@ func (w *world) eachSeries(from, to int64, m *labels.Matcher, visit func(storage
 	}
 }
 
-func (w *world) ReadUp(_ context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, chunkenc.Iterator)) error {
+func (w *world) ReadUp(_ context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, storage.Series) error) error {
 	if w.wrong().storeDown {
 		return errDown
 	}
 	w.eachSeries(from.UnixMilli(), to.UnixMilli(), UpSeries[0], func(s storage.Series) {
 		if host := plan.Source(s.Labels().Get("host")); slices.Contains(hosts, host) {
-			visit(host, s.Iterator(nil))
+			_ = visit(host, s)
 		}
 	})
 	return nil
 }
 
 func (w *world) SomeHosts(context.Context, time.Time) (hosts []Host, _ error) {
-	w.eachSeries(0, math.MaxInt64, UpSeries[0], func(s storage.Series) {
-		if host := (Host{plan.Source(s.Labels().Get("host")), "eu"}); !slices.Contains(hosts, host) {
+	w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, "up|work"), func(s storage.Series) {
+		if host := (Host{Source: plan.Source(s.Labels().Get("host")), Region: "eu"}); !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
 	})
 	return hosts, nil
 }
 
+func (w *world) QuerierOf(host plan.Source, from, to time.Time) (storage.Querier, error) {
+	querier, err := w.Querier(from.UnixMilli(), to.UnixMilli())
+	return hostQuerier{querier, labels.MustNewMatcher(labels.MatchEqual, "host", string(host))}, err
+}
+
+type hostQuerier struct {
+	storage.Querier
+	host *labels.Matcher
+}
+
+func (q hostQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return q.Querier.Select(ctx, sorted, hints, append(matchers, q.host)...)
+}
+
+// pusher is the only host outside the region.
+var pusher = Host{Source: "pusher", Region: "us", LacksUp: true}
+
 func (w *world) HostsOf(_ context.Context, alerts []labels.Labels) ([]Host, error) {
 	hosts := make([]Host, len(alerts))
 	for i, alert := range alerts {
-		if alert.Has("host") {
-			hosts[i] = Host{plan.Source(alert.Get("host")), "eu"}
+		if source := plan.Source(alert.Get("host")); source == pusher.Source {
+			hosts[i] = pusher
+		} else if source != "" {
+			hosts[i] = Host{Source: source, Region: "eu"}
 		}
 	}
 	return hosts, nil
@@ -352,7 +378,7 @@ func (w reach) RoundTrip(ctx context.Context, to wire.Peer, method string, body 
 func (w *world) newEngine(id string, now func() time.Time) *engine {
 	e := &engine{w: w, handlers: map[string]wire.Handler{}, disk: &Disk{&kept[[]SentAlert]{}, &kept[int64]{}}}
 	env := Env{ID: id, Query: w.query, Store: reach{w, e}, Fleet: w, Now: now, SealDelay: 5 * time.Second, Log: discard, Server: e, Transport: reach{w, e}}
-	env.Ready = func() bool { return false } // There is no controller.
+	env.Ready = w.hasController.Load
 	env.Peers = func() (peers []wire.Peer) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
