@@ -16,10 +16,15 @@ type addition struct {
 }
 
 func appendAddition(out []byte, a addition) []byte {
+	return append(appendAdditionHead(out, a), a.segment.data...)
+}
+
+// appendAdditionHead appends all but the segment's cells, which must follow.
+func appendAdditionHead(out []byte, a addition) []byte {
 	out = appendCount(out, int(a.period))
 	out = appendCount(out, a.known)
 	out = appendDefinitions(out, a.defined)
-	return appendSegment(out, a.segment)
+	return appendSegmentHead(out, a.segment)
 }
 
 func readAddition(r *varint.Reader) addition {

@@ -11,6 +11,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
+// checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys of the archive.
+const checkpointVersion = 2
+
 // checkpoint is the State of an objectlog.Checkpoint.
 //
 // Its roll-ups give the tail and the table of sources as of Through. Its archive may be newer than that, but for Cut.
@@ -52,10 +55,10 @@ func decodeCheckpoint(data []byte) (checkpoint, error) {
 	if err != nil {
 		return c, fmt.Errorf("the checkpoint is %w: %w", errMalformed, err)
 	}
-	err = checkVersion(c.Version)
-	if err != nil {
-		return c, err
+	if c.Version < 1 || c.Version > checkpointVersion {
+		return c, fmt.Errorf("the log has a checkpoint in format %d, and this release reads only up to format %d", c.Version, checkpointVersion)
 	}
+	c.Version = checkpointVersion
 	for _, meta := range slices.Concat(c.Archive.Blocks, c.Archive.Staged) {
 		err := meta.Validate()
 		if err != nil {
@@ -70,7 +73,7 @@ func decodeCheckpoint(data []byte) (checkpoint, error) {
 
 // writeCheckpoint must be called with l.saving held.
 func (l *Log) writeCheckpoint(ctx context.Context, next saved, a archive) error {
-	data, err := cbor.Marshal(checkpoint{Version: formatVersion, Through: next.through, RollUps: next.rollUps, Archive: a})
+	data, err := cbor.Marshal(checkpoint{Version: checkpointVersion, Through: next.through, RollUps: next.rollUps, Archive: a})
 	if err != nil {
 		return err
 	}

@@ -50,13 +50,14 @@ func exercise(t *testing.T, s *state) {
 			for range seriesOfPeriod(t.Context(), s, p.period, allTime) {
 			}
 		}
-		rolled, err := rollSource(src, 0, true, 1<<40, 300)
+		rolled := rollSource(src, 0, true, 1<<40, 300)
+		err := rolled.merge()
 		if err != nil {
 			return
 		}
 		piece.add(rolled.row)
 	}
-	require.NoError(t, decodePiece(piece.data, func(row) error { return nil }))
+	require.NoError(t, decodePiece(slices.Concat(piece.body()...), func(row) error { return nil }))
 }
 
 // requireBounded checks that what a reader allocates is in proportion to its input, whatever lengths that states.
@@ -97,11 +98,11 @@ func FuzzPiece(f *testing.F) {
 	s := &state{}
 	require.NoError(f, s.apply(objectlog.RecordID{Seq: 1}, exampleRecord()))
 	var piece pieceWriter
-	first := must(rollSource(s.sources.get("host=a"), 0, true, 0, math.MaxInt)).row
+	first := rollSource(s.sources.get("host=a"), 0, true, 0, math.MaxInt).row
 	piece.add(first)
 	first.additions[0].known, first.additions[0].defined = first.additions[0].defined.count, definitions{}
 	piece.add(first)
-	addWithHugeNumbers(f, piece.data)
+	addWithHugeNumbers(f, slices.Concat(piece.body()...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireBounded(t, data, func() {
 			loader := &rowLoader{state: &state{}, withHeaders: true, resources: NewResources(ResourceConfig{})}
@@ -128,7 +129,7 @@ func FuzzMetadata(f *testing.F) {
 }
 
 func FuzzCheckpoint(f *testing.F) {
-	f.Add(must(cbor.Marshal(checkpoint{Version: formatVersion, RollUps: []rollUp{{Folders: [2]string{"1-1/", "1-2/"}, Pieces: 2}}})))
+	f.Add(must(cbor.Marshal(checkpoint{Version: checkpointVersion, RollUps: []rollUp{{Folders: [2]string{"1-1/", "1-2/"}, Pieces: 2}}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, err := decodeCheckpoint(data)
 		if err == nil {

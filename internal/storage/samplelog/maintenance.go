@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// rollUpBytes is the size of records at which they are rolled up sooner.
+	// rollUpBytes is the size of records at which they are rolled up sooner, however much memory there is.
 	rollUpBytes = 256 << 20
 	// maxUnsavedBytes is the size at which writes wait for a roll-up. It bounds a replay, and the size of a segment.
 	maxUnsavedBytes = 2 * rollUpBytes
@@ -39,7 +39,7 @@ func (l *Log) rollUpLoop(ctx context.Context) {
 			return err
 		}
 		l.mu.Lock()
-		large := l.unsavedBytes >= rollUpBytes
+		large := l.unsavedBytes >= min(rollUpBytes, l.resources.percent(rollUpPercent))
 		l.mu.Unlock()
 		if !large && time.Since(last) < l.config.RollUpEvery {
 			return nil

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"unique"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
@@ -31,9 +31,18 @@ type row struct {
 
 // pieceWriter encodes rows. Its zero value is an empty piece.
 type pieceWriter struct {
+	// The piece is earlier, and then data.
+	earlier rope
 	data    []byte
 	metrics metricsCoder
 }
+
+// sharedBytes is the size from which a segment's cells are not copied into a piece. Nor are those of a row with several segments.
+const sharedBytes = 64 << 10
+
+func (w *pieceWriter) body() rope { return append(slices.Clip(w.earlier), w.data) }
+
+func (w *pieceWriter) size() int64 { return w.earlier.size() + int64(len(w.data)) }
 
 func (w *pieceWriter) add(r row) {
 	out := appendBytes(w.data, r.name)
@@ -56,7 +65,13 @@ func (w *pieceWriter) add(r row) {
 		out = binary.AppendVarint(out, writer.added)
 		return w.metrics.append(out, writer.metrics)
 	})
-	w.data = appendList(out, r.additions, appendAddition)
+	w.data = appendList(out, r.additions, func(out []byte, a addition) []byte {
+		if len(r.additions) == 1 && len(a.segment.data) < sharedBytes {
+			return appendAddition(out, a)
+		}
+		w.earlier = append(w.earlier, appendAdditionHead(out, a), a.segment.data)
+		return nil
+	})
 }
 
 // decodePiece calls use with each row. It keeps nothing of data.
@@ -87,19 +102,10 @@ func decodePiece(data []byte, use func(row) error) error {
 	return nil
 }
 
-// appendChecksum appends a checksum. That covers the key too, so that one object cannot pass for another.
-func appendChecksum(key string, body []byte) []byte {
-	return binary.LittleEndian.AppendUint32(body, checksum(key, body))
-}
-
 func verifyChecksum(key string, object []byte) (body []byte, ok bool) {
 	if len(object) < 4 {
 		return nil, false
 	}
 	body = object[:len(object)-4]
-	return body, binary.LittleEndian.Uint32(object[len(body):]) == checksum(key, body)
-}
-
-func checksum(key string, body []byte) uint32 {
-	return durable.Checksum(body) ^ durable.Checksum([]byte(key))
+	return body, binary.LittleEndian.Uint32(object[len(body):]) == rope{body}.checksum(key)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// formatVersion is the version of the format of records, roll-ups and checkpoints.
+// formatVersion is the version of the format of records.
 const formatVersion = 1
 
 // record is one record of the log. A write makes one for each source, with one update, and one for any new metadata.

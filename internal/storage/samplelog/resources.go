@@ -62,6 +62,9 @@ const (
 	metadataPercent = 5
 	backlogPercent  = 5
 
+	// A log rolls up as soon as its records take rollUpPercent. Merging copies them, so it merges at most mergedPercent.
+	rollUpPercent = 10
+	mergedPercent = 30
 	// At cutPercent the logs cut early. At historyPercent writes of old samples wait for that, at newSeriesPercent new
 	// series do, and at 100% all writes.
 	cutPercent       = 70

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 const (
@@ -85,13 +85,21 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 type rolledSource struct {
 	before *source
 	row    row
+	merged bool
 	// thinned stands for all the history of before.
 	thinned      history
 	thinnedBytes int
 }
 
-// rollSource merges what a source has gained after a record.
-func rollSource(src *source, after uint64, full bool, now int64, maxHeaderBytes int) (rolledSource, error) {
+func (s *source) unsavedBytes() (bytes int64) {
+	for i := range s.parts {
+		bytes += bytesOfSegments(s.parts[i].unsaved())
+	}
+	return bytes
+}
+
+// rollSource returns what a source has gained after a record, with an addition for each segment.
+func rollSource(src *source, after uint64, full bool, now int64, maxHeaderBytes int) rolledSource {
 	rolled := rolledSource{before: src, thinned: src.history.thinned(now)}
 	rolled.thinnedBytes = rolled.thinned.coarsen(maxHeaderBytes)
 	rolled.row = row{name: src.name, home: src.home, first: src.first, mended: src.mended, writers: src.writers, history: rolled.thinned}
@@ -101,17 +109,29 @@ func rollSource(src *source, after uint64, full bool, now int64, maxHeaderBytes 
 	}
 	for i := range src.parts {
 		p := &src.parts[i]
-		if len(p.unsaved()) == 0 {
-			continue
+		for n, unsaved := range p.unsaved() {
+			a := addition{period: p.period, known: p.dictionary.len(), segment: unsaved}
+			if n == 0 {
+				a.known, a.defined = p.savedSeries, p.unsavedSeries()
+			}
+			rolled.row.additions = append(rolled.row.additions, a)
 		}
-		merged, err := mergeSegments(p.unsaved())
-		if err != nil {
-			return rolled, fmt.Errorf("samples of %.200q: %w", src.name, err)
-		}
-		a := addition{period: p.period, known: p.savedSeries, defined: p.unsavedSeries(), segment: merged}
-		rolled.row.additions = append(rolled.row.additions, a)
 	}
-	return rolled, nil
+	return rolled
+}
+
+// merge leaves one addition for each period.
+func (r *rolledSource) merge() (err error) {
+	r.merged = true
+	r.row.additions = slices.CompactFunc(r.row.additions, func(a, b addition) bool { return a.period == b.period })
+	for i := range r.row.additions {
+		a := &r.row.additions[i]
+		a.segment, err = mergeSegments(r.before.part(a.period).unsaved())
+		if err != nil {
+			return fmt.Errorf("samples of %.200q: %w", r.before.name, err)
+		}
+	}
+	return nil
 }
 
 // applyTo takes a copy of the source, which may have gained records since it was rolled up.
@@ -120,7 +140,9 @@ func (r rolledSource) applyTo(src *source) {
 	src.historyBytes += r.thinnedBytes - r.before.historyBytes
 	for _, a := range r.row.additions {
 		p, before := src.part(a.period), r.before.part(a.period)
-		p.replace(p.savedSegments, len(before.segments), a.segment)
+		if r.merged {
+			p.replace(p.savedSegments, len(before.segments), a.segment)
+		}
 		p.savedSegments++
 		p.savedSeries = before.dictionary.len()
 	}
@@ -133,15 +155,17 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(transfers)
 	defer func() { err = errors.Join(uploads.Wait(), err) }()
-	upload := func(name string, body []byte) {
-		object := appendChecksum(r.Folders[0]+name, body)
+	upload := func(name string, body ...[]byte) {
+		object := rope(body).withChecksum(r.Folders[0] + name)
 		for _, folder := range r.Folders {
-			uploads.Go(func() error { return bucket.PutBytes(ctx, l.objects.Data(), folder+name, object) })
+			uploads.Go(func() error { return l.objects.Data().Put(ctx, folder+name, object, object.size()) })
 		}
 	}
+	buffer := memory.Share{Hold: hold}
+	mergeRoom := l.resources.percent(mergedPercent)
 	var piece pieceWriter
 	flush := func() {
-		upload(pieceName(r.Pieces), piece.data)
+		upload(pieceName(r.Pieces), piece.body()...)
 		piece = pieceWriter{}
 		r.Pieces++
 	}
@@ -158,13 +182,19 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 		if err != nil {
 			return nil, err
 		}
-		rolled, err := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time, l.resources.maxHeaderBytes())
+		rolled := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time, l.resources.maxHeaderBytes())
+		// A merge needs a buffer, and its result is held until the end. If those do not fit, the segments are saved as they are.
+		unsaved := src.unsavedBytes()
+		if unsaved <= mergeRoom && buffer.Cover(unsaved) == nil && hold.Add(unsaved) == nil {
+			mergeRoom -= unsaved
+			err = rolled.merge()
+		}
 		if err != nil {
 			return nil, err
 		}
 		for _, a := range rolled.row.additions {
 			r.Period = max(r.Period, a.period)
-			err := hold.Add(a.segment.bytes() + int64(len(a.defined.encoded)))
+			err := hold.Add(int64(len(a.defined.encoded)))
 			if err != nil {
 				return nil, err
 			}
@@ -173,11 +203,11 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 		if !src.isPackable() {
 			all = append(all, rolled)
 		}
-		if len(piece.data) >= pieceBytes {
+		if piece.size() >= pieceBytes {
 			flush()
 		}
 	}
-	if len(piece.data) > 0 {
+	if piece.size() > 0 {
 		flush()
 	}
 	return all, nil

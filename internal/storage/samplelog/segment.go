@@ -39,6 +39,13 @@ func (s *segment) bytes() int64 {
 	return int64(128 + 8*len(s.times) + 12*len(s.runs) + 4*len(s.ends) + len(s.data))
 }
 
+func bytesOfSegments(segments []*segment) (bytes int64) {
+	for _, s := range segments {
+		bytes += s.bytes()
+	}
+	return bytes
+}
+
 // refs yields the index and the reference of each series.
 func (s *segment) refs() iter.Seq2[uint32, seriesRef] {
 	return func(yield func(uint32, seriesRef) bool) {
@@ -232,7 +239,7 @@ func (c *runCursor) seek(ref seriesRef) (index uint32, found bool) {
 	return 0, false
 }
 
-func appendSegment(out []byte, s *segment) []byte {
+func appendSegmentHead(out []byte, s *segment) []byte {
 	previous := int64(0)
 	out = appendList(out, s.times, func(out []byte, t int64) []byte {
 		out = binary.AppendVarint(out, t-previous)
@@ -250,7 +257,7 @@ func appendSegment(out []byte, s *segment) []byte {
 		out = binary.AppendUvarint(out, uint64(end-start))
 		start = end
 	}
-	return append(out, s.data...)
+	return out
 }
 
 // readSegment reads a segment whose dictionary has so many series.

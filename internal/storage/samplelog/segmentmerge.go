@@ -2,8 +2,10 @@ package samplelog
 
 import (
 	"context"
+	"errors"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 const (
@@ -27,7 +29,7 @@ func (l *Log) mergeDueSegments(ctx context.Context) error {
 	l.mu.Unlock()
 	for name := range untidy {
 		for merged := true; merged && ctx.Err() == nil; {
-			merged, err = l.mergeSome(name)
+			merged, err = l.mergeSome(ctx, name)
 			if err != nil {
 				return err
 			}
@@ -36,8 +38,8 @@ func (l *Log) mergeDueSegments(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// mergeSome makes one merge, if a source is due for any. It must be called with l.saving held.
-func (l *Log) mergeSome(name plan.Source) (bool, error) {
+// mergeSome makes one merge, if a source is due for any and there is memory for it. It must be called with l.saving held.
+func (l *Log) mergeSome(ctx context.Context, name plan.Source) (bool, error) {
 	l.mu.Lock()
 	src := l.viewOf(name).source
 	l.mu.Unlock()
@@ -46,7 +48,10 @@ func (l *Log) mergeSome(name plan.Source) (bool, error) {
 		if from == to {
 			continue
 		}
-		merged, err := mergeSegments(p.segments[from:to])
+		merged, err := l.mergeCharged(ctx, p.segments[from:to])
+		if errors.Is(err, memory.ErrShort) {
+			return false, nil
+		}
 		if err != nil {
 			return false, err
 		}
@@ -58,6 +63,17 @@ func (l *Log) mergeSome(name plan.Source) (bool, error) {
 		return true, nil
 	}
 	return false, nil
+}
+
+// mergeCharged is mergeSegments, but first charges for its buffer and its result.
+func (l *Log) mergeCharged(ctx context.Context, segments []*segment) (*segment, error) {
+	_, hold, end := l.maintenanceContext(ctx)
+	defer end()
+	err := hold.Add(2 * bytesOfSegments(segments))
+	if err != nil {
+		return nil, err
+	}
+	return mergeSegments(segments)
 }
 
 // mergeAllDue is for a part that nobody reads yet.
