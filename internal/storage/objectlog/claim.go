@@ -213,7 +213,8 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 	}
 }
 
-// listAfterClaim finds what a log holds after a claim. It beats meanwhile, since other nodes time the owner's silence from its claim.
+// listAfterClaim copies a claim, and finds what the log holds after that.
+// It beats meanwhile, since other nodes time the owner's silence from its claim.
 func (s *Store) listAfterClaim(ctx context.Context, log int, won *claimed) (err error) {
 	var beater sync.WaitGroup
 	defer beater.Wait()
@@ -221,6 +222,13 @@ func (s *Store) listAfterClaim(ctx context.Context, log int, won *claimed) (err 
 	defer stop()
 	beater.Go(func() { won.beats = s.beatLoop(ctx, log, won.epoch, won.beats, func() bool { return true }) })
 
+	if !bucket.IsExclusive(s.root) {
+		// Only its existence counts. It may be left from an earlier claim of this epoch, which the bucket has lost.
+		err = create(bucket.WithReserve(ctx), s.logBucket(log), claimCopyKey(won.epoch), won.object)
+	}
+	if err != nil && !errors.Is(err, bucket.ErrExists) {
+		return err
+	}
 	won.manifest, err = newestManifest(ctx, s.logBucket(log), won.manifest)
 	if err != nil {
 		return err

@@ -148,7 +148,10 @@ func (l *Log) checkFence(last *lastFenceChecks) error {
 	this := *last
 	this.any = time.Now()
 	group, ctx := errgroup.WithContext(l.ctx)
-	group.Go(func() error { return l.checkNoSuccessor(ctx) })
+	group.Go(func() error { return l.checkNoSuccessor(ctx, claimKey(l.epoch+1)) })
+	if !bucket.IsExclusive(l.store.root) {
+		group.Go(func() error { return l.checkNoSuccessor(ctx, claimCopyKey(l.epoch+1)) })
+	}
 	group.Go(func() error { return l.store.CheckUnchanged(ctx) })
 	if time.Since(last.withOwnClaim) >= ownClaimInterval {
 		this.withOwnClaim = this.any
@@ -184,8 +187,8 @@ func (l *Log) checkNoLaterManifest(ctx context.Context) error {
 	return nil
 }
 
-func (l *Log) checkNoSuccessor(ctx context.Context) error {
-	_, err := read(ctx, l.objects, claimKey(l.epoch+1))
+func (l *Log) checkNoSuccessor(ctx context.Context, claim string) error {
+	_, err := read(ctx, l.objects, claim)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil
 	}

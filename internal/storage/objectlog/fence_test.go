@@ -182,7 +182,18 @@ func TestAPausedOwnerIsFencedThoughItsSuccessorsClaimIsLost(t *testing.T) {
 		former := w.take()
 		w.take().write(t, "a")
 		w.Lose(w.Keys("/0/claim/")[0])
+		w.Lose(w.Keys("/0/claim-copy/")...)
 		time.Sleep(10 * time.Second)
+		_, err := former.tryWrite(t.Context(), "stale")
+		assert.ErrorIs(t, err, objectlog.ErrDeposed)
+	})
+}
+
+func TestAnOwnerIsFencedThoughItsSuccessorsClaimIsLostAtOnce(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		former := w.take()
+		w.take().write(t, "a")
+		w.Lose(w.Keys("/0/claim/")[0])
 		_, err := former.tryWrite(t.Context(), "stale")
 		assert.ErrorIs(t, err, objectlog.ErrDeposed)
 	})

@@ -23,13 +23,14 @@ const UpgradingDir = "upgrading/"
 
 // Keys within one log.
 const (
-	claimDir    = "claim/"
-	manifestDir = "manifest/"
-	segmentDir  = "segment/"
-	historyDir  = "history/"
-	dataDir     = "data/"
-	beatDir     = "beat/"
-	pinPrefix   = "pin-"
+	claimDir     = "claim/"
+	claimCopyDir = "claim-copy/"
+	manifestDir  = "manifest/"
+	segmentDir   = "segment/"
+	historyDir   = "history/"
+	dataDir      = "data/"
+	beatDir      = "beat/"
+	pinPrefix    = "pin-"
 )
 
 func logName(log int) string {
@@ -43,6 +44,9 @@ func logDir(log int) string { return "logs/" + logName(log) + "/" }
 
 // claimKey counts down, so that the newest claim is listed first.
 func claimKey(epoch uint64) string { return fmt.Sprintf("%s%016x", claimDir, ^epoch) }
+
+// claimCopyKey is that of a copy of a claim, which fences the former owner even if the bucket loses the claim.
+func claimCopyKey(epoch uint64) string { return fmt.Sprintf("%s%016x", claimCopyDir, epoch) }
 
 func parseClaimKey(key string) (epoch uint64, ok bool) {
 	inverse, err := strconv.ParseUint(strings.TrimPrefix(key, claimDir), 16, 64)

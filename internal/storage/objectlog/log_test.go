@@ -93,7 +93,7 @@ func TestWritersShareSegmentsAndReadersShareLooks(t *testing.T) {
 		callers.Wait()
 		assert.Len(t, o.texts(), 1000)
 		assert.Len(t, w.Keys("/0/segment/"), 11)
-		assert.Less(t, o.path.Count(buckettest.Get)-gets, 120)
+		assert.Less(t, o.path.Count(buckettest.Get)-gets, 180)
 	})
 }
 
@@ -296,7 +296,7 @@ func TestCheckpointsDoNotPileUp(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		time.Sleep(6 * time.Minute)
-		assert.Len(t, w.Keys("/logs/0/"), 6, "two claims, a beat, two copies of the manifest, and its folder")
+		assert.Len(t, w.Keys("/logs/0/"), 7, "two claims and a copy of one, a beat, two copies of the manifest, and its folder")
 	})
 }
 

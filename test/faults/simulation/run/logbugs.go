@@ -5,7 +5,7 @@ var logBugs = []bug{
 	{"another's object passes for one's own repeated write", inLog("retry.go",
 		"if !bytes.Equal(existing, object) {", "if bytes.Equal(existing, nil) {")},
 	{"old claims are deleted", inLog("sweep.go",
-		"append(due, expired...)", "append(append(due, expired...), claimKey(l.epoch-1))")},
+		"append(due, expired...)", "append(append(due, expired...), claimKey(l.epoch-1), claimCopyKey(l.epoch-1))")},
 	{"the look at the fence comes before the write", append(
 		inLog("append.go", "		previous = b.last()\n", "		previous = b.last()\n		if l.barrier(l.ctx) != nil { return }\n"),
 		inLog("append.go", "l.confirmLater(b)", "l.apply(&b.segment); l.acknowledge(b)")...)},
@@ -23,8 +23,8 @@ var logBugs = []bug{
 		go func() { <-current.done; close(later.done) }()
 		for _, b := range current.batches {`)},
 	{"a look that fails passes", inLog("fence.go",
-		"	_, err := read(ctx, l.objects, claimKey(l.epoch+1))\n	if errors.Is(err, bucket.ErrNotFound) {",
-		"	_, err := bucket.ReadAll(ctx, l.objects, claimKey(l.epoch+1))\n	if err != nil {")},
+		"	_, err := read(ctx, l.objects, claim)\n	if errors.Is(err, bucket.ErrNotFound) {",
+		"	_, err := bucket.ReadAll(ctx, l.objects, claim)\n	if err != nil {")},
 	{"a new owner lists before its claim", append(
 		inLog("claim.go", "won.segments, err = listSegments(ctx, s.logBucket(log))", ""),
 		inLog("claim.go", "won.epoch++", "won.epoch++; listed, failure := listSegments(ctx, objects); if failure != nil { return nil, failure }; won.segments = listed")...)},
