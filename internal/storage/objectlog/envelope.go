@@ -28,10 +28,17 @@ const (
 	backupMagic   magic = "TRBK"
 	restoreMagic  magic = "TRRS"
 
-	formatVersion = 1
 	headerBytes   = 5
 	checksumBytes = 4
 )
+
+// version returns the version in which a kind of object is written. Version 2 only adds fields to a manifest's gaps.
+func (kind magic) version() byte {
+	if kind == manifestMagic || kind == backupMagic {
+		return 2
+	}
+	return 1
+}
 
 var errUnknownVersion = errors.New("unknown: use the release of Terrace that wrote it, or a later one")
 
@@ -39,7 +46,7 @@ var errUnknownVersion = errors.New("unknown: use the release of Terrace that wro
 func beginEnvelope(kind magic, size int) []byte {
 	buffer := make([]byte, 0, headerBytes+size+checksumBytes)
 	buffer = append(buffer, kind...)
-	return append(buffer, formatVersion)
+	return append(buffer, kind.version())
 }
 
 func endEnvelope(buffer []byte) []byte {
@@ -55,7 +62,7 @@ func openEnvelope(kind magic, object []byte) ([]byte, error) {
 	if magic(object[:len(kind)]) != kind {
 		return nil, fmt.Errorf("%w: wrong kind of object", ErrDamaged)
 	}
-	if version := object[len(kind)]; version != formatVersion {
+	if version := object[len(kind)]; version < 1 || version > kind.version() {
 		return nil, fmt.Errorf("format version %d is %w", version, errUnknownVersion)
 	}
 	return object[headerBytes:end], nil

@@ -86,12 +86,12 @@ func TestALaterVersionIsRefusedAndIsNoGap(t *testing.T) {
 	for _, key := range slices.Concat([]string{"store"}, sound.Keys("/0/manifest/")[:1], sound.Keys("/0/segment/")) {
 		memory := sound.Clone()
 		content := withoutChecksum(t, memory, key)
-		content[4]++
+		content[4] = 3
 		putWithChecksum(t, memory, key, content)
 		_, err := takeLog(t.Context(), memory, 0, objectlog.Options{})
-		require.ErrorContains(t, err, "format version 2 is unknown")
+		require.ErrorContains(t, err, "format version 3 is unknown")
 
-		content[4]--
+		content[4] = 1
 		putWithChecksum(t, memory, key, content)
 		assert.Equal(t, []string{"a", "b", "c"}, mustTake(t, memory).texts())
 	}
