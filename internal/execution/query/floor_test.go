@@ -232,3 +232,9 @@ func TestRefreshesDoNotGoBackHoweverManyPanelsThereAre(t *testing.T) {
 	}
 	require.Equal(t, []any{FromRaw, 3606, 0}, w.ask(3606, panel), "the pane at 3600 is before the last answer")
 }
+
+func TestARulersQuerySetsNoPanelsMark(t *testing.T) {
+	var marks floorMarks
+	marks.raise(panel{generation: 1, punctual: true}, now)
+	require.Zero(t, marks.newest(panel{generation: 1}))
+}

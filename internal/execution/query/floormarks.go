@@ -13,6 +13,9 @@ type floorMarks [1 << 16]atomic.Int64
 func (m *floorMarks) of(p panel) [2]*atomic.Int64 {
 	const odd = 0x9e3779b97f4a7c15
 	hash := binary.LittleEndian.Uint64(p.query[:])
+	if p.punctual {
+		hash = ^hash
+	}
 	for _, part := range []uint64{uint64(p.step), uint64(p.maxLag), uint64(len(p.origin)), p.generation} {
 		hash = (hash ^ part) * odd
 	}
@@ -31,10 +34,11 @@ func (m *floorMarks) newest(p panel) int64 {
 	return min(marks[0].Load(), marks[1].Load())
 }
 
-// servedTimes returns those of a panel, or its mark if they are not held.
+// servedTimes returns those of a panel, or its mark if the cache may have dropped them.
 func (f *floors) servedTimes(p panel) []servedTime {
 	served, held := f.byPanel.Get(p)
-	if newest := f.marks.newest(p); !held && newest != 0 {
+	mayBeDropped := !held && f.byPanel.Bytes() > floorBytes/2
+	if newest := f.marks.newest(p); mayBeDropped && newest != 0 {
 		return []servedTime{{evaluated: newest, at: newest, from: FromSummary}}
 	}
 	return served
