@@ -162,6 +162,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
 	l.workers.Go(func() { l.surveyLoop(background) })
+	l.workers.Go(func() { l.countQuietLoop(background) })
 	l.workers.Go(func() { l.mendingLoop(background) })
 	l.workers.Go(func() {
 		<-objects.Done()
