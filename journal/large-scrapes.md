@@ -6,12 +6,16 @@ at most scrapes, with nothing in the log.
 **Causes.** The outbox wrote with no hold, so decoding, encoding and copying a whole scrape were free. The collector charged each series for
 its caches at every scrape, though those already counted as the node's data. Prometheus's loop logs a failed scrape only for debugging.
 
-**Fix.** A large scrape enters the spool in pieces, and each write of the outbox has a hold. Only new series are charged for caches.
+**Fix.** A large scrape is encoded in pieces, and each write of the outbox has a hold. The receiver [splits a write](writes-within-the-limits-got-413.md) only if it finds no room. Only new series are charged for caches.
 The agent keeps no prepared labels for a large target. It logs each cause of its own for a failed scrape, at most once a minute.
 
 **Result.** With 480,000 series the peak was 695 MiB, and every scrape succeeded (one run).
 
-**Cost.** A scrape of over 30,000 to 50,000 series is no longer one write, so a query can see its first pieces before the rest, as with any sender of
-Remote Write. Pieces end between histograms. Such a scrape always goes through the receiver's checks; that time was not measured.
+**What failed.** The first fix put each piece in the spool by itself. A model testing it read half a scrape of 80,000 series, which 0.4.0 stored whole,
+and a full spool kept a scrape's last pieces for good, with `up` = 1.
+
+**Cost.** A query can see the first pieces of a scrape that did not fit whole. A scrape of over 30,000 series always goes through the receiver's checks; that time was not measured.
+
+**Left.** An agent of 256 MiB has no room for the caches of 130,000 series. It stays under its ceiling, fails most such scrapes, and says why.
 
 **Tests.** scraper/pieces_test.go; both failed before.

@@ -7,3 +7,5 @@
 **Fix.** After a failed sync the scrape is read back, checked, and written to a new file. If that fails, it waits in memory.
 
 **Test.** `TestAScrapeWhoseSyncFailsIsWrittenAgain`, which failed before.
+
+The spool also dropped a scrape at its first read error. It now tries for a minute (`TestAScrapeThatCannotBeReadGetsAMinute`, which failed before).

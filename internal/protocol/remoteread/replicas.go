@@ -3,7 +3,6 @@ package remoteread
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -12,30 +11,30 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
-// Prometheus adds its external labels to each read as matchers. One of them may name its replica, as prometheus_replica does.
-// Agents take that label off, and a read finds the replica only under replica.ShownLabel. Only agents know which labels
-// those are. So a read with a matcher that may be one asks both ways, and shows the replica under the reader's name for it.
+// Prometheus adds its external labels to each read as matchers, and one may be sentLabel. By default agents take that off,
+// and a read then finds the replica only under replica.ShownLabel. Only agents know whether they do.
+// So such a read asks both ways, and shows the replica under sentLabel.
+// No other name may be treated so, since a series can have an ordinary label such as replica="0".
+const sentLabel = "prometheus_replica"
 
-// ReplicaMatchers returns the matchers of the second way, and the reader's label. They are nil if there is no such way.
-func ReplicaMatchers(matchers []*labels.Matcher) (_ []*labels.Matcher, label string) {
-	if replica.ShowsEach(matchers) {
-		return nil, ""
+// ReplicaMatchers returns the matchers of the second way, or nil if there is none.
+func ReplicaMatchers(matchers []*labels.Matcher) []*labels.Matcher {
+	i := slices.IndexFunc(matchers, func(m *labels.Matcher) bool {
+		return m.Name == sentLabel && m.Type == labels.MatchEqual && m.Value != ""
+	})
+	if i < 0 || replica.ShowsEach(matchers) {
+		return nil
 	}
-	for i, m := range slices.Backward(matchers) { // External labels come last.
-		if m.Type == labels.MatchEqual && m.Value != "" && strings.Contains(m.Name, "replica") {
-			shown := slices.Clone(matchers)
-			shown[i] = labels.MustNewMatcher(labels.MatchEqual, replica.ShownLabel, m.Value)
-			return shown, m.Name
-		}
-	}
-	return nil, ""
+	shown := slices.Clone(matchers)
+	shown[i] = labels.MustNewMatcher(labels.MatchEqual, sentLabel, "")
+	return append(shown, labels.MustNewMatcher(labels.MatchEqual, replica.ShownLabel, matchers[i].Value))
 }
 
 // WithReplica returns the sorted series of both ways. asAsked must be sorted.
-func WithReplica(asAsked storage.SeriesSet, ofReplica []storage.Series, label string) storage.SeriesSet {
+func WithReplica(asAsked storage.SeriesSet, ofReplica []storage.Series) storage.SeriesSet {
 	var renamed []storage.Series
 	for _, one := range ofReplica {
-		name := labels.NewBuilder(one.Labels()).Set(label, one.Labels().Get(replica.ShownLabel)).Del(replica.ShownLabel).Labels()
+		name := labels.NewBuilder(one.Labels()).Set(sentLabel, one.Labels().Get(replica.ShownLabel)).Del(replica.ShownLabel).Labels()
 		renamed = append(renamed, &storage.SeriesEntry{Lset: name, SampleIteratorFn: one.Iterator})
 	}
 	slices.SortFunc(renamed, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
@@ -53,7 +52,7 @@ func AskingBothWays(store storage.Queryable) storage.Queryable {
 type bothWays struct{ storage.Querier }
 
 func (q bothWays) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	shown, label := ReplicaMatchers(matchers)
+	shown := ReplicaMatchers(matchers)
 	if shown == nil {
 		return q.Querier.Select(ctx, sorted, hints, matchers...)
 	}
@@ -65,5 +64,5 @@ func (q bothWays) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if set.Err() != nil {
 		return storage.ErrSeriesSet(set.Err())
 	}
-	return WithReplica(q.Querier.Select(ctx, true, hints, matchers...), ofReplica, label)
+	return WithReplica(q.Querier.Select(ctx, true, hints, matchers...), ofReplica)
 }

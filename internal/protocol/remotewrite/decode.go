@@ -51,6 +51,11 @@ var metricTypes = []model.MetricType{
 	model.MetricTypeGaugeHistogram, model.MetricTypeSummary, model.MetricTypeInfo, model.MetricTypeStateset,
 }
 
+// noLimits are for what this program has encoded.
+var noLimits = Limits{
+	DecodedBytes: math.MaxInt32, Series: math.MaxInt32, Samples: math.MaxInt32, Labels: math.MaxInt32, LabelBytes: 1<<24 - 1, verbatim: true,
+}
+
 // Decode reverses Encode, keeping order and repeats, with no limits on size or age.
 // Metadata comes back after the samples, as series that have only a name.
 func Decode(body []byte) ([]series.Series, error) {
@@ -58,9 +63,7 @@ func Decode(body []byte) ([]series.Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	const none = math.MaxInt32
-	limits := Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1, verbatim: true}
-	b, err := decode(message, v1, limits, func(int) bool { return true })
+	b, err := decode(message, v1, noLimits, func(int) bool { return true })
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,17 @@
 package remotewrite
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"net/http"
+	"slices"
 
+	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // A request within the limits may need more memory than its node or a raw node has. Prometheus and the collector drop
@@ -31,7 +38,7 @@ func (l Limits) useInPieces(ctx context.Context, body []byte, f format, size int
 	if !room.await(ctx, alwaysWhole) {
 		return errBusy
 	}
-	hold := func(bytes int) bool { return room.cover(int64(size) + writeCopies*int64(bytes)) }
+	hold := room.besideMessage(size)
 	if !hold(0) {
 		return noRoom(room.refusal)
 	}
@@ -85,12 +92,14 @@ func (v *version) pieces(message []byte, limits Limits, hold func(int) bool, use
 		return err
 	}
 	piece, fields := symbols, 0
+	var carried []series.Series
 	flush := func() error {
 		b, err := decode(piece, v, limits, func(bytes int) bool { return hold(len(piece)/writeCopies + bytes) })
 		if err != nil {
 			return err
 		}
 		piece, fields = piece[:len(symbols)], 0
+		carried = b.shift(carried)
 		return use(b)
 	}
 	err = v.eachField(message, func(field []byte, isSymbol bool) error {
@@ -107,10 +116,78 @@ func (v *version) pieces(message []byte, limits Limits, hold func(int) bool, use
 		}
 		return flush()
 	})
+	if err == nil {
+		err = flush()
+	}
 	if err != nil {
 		return err
 	}
-	return flush()
+	last := &batch{}
+	last.prepend(carried)
+	return use(last)
+}
+
+// shift takes in the series that the piece before has left. It removes and returns those at its end that may be
+// the start of a histogram, unless they are all that it has.
+func (b *batch) shift(carried []series.Series) (left []series.Series) {
+	b.prepend(carried)
+	end := len(b.series) - 1
+	for end > 0 && series.SamePoint(b.series[end-1].Labels, b.series[end].Labels) {
+		end--
+	}
+	if end <= 0 {
+		return nil
+	}
+	left = slices.Clone(b.series[end:])
+	b.series, b.origin = b.series[:end], b.origin[:end]
+	return left
+}
+
+// prepend gives the series origins that no others have.
+func (b *batch) prepend(carried []series.Series) {
+	origins := make([]int, len(carried))
+	for i := range origins {
+		origins[i] = b.extent.series + i
+	}
+	b.series, b.origin = slices.Concat(carried, b.series), slices.Concat(origins, b.origin)
+}
+
+// DecodeInPieces is Decode for a body that may be large. It charges the hold of ctx, and calls use with each piece in turn.
+func DecodeInPieces(ctx context.Context, body []byte, use func([]series.Series) error) error {
+	room := &share{charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	defer room.charged.Release()
+	size, _ := snappy.DecodedLen(body) // Decode reports the error.
+	hold := room.besideMessage(size)
+	if !hold(0) {
+		return room.refusal
+	}
+	message, err := snappy.Decode(nil, body)
+	if err != nil {
+		return err
+	}
+	err = v1.pieces(message, noLimits, hold, func(b *batch) error { return use(b.series) })
+	return cmp.Or(room.refusal, err)
+}
+
+// besideMessage returns the hold function for the pieces of a message of some size.
+func (s *share) besideMessage(size int) func(bytes int) bool {
+	return func(bytes int) bool { return s.cover(int64(size) + writeCopies*int64(bytes)) }
+}
+
+// Join returns one body with the series of several that Encode made. Messages in a row are one message,
+// and so are the contents of Snappy blocks, which refer only to bytes that they have produced.
+func Join(bodies [][]byte) []byte {
+	if len(bodies) == 1 {
+		return bodies[0]
+	}
+	parts, total := [][]byte{nil}, uint64(0)
+	for _, body := range bodies {
+		size, length := binary.Uvarint(body)
+		total += size
+		parts = append(parts, body[length:])
+	}
+	parts[0] = binary.AppendUvarint(nil, total)
+	return slices.Concat(parts...)
 }
 
 // symbolsOf returns a copy of the fields that have a message's symbols.

@@ -23,14 +23,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
-const largeSeries = 100_000
+const largeSeries, largeBuckets = 100_000, 32
 
 func largeBody(t *testing.T, v *version) []byte {
 	var all []series.Series
 	var request writev2.Request
 	symbols, now := writev2.NewSymbolTable(), time.Now().UnixMilli()
 	for i := range largeSeries {
-		name := labels.FromStrings("__name__", fmt.Sprint("m", i%50), "pod", fmt.Sprint(strings.Repeat("x", 100), i/50))
+		name := labels.FromStrings("__name__", "m_bucket", "le", fmt.Sprint(i%largeBuckets), "pod", fmt.Sprint(strings.Repeat("x", 100), i/largeBuckets))
 		all = append(all, series.Series{Labels: name, Samples: []series.Sample{{T: now}}})
 		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: symbols.SymbolizeLabels(name, nil), Samples: []writev2.Sample{{Timestamp: now}}})
 	}
@@ -52,8 +52,8 @@ func TestAWriteThatDoesNotFitIsStoredInPieces(t *testing.T) {
 			limits                             Limits
 		}{
 			"room for all":     {ceiling: 1 << 30, storeTakes: largeSeries, status: 204, stored: largeSeries, writes: 1},
-			"a small agent":    {ceiling: 96 << 20, storeTakes: largeSeries, status: 204, stored: largeSeries, writes: 10},
-			"a small raw node": {ceiling: 1 << 30, storeTakes: largeSeries / 2, status: 204, stored: largeSeries, writes: 10},
+			"a small agent":    {ceiling: 96 << 20, storeTakes: largeSeries, status: 204, stored: largeSeries, writes: 11},
+			"a small raw node": {ceiling: 1 << 30, storeTakes: largeSeries / 2, status: 204, stored: largeSeries, writes: 11},
 			"past a limit":     {ceiling: 64 << 20, storeTakes: largeSeries, status: 413, limits: Limits{Series: largeSeries - 1}},
 		} {
 			t.Run(v.name+" "+name, func(t *testing.T) {
@@ -63,6 +63,7 @@ func TestAWriteThatDoesNotFitIsStoredInPieces(t *testing.T) {
 						return nil, TooLarge(errors.New("too large"))
 					}
 					writes++
+					require.Zero(t, len(all)%largeBuckets, "a histogram is torn")
 					for _, one := range all {
 						stored[one.Labels.Hash()] = true
 					}

@@ -44,7 +44,7 @@ func readWhole(ctx context.Context, answerer *query.Answerer, request remoteread
 	var selections []query.Selection
 	for _, s := range request.Selections {
 		selections = append(selections, query.Selection(s))
-		s.Matchers, _ = remoteread.ReplicaMatchers(s.Matchers)
+		s.Matchers = remoteread.ReplicaMatchers(s.Matchers)
 		if s.Matchers != nil {
 			selections = append(selections, query.Selection(s))
 		}
@@ -63,12 +63,11 @@ func readWhole(ctx context.Context, answerer *query.Answerer, request remoteread
 // joinReplicas returns one list for each selection of the request. found has two for each that was asked both ways.
 func joinReplicas(request remoteread.Request, found [][]storage.Series) [][]storage.Series {
 	for i, s := range request.Selections {
-		_, label := remoteread.ReplicaMatchers(s.Matchers)
-		if label == "" {
+		if remoteread.ReplicaMatchers(s.Matchers) == nil {
 			continue
 		}
 		var both []storage.Series
-		for set := remoteread.WithReplica(series.NewSet(found[i]), found[i+1], label); set.Next(); {
+		for set := remoteread.WithReplica(series.NewSet(found[i]), found[i+1]); set.Next(); {
 			both = append(both, set.At())
 		}
 		found = slices.Replace(found, i, i+2, both)

@@ -27,6 +27,7 @@ func TestAPrometheusReadsBackWhatItsReplicaWrote(t *testing.T) {
 	request := prompb.ReadRequest{Queries: []*prompb.Query{
 		{EndTimestampMs: 1, Matchers: []*prompb.LabelMatcher{{Name: "prometheus_replica", Value: "k8s-0"}}},
 		{EndTimestampMs: 1, Matchers: []*prompb.LabelMatcher{{Name: "job", Value: "c"}}},
+		{EndTimestampMs: 1, Matchers: []*prompb.LabelMatcher{{Name: "replica", Value: "k8s-0"}}},
 	}}
 	message, err := request.Marshal()
 	require.NoError(t, err)
@@ -47,5 +48,6 @@ func TestAPrometheusReadsBackWhatItsReplicaWrote(t *testing.T) {
 	require.Equal(t, []map[string]float64{
 		{`{__name__="up", job="a", prometheus_replica="k8s-0"}`: 1, `{__name__="up", job="b", prometheus_replica="k8s-0"}`: 3},
 		{`{__name__="up", job="c"}`: 4},
+		{},
 	}, got)
 }

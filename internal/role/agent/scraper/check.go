@@ -2,13 +2,16 @@ package scraper
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
@@ -22,18 +25,10 @@ const checkedPrefix = "checked-"
 // check takes the samples that go back in time out of the waiting scrapes. It returns the number of the first that it has not seen.
 func (o *outbox) check(ctx context.Context) (end uint64, err error) {
 	for _, scrape := range o.spool.from(o.walked) {
-		series, _ := remotewrite.Decode(o.spool.bodyOf(scrape)) // One that is damaged or gone is found when it is to be sent.
-		if scrape.number >= o.checked {
-			var behind int
-			series, behind, err = o.order.ahead(ctx, scrape.process, series, o.opts.Newest)
-			if err != nil {
-				break
-			} else if behind > 0 {
-				o.behind.Add(float64(behind))
-				o.spool.replace(scrape, remotewrite.Encode(series))
-			}
+		err = o.checkOne(ctx, scrape)
+		if err != nil {
+			break
 		}
-		o.order.pass(series)
 		o.walked = scrape.number + 1
 	}
 	if o.walked > o.checked {
@@ -44,6 +39,39 @@ func (o *outbox) check(ctx context.Context) (end uint64, err error) {
 		}
 	}
 	return o.walked, err
+}
+
+func (o *outbox) checkOne(ctx context.Context, scrape spooled) error {
+	body := o.spool.bodyOf(scrape)
+	if body == nil {
+		return nil // One that is damaged or gone is found when it is to be sent.
+	}
+	hold := o.opts.Account.Open(memory.Upkeep, func(error) {})
+	defer hold.Close()
+	var kept [][]byte
+	allBehind := 0
+	err := remotewrite.DecodeInPieces(memory.With(ctx, hold), body, func(piece []series.Series) error {
+		if scrape.number < o.checked {
+			o.order.pass(piece)
+			return nil
+		}
+		piece, behind, err := o.order.ahead(ctx, scrape.process, piece, o.opts.Newest)
+		if err != nil {
+			return err
+		}
+		allBehind += behind
+		kept = append(kept, remotewrite.Encode(piece))
+		o.order.pass(piece)
+		return nil
+	})
+	if errors.Is(err, memory.ErrTooLarge) {
+		return nil // Nor can it be sent.
+	}
+	if err == nil && allBehind > 0 {
+		o.behind.Add(float64(allBehind))
+		o.spool.replace(scrape, remotewrite.Join(kept))
+	}
+	return err
 }
 
 // from returns the waiting scrapes from a number on.

@@ -30,10 +30,12 @@ const (
 	routineAge, routineHistogramBytes = time.Minute, 32 << 10
 )
 
-// collector is the storage that scrape loops append to. It makes each scrape one write, or a large one several.
+// collector is the storage that scrape loops append to. It makes each scrape one write.
 type collector struct {
 	order *order
 	put   func(lane, []series.Series, shortcut)
+	// putEncoded is put for a large scrape.
+	putEncoded func(lane, []byte)
 	// process is that of the spool.
 	process int
 	// limits has the size of the largest write.
@@ -222,7 +224,7 @@ func (a *appender) Commit() error {
 	defer a.order.mu.Unlock()
 	defer a.order.sweep(a.began)
 	taken, isLarge := a.scraped[:0], a.isLarge()
-	routine := !isLarge && 4*a.bytes < a.limits.DecodedBytes
+	routine := 4*a.bytes < a.limits.DecodedBytes
 	for _, s := range a.scraped {
 		if s.seen == nil {
 			s.seen = a.order.visit(s.key, a.began)
@@ -239,13 +241,18 @@ func (a *appender) Commit() error {
 		taken = append(taken, s)
 		routine = routine && a.isRoutine(s) && s.sample.T == taken[0].sample.T // So no series comes twice.
 	}
+	if len(taken) == 0 {
+		return nil
+	}
+	if isLarge {
+		a.putEncoded(a.lane, encodeLarge(taken, a.pieceBytes))
+		return nil
+	}
 	var direct shortcut
 	if routine {
 		direct = shortcut{source: a.source, labels: func(i int) labels.Labels { return taken[i].stored }}
 	}
-	for piece := range pieces(taken, a.pieceBytes) {
-		a.put(a.lane, asSeries(piece), direct)
-	}
+	a.put(a.lane, asSeries(taken), direct)
 	return nil
 }
 

@@ -139,6 +139,11 @@ func (o *outbox) put(in lane, all []series.Series, direct shortcut) {
 	o.arrived.Send()
 }
 
+func (o *outbox) putEncoded(in lane, body []byte) {
+	o.spool.put(in, body)
+	o.arrived.Send()
+}
+
 // sendScrapes is send, by a shortcut if the body is just the newest scrape.
 func (o *outbox) sendScrapes(ctx context.Context, body []byte, scrapes []spooled) *response {
 	newest := o.newest.Swap(nil)
@@ -199,7 +204,7 @@ func (o *outbox) run(ctx context.Context) {
 			continue
 		}
 		if tooLarge {
-			answer = o.send(ctx, asFailed(body))
+			answer = o.send(ctx, asFailed(ctx, body))
 		}
 		if answer.status >= http.StatusInternalServerError {
 			lanes.failed(sent, trial)
@@ -235,9 +240,12 @@ func (o *outbox) idle(ctx context.Context, l *lanes) {
 }
 
 // asFailed returns what is left of a scrape that is too large to store: the series that report on it, with up at 0.
-func asFailed(body []byte) []byte {
-	all, _ := remotewrite.Decode(body) // Encode made it.
-	all = slices.DeleteFunc(all, func(s series.Series) bool { return !isReport(s.Labels) || len(s.Samples) == 0 })
+func asFailed(ctx context.Context, body []byte) []byte {
+	var all []series.Series
+	_ = remotewrite.DecodeInPieces(ctx, body, func(piece []series.Series) error { // Encode made it.
+		all = append(all, slices.DeleteFunc(piece, func(s series.Series) bool { return !isReport(s.Labels) || len(s.Samples) == 0 })...)
+		return nil
+	})
 	for _, s := range all {
 		if s.Labels.Get(model.MetricNameLabel) == "up" && !s.Samples[0].Stale() {
 			s.Samples[0].F = 0
@@ -266,19 +274,10 @@ func (o *outbox) oldest(wanted func(lane) bool, end uint64) (body []byte, scrape
 		bodies = append(bodies, body)
 		return true
 	})
-	switch len(bodies) {
-	case 0:
+	if len(bodies) == 0 {
 		return nil, nil
-	case 1:
-		return bodies[0], scrapes
 	}
-	// Remote Write 1.0 messages in a row are one message with all their series.
-	var joined []byte
-	for _, body := range bodies {
-		message, _ := snappy.Decode(nil, body)
-		joined = append(joined, message...)
-	}
-	return snappy.Encode(nil, joined), scrapes
+	return remotewrite.Join(bodies), scrapes
 }
 
 func (o *outbox) send(ctx context.Context, body []byte) *response {

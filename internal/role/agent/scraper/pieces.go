@@ -1,15 +1,14 @@
 package scraper
 
 import (
-	"iter"
 	"math"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
-// A write takes several times its size in memory. So a large scrape enters the spool in pieces, and each is a write.
-// The series that report on it, such as up, are in the last.
+// A large scrape is encoded a piece at a time, and enters the spool whole. The receiver writes it whole if there is room.
 
 const (
 	// pieceCopies is how many times over a piece is in memory while it is encoded or written.
@@ -39,22 +38,18 @@ func (a *appender) weight() int { return a.bytes + seriesWeight*len(a.scraped) }
 // isLarge reports whether the scrape may need several pieces.
 func (a *appender) isLarge() bool { return a.weight() >= a.pieceBytes }
 
-// pieces splits a scrape by weight. It keeps the series of a histogram together, unless they are a piece's worth.
-func pieces(all []scraped, most int) iter.Seq[[]scraped] {
-	return func(yield func([]scraped) bool) {
-		start, weight := 0, 0
-		for i, s := range all {
-			weight += s.writeBytes() + seriesWeight
-			ends := i == len(all)-1 || weight >= 2*most || weight >= most && !series.SamePoint(s.sent, all[i+1].sent)
-			if !ends {
-				continue
-			}
-			if !yield(all[start : i+1]) {
-				return
-			}
+// encodeLarge returns the body of a scrape.
+func encodeLarge(all []scraped, pieceBytes int) []byte {
+	var bodies [][]byte
+	start, weight := 0, 0
+	for i, s := range all {
+		weight += s.writeBytes() + seriesWeight
+		if weight >= pieceBytes || i == len(all)-1 {
+			bodies = append(bodies, remotewrite.Encode(asSeries(all[start:i+1])))
 			start, weight = i+1, 0
 		}
 	}
+	return remotewrite.Join(bodies)
 }
 
 func asSeries(piece []scraped) []series.Series {

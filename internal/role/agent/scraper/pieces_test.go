@@ -63,23 +63,31 @@ func (l *largeTarget) crowd(t *testing.T, mebibytes int) {
 	}
 }
 
-func TestALargeScrapeIsWrittenInChargedPiecesOfWholeHistograms(t *testing.T) {
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	written := 0
-	l := newLargeTarget(t, func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
-		require.Less(t, len(all), largeSeries/4)
-		require.Zero(t, len(all)%largeBuckets)
-		require.Greater(t, memory.HoldOf(ctx).Bytes(), int64(series.Bytes(all...)))
-		written += len(all)
-		if written == largeSeries {
-			stop()
-		}
-		return nil, nil
-	})
-	require.NoError(t, l.scrape(ctx))
-	l.outbox.run(ctx)
-	require.Zero(t, l.account.Usage().Held)
+func TestALargeScrapeIsOneChargedWriteIfThatFits(t *testing.T) {
+	for name, taken := range map[string]int{"it fits": 0, "it does not": 140} {
+		t.Run(name, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			written := 0
+			l := newLargeTarget(t, func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+				require.Equal(t, taken == 0, len(all) == largeSeries)
+				require.Zero(t, len(all)%largeBuckets)
+				require.Greater(t, memory.HoldOf(ctx).Bytes(), int64(series.Bytes(all...)))
+				written += len(all)
+				if written == largeSeries {
+					stop()
+				}
+				return nil, nil
+			})
+			require.NoError(t, l.scrape(ctx))
+			require.Len(t, l.outbox.spool.from(0), 1, "a full spool or a crash must not leave a part")
+			l.crowd(t, taken)
+			_, err := l.outbox.check(ctx)
+			require.NoError(t, err)
+			l.outbox.run(ctx)
+			require.EqualValues(t, taken<<20, l.account.Usage().Held)
+		})
+	}
 }
 
 func TestOnlyNewSeriesAreChargedForCachesAndARefusalIsLogged(t *testing.T) {

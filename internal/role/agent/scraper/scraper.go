@@ -96,7 +96,10 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	}
 	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
 	failures := newFailureLog(opts.Log)
-	s.collector = &collector{order: order, put: s.outbox.put, process: s.outbox.spool.process, limits: opts.Limits, account: opts.Account, failures: failures}
+	s.collector = &collector{
+		order: order, put: s.outbox.put, putEncoded: s.outbox.putEncoded, process: s.outbox.spool.process,
+		limits: opts.Limits, account: opts.Account, failures: failures,
+	}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err

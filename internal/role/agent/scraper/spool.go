@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
@@ -70,6 +71,8 @@ type spooled struct {
 	// body is set while the scrape is in no file.
 	body   []byte
 	synced bool
+	// unreadableSince is zero unless the last read of its file failed.
+	unreadableSince time.Time
 }
 
 // openSpool takes up the scrapes that an earlier process left. It leaves a gap in the numbers after them.
@@ -195,19 +198,34 @@ func (s *spool) peek(wanted func(lane) bool, take func(spooled, []byte) bool) (t
 			continue
 		}
 		body, err := s.read(scrape)
-		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
-			break // The file is sound, and can be read later.
+		if err != nil && s.waiting[i].mayBeReadLater(err) {
+			break
 		} else if err != nil {
 			s.drop(i, err)
 			i--
 			continue
 		}
+		s.waiting[i].unreadableSince = time.Time{}
 		if !take(scrape, body) {
 			break
 		}
 		taken = append(taken, scrape)
 	}
 	return taken
+}
+
+// mayBeReadLater takes in a failed read. A file that stays unreadable must not hold up the others for good.
+func (w *spooled) mayBeReadLater(err error) bool {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return true
+	}
+	if _, ofDisk := errors.AsType[*fs.PathError](err); !ofDisk || errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	if w.unreadableSince.IsZero() {
+		w.unreadableSince = time.Now()
+	}
+	return time.Since(w.unreadableSince) < time.Minute
 }
 
 func (s *spool) read(scrape spooled) ([]byte, error) {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -104,4 +106,17 @@ func TestAScrapeWhoseSyncFailsIsWrittenAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, os.SameFile(before, after))
 	s.expect(t, "a", 0)
+}
+
+func TestAScrapeThatCannotBeReadGetsAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openTestSpool(t, t.TempDir(), 1<<20)
+		s.add("ab", 10)
+		_, all := s.names()
+		require.NoError(t, os.Remove(s.path(all[0])))
+		require.NoError(t, os.Mkdir(s.path(all[0]), 0o700))
+		s.expect(t, "", 0)
+		time.Sleep(time.Minute)
+		s.expect(t, "b", 1)
+	})
 }
