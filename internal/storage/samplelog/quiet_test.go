@@ -10,20 +10,22 @@ import (
 )
 
 func TestANewOwnerCountsQuietSeriesTowardsAQuota(t *testing.T) {
-	for _, inBlocks := range []bool{false, true} {
-		inWorld(t, manual, func(w *world) {
-			w.limit(cardinality.Limits{SeriesPerTeam: 8})
-			w.put("a", numbered(0, 4, now(), alike("host", "quiet", "team", "x"))...)
-			w.put("a", numbered(0, 4, now(), alike("host", "busy", "team", "x"))...)
-			if inBlocks {
-				w.must(w.Cut)
-			}
-			w.restart()
-			w.put("a", numbered(0, 1, now()+1, alike("host", "busy", "team", "x"))...)
-			time.Sleep(time.Minute)
-			require.Equal(w.t, map[string]int64{"x": 8}, w.Teams())
-			require.Len(w.t, w.write(numbered(0, 3, now(), alike("host", "new", "team", "x"))...), 3)
-			require.Empty(w.t, w.write(numbered(0, 4, now(), alike("host", "quiet", "team", "x"))...))
+	for name, inBlocks := range map[string]bool{"in the tail": false, "in blocks": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				w.limit(cardinality.Limits{SeriesPerTeam: 8})
+				w.put("a", numbered(0, 4, now(), alike("host", "quiet", "team", "x"))...)
+				w.put("a", numbered(0, 4, now(), alike("host", "busy", "team", "x"))...)
+				if inBlocks {
+					w.must(w.Cut)
+				}
+				w.restart()
+				w.put("a", numbered(0, 1, now()+1, alike("host", "busy", "team", "x"))...)
+				time.Sleep(time.Minute)
+				require.Equal(w.t, map[string]int64{"x": 8}, w.Teams())
+				require.Len(w.t, w.write(numbered(0, 3, now(), alike("host", "new", "team", "x"))...), 3)
+				require.Empty(w.t, w.write(numbered(0, 4, now(), alike("host", "quiet", "team", "x"))...))
+			})
 		})
 	}
 }
