@@ -56,7 +56,10 @@ func (c certsCommand) Run() error {
 		issuing.Go(func() error {
 			n, err := authority.Issue(filepath.Join(c.Dir, name), holders, life, keepUntil)
 			made.Add(int64(n))
-			return err
+			if err != nil {
+				return err
+			}
+			return authority.CheckTrusted(filepath.Join(c.Dir, name))
 		})
 	}
 	if err := issuing.Wait(); err != nil {

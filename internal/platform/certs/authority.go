@@ -163,6 +163,16 @@ func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duratio
 	return made, nil
 }
 
+// CheckTrusted fails if a folder trusts only other authorities. Copying it to a machine would let their keys back in.
+func (a *Authority) CheckTrusted(dir string) error {
+	trusted, err := a.trustedIn(filepath.Join(dir, caFile))
+	if err != nil || slices.ContainsFunc(trusted, a.pair.Leaf.Equal) {
+		return err
+	}
+	return fmt.Errorf("%s belongs to another authority than the %s beside it, so do not copy it; renew in the folder where the cluster's present authority was made",
+		dir, authorityFile)
+}
+
 // trustedIn returns a list of authorities. One that is missing, or that a crash has left with none, is made with this one.
 func (a *Authority) trustedIn(path string) (trusted []*x509.Certificate, _ error) {
 	list, err := os.ReadFile(path)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -19,7 +20,10 @@ type surplusKey struct{}
 // that answer, and the rest are closed at once. A limiting listener would leave clients waiting.
 func limitConnections(s *http.Server, limit int64, metrics prometheus.Registerer) {
 	refused := prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_connections_refused_total", Help: "Connections past a port's limit."})
-	metrics.MustRegister(refused)
+	err := metrics.Register(refused)
+	if otherPort, found := errors.AsType[prometheus.AlreadyRegisteredError](err); found {
+		refused = otherPort.ExistingCollector.(prometheus.Counter)
+	}
 	var open atomic.Int64
 	handler, connContext, connState := s.Handler, s.ConnContext, s.ConnState
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
