@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/prometheus/prometheus/storage"
 
@@ -29,6 +30,8 @@ type Disk interface {
 	// Replace writes a whole file, atomically and durably.
 	Replace(name string, data []byte) error
 	Remove(name string) error
+	// NearlyFull reports whether the space that is left is needed for writes.
+	NearlyFull() bool
 
 	// OpenSamples fails with samples.ErrCorrupt if the store is damaged.
 	OpenSamples(plan.SourceLabels) (Samples, error)
@@ -113,6 +116,16 @@ func (f Folder) Replace(name string, data []byte) error {
 
 // Remove implements Disk.
 func (f Folder) Remove(name string) error { return os.RemoveAll(f.path(name)) }
+
+// writeReserve is room for the write-ahead log, a checkpoint and some waiting scrapes. A small disk keeps half of its size instead.
+const writeReserve = 256 << 20
+
+// NearlyFull implements Disk.
+func (f Folder) NearlyFull() bool {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(f.Path, &disk)
+	return err == nil && disk.Bavail*uint64(disk.Bsize) < writeReserve && disk.Bavail < disk.Blocks/2
+}
 
 // OpenSamples implements Disk.
 func (f Folder) OpenSamples(sourceLabels plan.SourceLabels) (Samples, error) {

@@ -209,14 +209,21 @@ func (f *fetch) admit(source plan.Source) error {
 		f.left[source]--
 		return nil
 	}
+	return f.decline(source)
+}
+
+func (f *fetch) decline(sources ...plan.Source) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.holdings.decline(source)
+	f.holdings.decline(sources...)
 	return errDeclined
 }
 
 // add puts a batch of the read into the journals, and then into the copy.
 func (f *fetch) add(batch []series.Series) error {
+	if f.opts.Disk.NearlyFull() {
+		return f.decline(f.sources...)
+	}
 	_, stats := statsBySource(f.layout.SourceLabels, batch)
 	f.changing.MustEnter()
 	defer f.changing.Leave()
@@ -233,10 +240,7 @@ func (f *fetch) add(batch []series.Series) error {
 		return nil
 	}
 	sources, _ := statsBySource(f.layout.SourceLabels, leftOut)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.holdings.decline(sources...)
-	return errDeclined
+	return f.decline(sources...)
 }
 
 func (f *fetch) addToJournals(stats map[plan.Source]sampleStats) error {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
 const (
@@ -29,6 +31,26 @@ const (
 func (s *Store) headIsFull() bool {
 	limit := max(minHeadBytes, 64*s.tails.len(), headScrapes*pointBytes*s.head.series.repeated)
 	return s.head.isFull(limit, s.keyRoom.Load())
+}
+
+// makeRoom flushes a full head. Until the first Sync, a full disk lets the head grow instead: an agent adds its log's samples
+// then, and could otherwise not open, nor resend any. The caller holds s.writing.
+func (s *Store) makeRoom() error {
+	if !s.headIsFull() {
+		return nil
+	}
+	_, bytes := s.head.state()
+	room := s.room.Load()
+	mayOverflow := !s.replayed && (room == 0 || bytes < room)
+	if mayOverflow && s.overflows {
+		return nil
+	}
+	err := s.flush()
+	s.overflows = mayOverflow && durable.IsFull(err)
+	if s.overflows {
+		return nil
+	}
+	return err
 }
 
 // flush moves the head into segments, without syncing them. It changes nothing if it fails.

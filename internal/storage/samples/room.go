@@ -10,6 +10,7 @@ import (
 // Crowded returns the indexes of those of a batch's series that the store does not know, and cannot remember within so many bytes.
 // The head then sizes itself to that room too.
 func (s *Store) Crowded(batch []series.Series, room int64) []int {
+	s.room.Store(room)
 	const forgetEvery = 10 * time.Second
 	s.keyRoom.Store(min(room/keyShare, maxKeyRoom))
 	crowded := s.tails.crowded(batch, room)

@@ -182,7 +182,7 @@ func (store *Store) createSegment(out *bufio.Writer) (*segmentWriter, error) {
 	store.lastNumber++
 	s := &segment{damage: &store.damage, segmentInfo: segmentInfo{Number: store.lastNumber, Span: pane.Span{From: math.MaxInt64, To: math.MinInt64}}}
 	var err error
-	s.file, err = os.OpenFile(filepath.Clean(filepath.Join(store.dir, s.name())), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	s.file, err = store.openFile(filepath.Clean(filepath.Join(store.dir, s.name())), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,10 @@ type Store struct {
 	tails   *Tails
 	damage  atomic.Pointer[error]
 	keyRoom atomic.Int64
+	// room is what Crowded was last given, or 0.
+	room atomic.Int64
+	// openFile is os.OpenFile, but for tests.
+	openFile func(string, int, os.FileMode) (*os.File, error)
 
 	// syncing is held throughout a Sync.
 	syncing sync.Mutex
@@ -56,6 +60,8 @@ type Store struct {
 	writing    sync.Mutex
 	lastNumber uint64
 	compaction *compaction
+	// replayed is set by the first Sync. overflows is set if a flush found the disk full before that.
+	replayed, overflows bool
 
 	mu sync.Mutex
 	// segments are in the order of a Snapshot's, with a ref each. The slice is replaced, never changed.
@@ -78,7 +84,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note, copiesEnd: m.CopiesEnd}
+	s := &Store{dir: dir, openFile: os.OpenFile, head: newHead(), editions: new(Editions), note: m.Note, copiesEnd: m.CopiesEnd}
 	s.keyRoom.Store(maxKeyRoom)
 	s.tails = NewTails(sourceLabels)
 	if err := s.load(m); err != nil {
@@ -217,10 +223,8 @@ func (s *Store) Add(batch []series.Series) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
-	if s.headIsFull() {
-		if err := s.flush(); err != nil {
-			return err
-		}
+	if err := s.makeRoom(); err != nil {
+		return err
 	}
 	s.tails.observe(batch, time.Now().UnixMilli())
 	since, hasCopies := s.tails.punctual(), replica.HasCopies(batch)
@@ -282,6 +286,7 @@ func (s *Store) flushed() ([]*segment, error) {
 	if err := s.usable(); err != nil {
 		return nil, err
 	}
+	s.replayed = true
 	if err := s.flush(); err != nil {
 		return nil, err
 	}

@@ -188,6 +188,8 @@ func (m mount) OpenSamples(sourceLabels plan.SourceLabels) (agent.Samples, error
 	return store{m, sourceLabels}, nil
 }
 
+func (mount) NearlyFull() bool { return false }
+
 func (m mount) RemoveSamples() error {
 	return m.change("remove samples", func() error {
 		m.held, m.synced, m.note, m.corrupt = seriesMap{}, nil, nil, false

@@ -1,0 +1,35 @@
+package samples
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+func TestALogCanBeReplayedOnAFullDisk(t *testing.T) {
+	s, want := open(t, t.TempDir()), contents{}
+	s.openFile = func(string, int, os.FileMode) (*os.File, error) { return nil, syscall.ENOSPC }
+	var batch []series.Series
+	for at, past := int64(1), 0; past < 3; at++ {
+		if s.headIsFull() {
+			past++
+		}
+		batch = nil
+		for pod := range 1000 {
+			batch = append(batch, one(pod, at, 1))
+		}
+		require.NoError(t, s.Add(batch))
+		want.add(batch)
+	}
+	require.ErrorIs(t, s.Sync(nil), syscall.ENOSPC)
+	require.ErrorIs(t, s.Add(batch), syscall.ENOSPC, "later writes must not fill the memory")
+	requireHolds(t, s, want)
+
+	s.openFile = os.OpenFile
+	require.NoError(t, s.Sync(nil))
+	requireHolds(t, s, want)
+}
