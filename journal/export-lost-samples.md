@@ -16,10 +16,12 @@ Reading Prometheus's handler showed one more: it appends an entry's floats befor
 each series would drop late samples. So the ledger keeps, for each source and time, the set of series that were sent. A target's scrapes share one set.
 
 **Halving alone would stall** behind a large import that the receiver finds too old, at two requests a sample. A refusal for age is split
-by time only, and the other sources use its result. Cortex's and Mimir's refusals for a series limit are not split, since they keep the rest.
+by time only, and the other sources use its result. A model testing the fix found the same stall behind 250 series whose labels Cortex found too long.
+So a refusal in the words of Cortex, Mimir, Thanos or Terrace is not split, since those keep the rest. Mimir's and Thanos's words were not tried against the programs.
 
 **Cost.** One log that is down stops the whole export. The ledger takes up to 256 MiB. Throughput was not measured.
 
 **Left.** Samples can be repeated after a crash, a request with no answer, or beside a late write that is older than the ledger.
+Another receiver that keeps refusing hundreds of series slows the export, at two requests for each refused sample.
 
 **Tests.** Each test of internal/serve/export/delivery_test.go failed on the old code. The six scripts pass, with their controls.

@@ -12,7 +12,7 @@ The agent keeps no prepared labels for a large target. It logs each cause of its
 **Result.** With 480,000 series the peak was 695 MiB, and every scrape succeeded (one run).
 
 **What failed.** The first fix put each piece in the spool by itself. A model testing it read half a scrape of 80,000 series, which 0.4.0 stored whole,
-and a full spool kept a scrape's last pieces for good, with `up` = 1.
+and a full spool kept a scrape's last pieces for good, with `up` = 1. Charging a whole scrape three times its size, like a sender's write, let the agent reach 1,307 MiB. It is charged six times.
 
 **Cost.** A query can see the first pieces of a scrape that did not fit whole. A scrape of over 30,000 series always goes through the receiver's checks; that time was not measured.
 

@@ -6,7 +6,7 @@ A default agent refused a collector's default batch of 8,192 histograms, and the
 **Cause.** A request was decoded and written whole, at three times its size in memory. OTLP's translation also counted against the limit of 128 MiB.
 
 **Fix.** A large request that does not fit whole, on the agent or a raw node, is decoded and written in pieces. A first pass checks all pieces against
-the limits, so one that is malformed or past a limit still stores nothing. No piece ends amid adjacent series of one histogram.
+the limits, so one that is malformed or past a limit still stores nothing. A piece ends between sources, or else between histograms. The first fix cut anywhere, and a model testing it read a torn histogram.
 
 **Rejected.** A 400 would end vmagent's stall by losing the data. Splitting every large request would give up atomic writes where they fit.
 

@@ -143,14 +143,6 @@ type appender struct {
 	err error
 }
 
-// isFull reports whether the piece should end before a series.
-func (a *appender) isFull(next labels.Labels) bool {
-	if a.pieceBytes == 0 || a.bytes < a.pieceBytes {
-		return false
-	}
-	return len(a.Series) == 0 || !series.SamePoint(a.Series[len(a.Series)-1].Labels, next)
-}
-
 func (a *appender) flush() error {
 	a.using = true
 	err := a.use(a.Translation)
@@ -181,7 +173,7 @@ func (a *appender) Append(
 	if fh != nil {
 		size += fh.Size()
 	}
-	if a.err == nil && a.isFull(set) {
+	if a.err == nil && a.pieceBytes > 0 && a.bytes >= a.pieceBytes {
 		a.err = a.flush()
 	}
 	if a.err == nil {

@@ -213,7 +213,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, u
 	if err != nil {
 		return err
 	}
-	room := &share{all: r.inFlight, most: r.limits.InFlightBytes, charged: memory.Share{Hold: memory.HoldOf(req.Context())}}
+	room := &share{all: r.inFlight, most: r.limits.InFlightBytes, copies: r.limits.Copies, charged: memory.Share{Hold: memory.HoldOf(req.Context())}}
 	defer room.release()
 	limits := r.limits
 	limits.relabeling = *r.relabeling.Load()

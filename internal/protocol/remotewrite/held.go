@@ -53,6 +53,8 @@ func noRoom(err error) error {
 type share struct {
 	all        *semaphore.Weighted
 	most, held int
+	// copies is Limits.Copies.
+	copies int
 	// asked is the largest size that hold was given.
 	asked int
 	// charged is the request's part of the node's memory, and refusal why that could not grow.
@@ -63,7 +65,7 @@ type share struct {
 // hold makes the share cover so many bytes, if it can without waiting. Two that waited would wait for each other.
 func (s *share) hold(bytes int) bool {
 	s.asked = max(s.asked, bytes)
-	if !s.cover(writeCopies * int64(bytes)) {
+	if !s.cover(int64(s.copies * bytes)) {
 		return false
 	}
 	if min(bytes, s.most) <= s.held {

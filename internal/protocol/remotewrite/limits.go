@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // The defaults for how old and how new a sample may be.
@@ -41,6 +43,10 @@ type Limits struct {
 	InFlightBytes int
 	// SeenBytes bounds the labels that are kept from one request for the next: 4 MiB.
 	SeenBytes int
+	// Copies is how many times over a decoded request is in memory while it is written: 3.
+	Copies int
+	// Source, if set, names a series' source. A request that does not fit whole is then split between sources first.
+	Source func(labels.Labels) plan.Source
 
 	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.
 	verbatim bool
@@ -59,6 +65,7 @@ func (l Limits) withDefaults() Limits {
 		Series: cmp.Or(l.Series, 500_000), Samples: cmp.Or(l.Samples, 5_000_000),
 		Labels: cmp.Or(l.Labels, 256), LabelBytes: cmp.Or(l.LabelBytes, 64<<10),
 		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20), SeenBytes: cmp.Or(l.SeenBytes, 4<<20),
+		Copies: cmp.Or(l.Copies, writeCopies), Source: l.Source,
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/snappy"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -29,7 +28,7 @@ type decodePieces func(message []byte, limits Limits, hold func(bytes int) bool,
 
 // mayFitInPieces reports whether a request that failed with err was large, and failed for that.
 func (s *share) mayFitInPieces(err error) bool {
-	return writeCopies*s.asked > alwaysWhole && (s.refusal != nil || statusOf(err, 0) == http.StatusRequestEntityTooLarge)
+	return s.copies*s.asked > alwaysWhole && (s.refusal != nil || statusOf(err, 0) == http.StatusRequestEntityTooLarge)
 }
 
 // useInPieces decodes the message twice, since one that is malformed or past a limit must store nothing.
@@ -51,8 +50,12 @@ func (l Limits) useInPieces(ctx context.Context, body []byte, f format, size int
 		total.add(b.extent)
 		return total.check(&l)
 	})
+	cuts := &cutter{source: l.Source, use: use}
 	if err == nil {
-		err = f.pieces(message, l, hold, use)
+		err = f.pieces(message, l, func(bytes int) bool { return hold(cuts.bytes + bytes) }, cuts.take)
+	}
+	if err == nil {
+		err = cuts.flush()
 	}
 	if room.refusal != nil {
 		return noRoom(room.refusal)
@@ -85,76 +88,9 @@ func (e extent) check(limits *Limits) error {
 	return nil
 }
 
-// pieces is a decodePieces. Any run of a message's fields is a message too, once it has the symbols of version 2.0.
-func (v *version) pieces(message []byte, limits Limits, hold func(int) bool, use func(*batch) error) error {
-	symbols, err := v.symbolsOf(message, hold)
-	if err != nil {
-		return err
-	}
-	piece, fields := symbols, 0
-	var carried []series.Series
-	flush := func() error {
-		b, err := decode(piece, v, limits, func(bytes int) bool { return hold(len(piece)/writeCopies + bytes) })
-		if err != nil {
-			return err
-		}
-		piece, fields = piece[:len(symbols)], 0
-		carried = b.shift(carried)
-		return use(b)
-	}
-	err = v.eachField(message, func(field []byte, isSymbol bool) error {
-		if isSymbol {
-			return nil
-		}
-		if !hold(len(field)) {
-			return errBusy
-		}
-		piece = append(piece, field...)
-		fields++
-		if fields < pieceSeries && len(piece)-len(symbols) < pieceBytes {
-			return nil
-		}
-		return flush()
-	})
-	if err == nil {
-		err = flush()
-	}
-	if err != nil {
-		return err
-	}
-	last := &batch{}
-	last.prepend(carried)
-	return use(last)
-}
-
-// shift takes in the series that the piece before has left. It removes and returns those at its end that may be
-// the start of a histogram, unless they are all that it has.
-func (b *batch) shift(carried []series.Series) (left []series.Series) {
-	b.prepend(carried)
-	end := len(b.series) - 1
-	for end > 0 && series.SamePoint(b.series[end-1].Labels, b.series[end].Labels) {
-		end--
-	}
-	if end <= 0 {
-		return nil
-	}
-	left = slices.Clone(b.series[end:])
-	b.series, b.origin = b.series[:end], b.origin[:end]
-	return left
-}
-
-// prepend gives the series origins that no others have.
-func (b *batch) prepend(carried []series.Series) {
-	origins := make([]int, len(carried))
-	for i := range origins {
-		origins[i] = b.extent.series + i
-	}
-	b.series, b.origin = slices.Concat(carried, b.series), slices.Concat(origins, b.origin)
-}
-
 // DecodeInPieces is Decode for a body that may be large. It charges the hold of ctx, and calls use with each piece in turn.
 func DecodeInPieces(ctx context.Context, body []byte, use func([]series.Series) error) error {
-	room := &share{charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	room := &share{copies: writeCopies, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
 	defer room.charged.Release()
 	size, _ := snappy.DecodedLen(body) // Decode reports the error.
 	hold := room.besideMessage(size)
@@ -171,7 +107,7 @@ func DecodeInPieces(ctx context.Context, body []byte, use func([]series.Series) 
 
 // besideMessage returns the hold function for the pieces of a message of some size.
 func (s *share) besideMessage(size int) func(bytes int) bool {
-	return func(bytes int) bool { return s.cover(int64(size) + writeCopies*int64(bytes)) }
+	return func(bytes int) bool { return s.cover(int64(size + s.copies*bytes)) }
 }
 
 // Join returns one body with the series of several that Encode made. Messages in a row are one message,
@@ -188,35 +124,4 @@ func Join(bodies [][]byte) []byte {
 	}
 	parts[0] = binary.AppendUvarint(nil, total)
 	return slices.Concat(parts...)
-}
-
-// symbolsOf returns a copy of the fields that have a message's symbols.
-func (v *version) symbolsOf(message []byte, hold func(int) bool) (symbols []byte, _ error) {
-	err := v.eachField(message, func(field []byte, isSymbol bool) error {
-		if !isSymbol {
-			return nil
-		}
-		if !hold(len(symbols) + len(field)) {
-			return errBusy
-		}
-		symbols = append(symbols, field...)
-		return nil
-	})
-	return symbols, err
-}
-
-// eachField visits the fields of a message, with their tags, until that fails.
-func (v *version) eachField(message []byte, visit func(field []byte, isSymbol bool) error) error {
-	for len(message) > 0 {
-		number, _, length := protowire.ConsumeField(message)
-		if length < 0 {
-			return v.malformed(protowire.ParseError(length))
-		}
-		err := visit(message[:length], v == v2 && number == v2SymbolsField)
-		if err != nil {
-			return err
-		}
-		message = message[length:]
-	}
-	return nil
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
@@ -80,6 +83,28 @@ func TestAWriteThatDoesNotFitIsStoredInPieces(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAWriteIsSplitBetweenItsSourcesFirst(t *testing.T) {
+	const hosts = 32
+	var all []series.Series
+	for i := range largeSeries {
+		name := labels.FromStrings("__name__", "m", "host", fmt.Sprint(i%hosts), "pod", fmt.Sprint(strings.Repeat("x", 100), i))
+		all = append(all, series.Series{Labels: name, Samples: []series.Sample{{T: time.Now().UnixMilli()}}})
+	}
+	var parts []int
+	receiver := Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
+		require.Less(t, len(all), largeSeries)
+		counts := map[string]int{}
+		for _, one := range all {
+			counts[one.Labels.Get("host")]++
+		}
+		parts = slices.AppendSeq(parts, maps.Values(counts))
+		return nil, nil
+	}, Limits{Source: plan.DefaultSourceLabels().Of})
+	ctx := memory.With(t.Context(), memory.New(96<<20).Open(memory.Upkeep, func(error) {}))
+	receiver.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(Encode(all))))
+	require.Equal(t, slices.Repeat([]int{largeSeries / hosts}, hosts), parts)
 }
 
 func TestACollectorsDefaultBatchOfHistogramsIsStoredWithNoneTorn(t *testing.T) {

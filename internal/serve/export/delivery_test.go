@@ -264,3 +264,30 @@ func TestTheLogHasNoPassword(t *testing.T) {
 		require.NotContains(s, log.String(), "secret")
 	})
 }
+
+// lenient stores the rest of a request that it refuses.
+type lenient struct {
+	status   int
+	reason   string
+	requests int
+}
+
+func (r *lenient) RoundTrip(*http.Request) (*http.Response, error) {
+	r.requests++
+	response := httptest.NewRecorder()
+	http.Error(response, r.reason, r.status)
+	return response.Result(), nil
+}
+
+func TestNothingIsSentAgainToAReceiverThatKeptTheRest(t *testing.T) {
+	for _, to := range []*lenient{
+		{status: http.StatusBadRequest, reason: "label value too long for metric (actual: 3000, limit: 2048)"},
+		{status: http.StatusBadRequest, reason: "user=fake: per-user series limit of 5 exceeded"},
+		{status: http.StatusBadRequest, reason: "too many labels (err-mimir-max-label-names-per-series)"},
+		{status: http.StatusConflict, reason: "add 1 samples: out of order sample"},
+	} {
+		s := newSender(Export{URL: "http://receiver/write", HTTP: &http.Client{Transport: to}})
+		require.NoError(t, s.deliver(t.Context(), []series.Series{samplesOf(100, time.Minute)}, func([]series.Series) {}))
+		require.Equal(t, 1, to.requests, to.reason)
+	}
+}

@@ -2,6 +2,7 @@ package export
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -33,10 +34,19 @@ func (r refusal) isForAge(oldest int64) bool {
 	return r.says("out of bounds", "too old") && time.Since(time.UnixMilli(oldest)) > leastRefusedAge
 }
 
-// keptTheRest reports whether Cortex or Mimir left out series over a limit. They store the others.
-// That can go on in every request, so a search for those series would never let the export catch up.
+// partialRefusal matches the words in which receivers refuse some series of a request, and store the others.
+var partialRefusal = regexp.MustCompile(strings.Join([]string{
+	`user=\S+: `, // Cortex's and Mimir's ingesters
+	`label (name|value) too long|sample (invalid|missing) |too many labels|labels size bytes exceeded|timestamp too new|bucket count exceeded`, // Cortex's distributors
+	`err-mimir-`,
+	`add \d+ (samples|series): `,                  // Thanos
+	`All other samples of the request are stored`, // Terrace
+}, "|"))
+
+// keptTheRest spares a search for the refused series. Such refusals can come in every request, and the export would then never catch up.
 func (r refusal) keptTheRest() bool {
-	return r.says("per-user series limit", "per-metric series limit")
+	isOfWholeRequest := r.status == http.StatusRequestEntityTooLarge || r.says("err-mimir-distributor-", "err-mimir-tenant-")
+	return !isOfWholeRequest && partialRefusal.MatchString(r.reason)
 }
 
 // halves splits a batch of several samples by series, or else by time.

@@ -11,8 +11,10 @@ import (
 // A large scrape is encoded a piece at a time, and enters the spool whole. The receiver writes it whole if there is room.
 
 const (
-	// pieceCopies is how many times over a piece is in memory while it is encoded or written.
+	// pieceCopies is how many times over a piece is in memory while it is encoded.
 	pieceCopies = 3
+	// writeCopies is twice that of a sender's write, since a scrape's order is checked and its series are given their source.
+	writeCopies = 6
 	// seriesWeight is what a series takes in a decoded write, besides its bytes.
 	seriesWeight = 128
 )

@@ -89,6 +89,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	})}
 	opts.Limits.Series, opts.Limits.DecodedBytes = cmp.Or(opts.Limits.Series, maxSeries), cmp.Or(opts.Limits.DecodedBytes, maxBytes)
 	opts.Limits.BodyBytes = opts.Limits.DecodedBytes
+	opts.Limits.Copies = writeCopies
 	order := newOrder(opts.Source)
 	s.outbox, err = newOutbox(opts, order)
 	if err != nil {
