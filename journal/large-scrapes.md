@@ -9,7 +9,7 @@ its caches at every scrape, though those already counted as the node's data. Pro
 **Fix.** A large scrape is encoded in pieces, and each write of the outbox has a hold. The receiver [splits a write](writes-within-the-limits-got-413.md) only if it finds no room. Only new series are charged for caches.
 The agent keeps no prepared labels for a large target. It logs each cause of its own for a failed scrape, at most once a minute.
 
-**Result.** With 480,000 series the peak was 695 MiB, and every scrape succeeded (one run).
+**Result.** With 480,000 series the peak was 890 MiB, and no scrape failed (one run, beside another on four cores).
 
 **What failed.** The first fix put each piece in the spool by itself. A model testing it read half a scrape of 80,000 series, which 0.4.0 stored whole,
 and a full spool kept a scrape's last pieces for good, with `up` = 1. Charging a whole scrape three times its size, like a sender's write, let the agent reach 1,307 MiB. It is charged six times.
@@ -17,5 +17,6 @@ and a full spool kept a scrape's last pieces for good, with `up` = 1. Charging a
 **Cost.** A query can see the first pieces of a scrape that did not fit whole. A scrape of over 30,000 series always goes through the receiver's checks; that time was not measured.
 
 **Left.** An agent of 256 MiB has no room for the caches of 130,000 series. It stays under its ceiling, fails most such scrapes, and says why.
+A default agent at both limits at once, with 499,000 series, nearly 128 MiB and an external label, failed 4 of 6 scrapes while it still wrote the last. Its peak was 969 MiB.
 
 **Tests.** scraper/pieces_test.go; both failed before.

@@ -1,6 +1,7 @@
 package remotewrite
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,19 +22,21 @@ type cutter struct {
 
 func (c *cutter) take(b *batch) error {
 	b.prepend(c.carried)
+	sampled := b.series
+	for len(sampled) > 0 && len(sampled[len(sampled)-1].Samples) == 0 { // Metadata comes last.
+		sampled = sampled[:len(sampled)-1]
+	}
 	end := 0
 	if c.source != nil {
-		end = startOfLastRun(b.series, func(a, b labels.Labels) bool { return c.source(a) == c.source(b) })
+		end = startOfLastRun(sampled, func(a, b labels.Labels) bool { return c.source(a) == c.source(b) })
 	}
 	if end == 0 {
-		end = startOfLastRun(b.series, series.SamePoint)
+		end = cmp.Or(startOfLastRun(sampled, series.SamePoint), len(sampled))
 	}
-	if end == 0 {
-		end = len(b.series)
-	}
-	c.carried = slices.Clone(b.series[end:])
+	c.carried = slices.Clone(sampled[end:])
 	c.bytes = series.Bytes(c.carried...)
-	b.series, b.origin = b.series[:end], b.origin[:end]
+	b.series = slices.Delete(b.series, end, len(sampled))
+	b.origin = slices.Delete(b.origin, end, len(sampled))
 	return c.use(b)
 }
 

@@ -21,6 +21,8 @@ const (
 	alwaysWhole = 32 << 20
 	// A piece is full at so many series, or bytes of its message.
 	pieceSeries, pieceBytes = 10_000, 2 << 20
+	// A message that would have over usualPieces gets larger ones, since each costs a write.
+	usualPieces = 16
 )
 
 // decodePieces calls use with each piece of a message in turn. hold is given what one piece needs.

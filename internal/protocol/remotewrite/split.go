@@ -12,6 +12,7 @@ import (
 type splitMessage struct {
 	version *version
 	limits  Limits
+	bytes   int
 	hold    func(bytes int) bool
 
 	symbols          []byte
@@ -28,7 +29,7 @@ const rawFieldBytes = 32
 
 // pieces is a decodePieces. The series of a source come in a row, in the order in which they were sent.
 func (v *version) pieces(message []byte, limits Limits, hold func(int) bool, use func(*batch) error) error {
-	m := &splitMessage{version: v, limits: limits, hold: hold}
+	m := &splitMessage{version: v, limits: limits, bytes: len(message), hold: hold}
 	err := m.split(message)
 	if err == nil && limits.Source != nil {
 		err = m.sortBySource()
@@ -82,10 +83,11 @@ func (m *splitMessage) sortBySource() error {
 // decode calls use with each piece of some fields, and the fields that it was made of.
 func (m *splitMessage) decode(fields []rawField, use func(*batch, []rawField) error) error {
 	piece := m.symbols
+	mostFields, mostBytes := max(pieceSeries, len(fields)/usualPieces), max(pieceBytes, m.bytes/usualPieces)
 	for len(fields) > 0 {
 		piece = piece[:len(m.symbols)]
 		count := 0
-		for count < min(len(fields), pieceSeries) && len(piece)-len(m.symbols) < pieceBytes {
+		for count < min(len(fields), mostFields) && len(piece)-len(m.symbols) < mostBytes {
 			piece = append(piece, fields[count].bytes...)
 			count++
 		}

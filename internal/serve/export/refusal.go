@@ -37,7 +37,7 @@ func (r refusal) isForAge(oldest int64) bool {
 // partialRefusal matches the words in which receivers refuse some series of a request, and store the others.
 var partialRefusal = regexp.MustCompile(strings.Join([]string{
 	`user=\S+: `, // Cortex's and Mimir's ingesters
-	`label (name|value) too long|sample (invalid|missing) |too many labels|labels size bytes exceeded|timestamp too new|bucket count exceeded`, // Cortex's distributors
+	` for metric|metric:? "|series has too many labels`, // Cortex's distributors
 	`err-mimir-`,
 	`add \d+ (samples|series): `,                  // Thanos
 	`All other samples of the request are stored`, // Terrace
