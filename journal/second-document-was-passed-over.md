@@ -4,7 +4,7 @@
 
 **Cause.** Prometheus's loader reads only the first document.
 
-**Fix.** Both files are refused, with the line. The files under `scrape_config_files` are still read as Prometheus reads them.
+**Fix.** Both files are refused, with the line. So are those under `scrape_config_files`.
 An engine that refuses a job's discovery now says that it does not use `scrape_configs`.
 
 **Tests.** `TestARefusedAlertingConfigNamesItsCause` and `TestJobsInASecondDocumentAreNotPassedOver`. Both failed before.

@@ -1,6 +1,7 @@
 package blockimport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
 // thanosTenantLabel is what a Thanos receiver adds to its own external labels.
@@ -53,29 +56,54 @@ func (p *Plan) checkClashes(ctx context.Context) error {
 	if p.options.Clash == KeepExternal || p.options.AsShown {
 		return nil
 	}
-	longest := map[uint64]*Block{}
-	for i := range p.Blocks {
-		block := &p.Blocks[i]
-		err := eachClash(ctx, *block, func(name labels.Labels, external labels.Label) error {
+	kept := map[uint64]map[string]pane.Spans{}
+	for _, block := range p.Blocks {
+		stream := block.Labels.String()
+		err := eachClash(ctx, block, func(name labels.Labels, external labels.Label) error {
 			if p.options.Clash != KeepOwn {
 				return fmt.Errorf("%.300s of %s clashes with the external label %s=%q; give --label-clash=external to take that, as Thanos shows it, "+
 					"and keep the other as exported_%[3]s; or --label-clash=own, as Prometheus sends it, unless only %[3]s tells two servers' series apart",
 					name, block.origin, external.Name, external.Value)
 			}
-			other := longest[name.Hash()]
-			if other != nil && other.Span.To >= block.Span.From && !labels.Equal(other.Labels, block.Labels) {
-				return fmt.Errorf("the blocks of %s and of %s would both give the series %.300s; give --label-clash=external", other.Labels, block.Labels, name)
+			hash := name.Hash()
+			if kept[hash] == nil {
+				kept[hash] = map[string]pane.Spans{}
 			}
-			if other == nil || block.Span.To > other.Span.To {
-				longest[name.Hash()] = block
-			}
+			kept[hash][stream] = kept[hash][stream].Union(pane.Set(block.Span))
 			return nil
 		})
 		if err != nil {
 			return err
 		}
 	}
+	for i := 0; len(kept) > 0 && i < len(p.Blocks); i++ {
+		err := checkMerges(ctx, p.Blocks[i], kept)
+		if err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// checkMerges fails if a block has a series that blocks with other external labels have at the same time.
+// kept has the times of the series that keep their own label, by their hash and by the text of those external labels.
+func checkMerges(ctx context.Context, block Block, kept map[uint64]map[string]pane.Spans) error {
+	in, err := open(block)
+	if err != nil {
+		return blockError(block.Dir, err)
+	}
+	defer in.close()
+	var refusal error
+	builder, stream := labels.NewBuilder(labels.EmptyLabels()), block.Labels.String()
+	_, err = in.scan(ctx, block.Span, func(_ storage.SeriesRef, own labels.Labels) {
+		name := KeepOwn.apply(builder, own, block.Labels)
+		for other, times := range kept[name.Hash()] {
+			if other != stream && len(times.Intersect(pane.Set(block.Span))) > 0 {
+				refusal = fmt.Errorf("the blocks of %s and of %s would both give the series %.300s; give --label-clash=external", other, stream, name)
+			}
+		}
+	})
+	return cmp.Or(err, refusal)
 }
 
 // eachClash visits the series of a block that clash, with the labels that KeepOwn gives them, until that fails.
@@ -100,10 +128,7 @@ func eachClash(ctx context.Context, block Block, visit func(name labels.Labels, 
 			refusal = visit(KeepOwn.apply(builder, own, block.Labels), shared[i])
 		}
 	})
-	if err != nil {
-		return err
-	}
-	return refusal
+	return cmp.Or(err, refusal)
 }
 
 // sharedLabels returns the external labels whose names some of the block's series have too.

@@ -65,3 +65,10 @@ func TestAMappedFileThatCannotBeReadIsAnError(t *testing.T) {
 	_, err = in.scan(t.Context(), Options{}.span(), func(storage.SeriesRef, labels.Labels) {})
 	require.ErrorContains(t, err, "could not be read")
 }
+
+func TestAnOwnLabelNeverMergesASeriesWithOneThatHasNoClash(t *testing.T) {
+	dir := t.TempDir()
+	makeBlock(t, dir, `{"labels": {"cluster": "eu"}}`, floats(`c{cluster="us"}`, 1, 1, 3, 1))
+	makeBlock(t, dir, `{"labels": {"cluster": "us"}}`, floats(`c`, 2, 2))
+	requireRefused(t, Options{Clash: KeepOwn}, dir, "would both give")
+}

@@ -2,6 +2,7 @@ package scraper
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,5 +37,10 @@ func TestJobsInASecondDocumentAreNotPassedOver(t *testing.T) {
 	b := newBench(t, func(int64) string { return "n 1" })
 	s, _ := b.start(t.TempDir())
 	b.prepend("global: {}\n---")
+	require.ErrorContains(t, s.Reload(), "second YAML document")
+
+	jobs := filepath.Join(t.TempDir(), "jobs.yml")
+	require.NoError(t, os.WriteFile(jobs, []byte("scrape_configs: []\n---\nscrape_configs: [{job_name: j}]"), 0o600))
+	require.NoError(t, os.WriteFile(b.config, []byte("scrape_config_files: ["+jobs+"]"), 0o600))
 	require.ErrorContains(t, s.Reload(), "second YAML document")
 }

@@ -127,7 +127,7 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; the agent reads global, scrape_configs and scrape_config_files, with static, file or HTTP discovery", err)
 	}
-	err = textfile.CheckOneDocument(path)
+	err = checkDocuments(path, cfg.ScrapeConfigFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +149,18 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	}
 	cfg.ScrapeConfigs, cfg.ScrapeConfigFiles = all, nil
 	return cfg, nil
+}
+
+// checkDocuments fails if a file, or one that its patterns name, has a second YAML document.
+func checkDocuments(path string, patterns []string) error {
+	err := textfile.CheckOneDocument(path)
+	for _, pattern := range patterns {
+		files, _ := filepath.Glob(pattern) // The loader reports a bad pattern.
+		for _, file := range files {
+			err = cmp.Or(err, textfile.CheckOneDocument(file))
+		}
+	}
+	return err
 }
 
 // tryJob makes what a job needs at run time. The managers find such faults only job by job, with some jobs changed already,
