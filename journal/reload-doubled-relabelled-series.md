@@ -8,6 +8,7 @@ interval. The old target ended its series at the old offset, and the new one beg
 **Fix.** The hidden label only names the job, and the collector looks its settings up. A staleness marker that follows a reload finds the
 labels that its series had by the loop's reference to it.
 
-**Left as it was.** A change of external labels still makes new targets, on purpose. Without that, the old series would count too for five minutes.
+A model testing that fix showed the same for external labels, which were in such a label so that the old series would end.
+They now change a metric rule that does nothing, which ends the old series too, at the same offset.
 
 **Test.** `TestAReloadThatRelabelsSeriesKeepsTheTarget`, which failed before.

@@ -25,8 +25,11 @@ const jobLabel = "__terrace_job__"
 
 // choice says which labels a job sets on purpose.
 type choice struct {
-	all   bool
-	names []string
+	all      bool
+	names    []string
+	external externals
+	// known is set for each job in force.
+	known bool
 }
 
 // choices has the choice of each job that is in force. Its zero value has none.
@@ -34,16 +37,40 @@ type choices struct {
 	byJob atomic.Pointer[map[string]choice]
 }
 
-func (c *choices) set(jobs []*config.ScrapeConfig) {
+// of returns the zero choice for a job that is not in force.
+func (c *choices) of(job string) choice {
+	byJob := c.byJob.Load()
+	if byJob == nil {
+		return choice{}
+	}
+	return (*byJob)[job]
+}
+
+func (c *choices) set(cfg jobs) {
 	byJob := map[string]choice{}
-	for _, job := range jobs {
-		chosen := choice{all: job.HonorLabels}
+	for _, job := range cfg.ScrapeConfigs {
+		chosen := choice{all: job.HonorLabels, known: true, external: externals{present: cfg.GlobalConfig.ExternalLabels}}
+		before := c.of(job.JobName)
+		if !cfg.retired[job.JobName].IsZero() {
+			chosen.external = before.external
+		} else if before.known {
+			chosen.external = before.external.then(chosen.external.present)
+		}
 		for _, rule := range job.MetricRelabelConfigs {
 			chosen.names = append(chosen.names, rule.TargetLabel)
 		}
 		byJob[job.JobName] = chosen
 	}
 	c.byJob.Store(&byJob)
+}
+
+// externalLabels returns those of the scrape that ctx belongs to.
+func (c *choices) externalLabels(ctx context.Context) externals {
+	target, ok := scrape.TargetFromContext(ctx)
+	if !ok {
+		return externals{}
+	}
+	return c.of(target.GetValue(jobLabel)).external
 }
 
 // giveTargets has a job give each of its targets a label.
@@ -66,7 +93,7 @@ func (c *choices) isChosen(ctx context.Context, name string) bool {
 
 // isOwnLabel reports whether a target's job leaves no way for the exporter to decide a label.
 func (c *choices) isOwnLabel(target *scrape.Target, name string) bool {
-	chosen := (*c.byJob.Load())[target.GetValue(jobLabel)]
+	chosen := c.of(target.GetValue(jobLabel))
 	return !chosen.all && !slices.Contains(chosen.names, name)
 }
 

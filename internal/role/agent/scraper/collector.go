@@ -47,7 +47,7 @@ type collector struct {
 
 // AppenderV2 implements storage.AppendableV2.
 func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
-	a := &appender{collector: c, began: time.Now(), external: externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
+	a := &appender{collector: c, began: time.Now(), external: c.choices.externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
 	a.pieceBytes = pieceBytes(c.account)
 	a.source = c.order.source()
 	name := a.source.Name
@@ -55,7 +55,7 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	if !c.choices.isChosen(ctx, name) {
 		a.reserved = name
 	}
-	a.naming = unique.Make(naming{a.source, a.reserved, a.external.String()})
+	a.naming = unique.Make(naming{a.source, a.reserved, a.external.present.String()})
 	return a
 }
 
@@ -66,7 +66,7 @@ type appender struct {
 	source labels.Label
 	// reserved is the label that the exporter may not set, if any.
 	reserved   string
-	external   labels.Labels
+	external   externals
 	builder    *labels.Builder
 	naming     unique.Handle[naming]
 	pieceBytes int
@@ -112,9 +112,11 @@ func (a *appender) find(ref storage.SeriesRef, given labels.Labels, ends bool) (
 		return n, entry, known
 	}
 	// Two loops may give one exported series different labels, as across a reload. Those are two series, each with its own order.
-	sent := a.label(given, a.reserved)
-	if ends {
-		sent = a.labelAsBefore(given, uint64(ref))
+	var sent labels.Labels
+	if ends || ref != 0 && len(a.external.former) > 0 {
+		sent = a.labelAsBefore(given, uint64(ref), ends)
+	} else {
+		sent = a.label(given, a.reserved, a.external.present)
 	}
 	n := &name{naming: a.naming, given: given, sent: sent, key: orderKey(sent, a.source), bytes: int(sent.ByteSize()) + 4*sent.Len() + sampleBytes}
 	entry, known = a.order.look(n.key, now)
@@ -274,19 +276,26 @@ func isReport(series labels.Labels) bool {
 	return name == "up" || strings.HasPrefix(name, "scrape_")
 }
 
-// labelAsBefore labels a staleness marker like the series that has a key. A reload may have changed since then whether the source label is reserved.
-func (a *appender) labelAsBefore(series labels.Labels, key uint64) labels.Labels {
-	for _, reserved := range []string{"", a.source.Name} {
-		if sent := a.label(series, reserved); orderKey(sent, a.source) == key {
-			return sent
+// labelAsBefore labels a sample like the series that has a key, for a loop that a reload has overtaken.
+// For a staleness marker, that may also have changed whether the source label is reserved.
+func (a *appender) labelAsBefore(series labels.Labels, key uint64, ends bool) labels.Labels {
+	reservations := []string{a.reserved}
+	if ends {
+		reservations = []string{"", a.source.Name}
+	}
+	for _, external := range append([]labels.Labels{a.external.present}, a.external.former...) {
+		for _, reserved := range reservations {
+			if sent := a.label(series, reserved, external); orderKey(sent, a.source) == key {
+				return sent
+			}
 		}
 	}
-	return a.label(series, a.reserved)
+	return a.label(series, a.reserved, a.external.present)
 }
 
 // label frees the reserved label, and adds the external ones.
-func (a *appender) label(series labels.Labels, reserved string) labels.Labels {
-	external, builder, clashes := a.external, a.builder, series.Has(reserved)
+func (a *appender) label(series labels.Labels, reserved string, external labels.Labels) labels.Labels {
+	builder, clashes := a.builder, series.Has(reserved)
 	if external.IsEmpty() && !clashes {
 		return series
 	}

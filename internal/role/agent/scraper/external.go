@@ -1,29 +1,40 @@
 package scraper
 
 import (
-	"context"
-	"encoding/json"
+	"encoding/hex"
+	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/scrape"
+	"github.com/prometheus/prometheus/model/relabel"
 )
 
-// externalLabel is a hidden label of each target, which holds the external labels. A reload that changes those
-// so makes new targets, and the old ones end their series, which would otherwise count too for five minutes.
-const externalLabel = "__terrace_external_labels__"
+// maxFormer is how many earlier sets of external labels a job's old loops may still be using.
+const maxFormer = 8
 
-// noteExternalLabels has a job give its targets externalLabel.
-func noteExternalLabels(job *config.ScrapeConfig, external labels.Labels) error {
-	value, err := json.Marshal(external)
-	giveTargets(job, externalLabel, string(value))
-	return err
+// noteExternalLabels gives a job a rule that does nothing, and that differs with the external labels. After a reload
+// that changes a rule, each loop ends its series, which would otherwise count too for five minutes.
+func noteExternalLabels(job *config.ScrapeConfig, external labels.Labels) {
+	if external.IsEmpty() {
+		return
+	}
+	rule := relabel.DefaultRelabelConfig
+	rule.NameValidationScheme = model.UTF8Validation
+	rule.Action, rule.Replacement = relabel.Keep, hex.EncodeToString(external.Bytes(nil))
+	job.MetricRelabelConfigs = append(job.MetricRelabelConfigs, &rule)
 }
 
-// externalLabels returns those of the scrape that ctx belongs to.
-func externalLabels(ctx context.Context) (external labels.Labels) {
-	if target, ok := scrape.TargetFromContext(ctx); ok {
-		_ = json.Unmarshal([]byte(target.GetValue(externalLabel)), &external) // noteExternalLabels wrote it
+// externals are the external labels of a job, and those that it had before, newest first.
+type externals struct {
+	present labels.Labels
+	former  []labels.Labels
+}
+
+func (e externals) then(next labels.Labels) externals {
+	if labels.Equal(e.present, next) {
+		return e
 	}
-	return external
+	former := slices.Concat([]labels.Labels{e.present}, e.former)
+	return externals{next, former[:min(len(former), maxFormer)]}
 }

@@ -10,16 +10,25 @@ import (
 
 // A new target would be scraped at another offset than the one at which the old target ends its series.
 func TestAReloadThatRelabelsSeriesKeepsTheTarget(t *testing.T) {
-	b := newBench(t, func(int64) string { return "n 1" })
-	s, _ := b.start(t.TempDir())
-	b.awaitScrapes(1)
-	before := s.scrapes.TargetsActive()["j"][0]
-	// The second target shows when the first has been looked at again.
-	b.configure("metric_relabel_configs: [{target_label: tier, replacement: gold}]", `}, {targets: ["`+b.target+`"], labels: {instance: second}`)
-	require.NoError(t, s.Reload())
-	b.await(func() bool { return len(s.scrapes.TargetsActive()["j"]) == 2 && b.hasEnded(counter) })
-	after := s.scrapes.TargetsActive()["j"]
-	require.True(t, after[0] == before || after[1] == before)
+	for name, c := range map[string]struct{ job, global string }{
+		"by a rule":            {job: "metric_relabel_configs: [{target_label: tier, replacement: gold}]"},
+		"by an external label": {global: "global: {external_labels: {tier: gold}}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, func(int64) string { return "n 1" })
+			s, _ := b.start(t.TempDir())
+			b.awaitScrapes(1)
+			before := s.scrapes.TargetsActive()["j"][0]
+			// The second target shows when the first has been looked at again.
+			b.configure(c.job, `}, {targets: ["`+b.target+`"], labels: {instance: second}`)
+			b.prepend(c.global)
+			require.NoError(t, s.Reload())
+			b.await(func() bool { return len(s.scrapes.TargetsActive()["j"]) == 2 })
+			b.await(func() bool { return b.hasEnded(counter) && b.values(`{__name__="n", tier="gold"}`) != nil })
+			after := s.scrapes.TargetsActive()["j"]
+			require.True(t, after[0] == before || after[1] == before)
+		})
+	}
 }
 
 func TestTheLastJobMayBeRemoved(t *testing.T) {

@@ -143,9 +143,7 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	}
 	for _, job := range all {
 		giveTargets(job, jobLabel, job.JobName)
-		if err := noteExternalLabels(job, cfg.GlobalConfig.ExternalLabels); err != nil {
-			return nil, fmt.Errorf("%s: job %q: %w", path, job.JobName, err)
-		}
+		noteExternalLabels(job, cfg.GlobalConfig.ExternalLabels)
 	}
 	cfg.ScrapeConfigs, cfg.ScrapeConfigFiles = all, nil
 	return cfg, nil
@@ -197,7 +195,7 @@ func (s *Scraper) apply(cfg jobs) error {
 			job.BodySizeLimit = most
 		}
 	}
-	s.collector.choices.set(cfg.ScrapeConfigs)
+	s.collector.choices.set(cfg)
 	err := s.scrapes.ApplyConfig(cfg.Config)
 	if err == nil {
 		err = s.targets.ApplyConfig(sources)
