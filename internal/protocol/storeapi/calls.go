@@ -156,6 +156,8 @@ type ConfirmReply struct {
 	Repairs []objectlog.Gap `cbor:",omitempty"`
 	// Gaps has the ids of the open gaps, if the request has a Debt. The rest of the reply reflects their losses.
 	Gaps []string `cbor:",omitempty"`
+	// Nodes has the addresses of a few other raw nodes, which the caller can ask once this one is gone.
+	Nodes []string `cbor:",omitempty"`
 	// Clock is the owner's, in Unix milliseconds.
 	Clock int64
 	// Head contains the cut, each contained position and each usable copy, and so stands for them all.

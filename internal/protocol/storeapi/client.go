@@ -60,8 +60,10 @@ type Client struct {
 	// guide indexes the address that is asked first.
 	guide atomic.Int64
 
-	mu     sync.Mutex
-	routes map[int]route
+	mu sync.Mutex
+	// addresses are those that were configured, and then those that were learnt. The slice is replaced, and never changed.
+	addresses []string
+	routes    map[int]route
 	// doubted has since when each log's calls have gone unanswered, and answered when one last had an answer.
 	doubted, answered map[int]time.Time
 }
@@ -85,7 +87,7 @@ func NewClient(config Config) (*Client, error) {
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
 	c := &Client{
 		config: config, transport: wire.HTTPTransport{Client: config.HTTP, Account: config.Account},
-		routes: map[int]route{}, doubted: map[int]time.Time{}, answered: map[int]time.Time{},
+		addresses: addresses, routes: map[int]route{}, doubted: map[int]time.Time{}, answered: map[int]time.Time{},
 	}
 	c.sender = samplelog.NewSender(min(cmp.Or(config.Account.Usage().Ceiling/senderShare, maxSenderBytes), maxSenderBytes))
 	c.guide.Store(rand.Int64N(int64(len(addresses))))

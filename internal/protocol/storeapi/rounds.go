@@ -42,7 +42,9 @@ func (c *Client) Heads(ctx context.Context) ([]header.Head, error) {
 
 // Confirm asks a log about positions. It fails with Lacking or Forgotten if that is the verdict on the cut.
 func (c *Client) Confirm(ctx context.Context, log int, request ConfirmRequest) (ConfirmReply, error) {
-	return call(ctx, c, Confirm, log, request)
+	reply, err := call(ctx, c, Confirm, log, request)
+	c.learn(reply.Nodes...)
+	return reply, err
 }
 
 // Headers returns headers by source, oldest first. It fails with Lacking or Forgotten if that is the verdict on either position.

@@ -26,6 +26,8 @@ const (
 	askTimeout = 10 * time.Second
 	// heardFor is how long an answer shows that the owner is heard.
 	heardFor = 10 * time.Second
+	// maxLearnt is how many addresses a client remembers besides those that it was given.
+	maxLearnt = 8
 )
 
 // route is the node to call for a log. It only saves a question: a wrong one costs time, and never a right answer.
@@ -89,11 +91,35 @@ func (c *Client) locate(ctx context.Context, log int, suspect string) (wire.Peer
 		return PeerOf(owner), err
 	})
 	if err == nil {
+		c.learn(owner.URL)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.routes[log] = route{owner, time.Now()}
 	}
 	return owner, err
+}
+
+// learn remembers the addresses of raw nodes, so that the client outlives those that it was given.
+func (c *Client) learn(addresses ...string) {
+	if c.config.Local != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	given := len(c.config.Addresses)
+	for _, address := range addresses {
+		if address == "" || slices.Contains(c.addresses, address) {
+			continue
+		}
+		newest := c.addresses[max(given, len(c.addresses)-maxLearnt+1):]
+		c.addresses = slices.Concat(c.config.Addresses, newest, []string{address})
+	}
+}
+
+func (c *Client) knownAddresses() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.addresses
 }
 
 // askAny returns the first answer that any raw node gives. Callers with the same key share the question. It goes on if
@@ -118,7 +144,8 @@ func askInTurn[T any](ctx context.Context, c *Client, suspect string, ask func(c
 		answer T
 		err    error
 	}
-	unasked := c.guides(suspect)
+	addresses := c.knownAddresses()
+	unasked := c.guides(addresses, suspect)
 	outcomes := make(chan outcome, len(unasked))
 	var failed outcome
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
@@ -129,7 +156,7 @@ func askInTurn[T any](ctx context.Context, c *Client, suspect string, ask func(c
 			waiting++
 			hedge = time.After(hedgeAfter)
 			go func() {
-				answer, err := ask(ctx, wire.Peer{URL: c.config.Addresses[guide]})
+				answer, err := ask(ctx, wire.Peer{URL: addresses[guide]})
 				outcomes <- outcome{guide, answer, err}
 			}()
 		}
@@ -165,12 +192,12 @@ func errorRank(err error) int {
 }
 
 // guides returns the indexes of the addresses, in the order in which to ask them.
-func (c *Client) guides(suspect string) []int {
-	first, count := int(c.guide.Load()), len(c.config.Addresses)
+func (c *Client) guides(addresses []string, suspect string) []int {
+	first, count := int(c.guide.Load()), len(addresses)
 	var trusted, suspected []int
 	for i := range count {
 		guide := (first + i) % count
-		if c.config.Addresses[guide] == suspect {
+		if addresses[guide] == suspect {
 			suspected = append(suspected, guide)
 		} else {
 			trusted = append(trusted, guide)

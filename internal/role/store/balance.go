@@ -28,6 +28,8 @@ const (
 	releaseRequests = 12
 	// askLoadTimeout is how long a node waits to learn whether another can take its logs.
 	askLoadTimeout = time.Second
+	// maxNeighbours is how many other nodes a node names to its callers.
+	maxNeighbours = 2
 )
 
 // readStatuses reads the status of every log. Raw nodes know each other only from this: they have no list of members.
@@ -56,6 +58,7 @@ func (k *logManager) balance(attempted func(error)) {
 		statuses, err := k.readStatuses(k.ctx)
 		// A log whose status cannot be read must not keep the others shut.
 		maps.DeleteFunc(statuses, func(_ int, status objectlog.Status) bool { return err != nil && status == objectlog.Status{} })
+		k.noteNeighbours(statuses)
 		took, takeErr := k.takeFree(statuses)
 		attempted(cmp.Or(err, takeErr))
 		if err != nil || !maps.EqualFunc(statuses, last, sameEpoch) {
@@ -67,6 +70,20 @@ func (k *logManager) balance(attempted func(error)) {
 		}
 		await.Sleep(k.ctx, pause/2+rand.N(pause))
 	}
+}
+
+// noteNeighbours picks the owners whose addresses follow this node's, so that no node is everyone's neighbour.
+func (k *logManager) noteNeighbours(statuses map[int]objectlog.Status) {
+	var addresses []string
+	for owner := range k.otherOwners(statuses) {
+		addresses = append(addresses, owner.Address)
+	}
+	slices.Sort(addresses)
+	next, _ := slices.BinarySearch(addresses, k.self.Address)
+	addresses = slices.Concat(addresses[next:], addresses[:next])
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.neighbours = addresses[:min(len(addresses), maxNeighbours)]
 }
 
 func sameEpoch(a, b objectlog.Status) bool { return a.Epoch == b.Epoch }

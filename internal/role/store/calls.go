@@ -84,7 +84,7 @@ func snapshotAtLeast(ctx context.Context, log *samplelog.Log, position objectlog
 
 // confirm needs no look at the fence if there is a cut: positions that lie in one history with it do so for ever.
 // But an agent that states its debt asks whether the log still has them, and a deposed owner cannot know that.
-func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) (reply storeapi.ConfirmReply, err error) {
+func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) (reply storeapi.ConfirmReply, err error) {
 	var end objectlog.Head
 	if request.Cut.IsZero() || request.Debt != nil {
 		end, err = log.objects.Head(ctx)
@@ -123,8 +123,19 @@ func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest
 	if log.samples != nil {
 		reply.ForgottenBefore = log.samples.ForgottenBefore()
 	}
+	reply.Nodes = n.neighbours()
 	reply.Clock = time.Now().UnixMilli()
 	return reply, err
+}
+
+func (n *Node) neighbours() []string {
+	k, err := n.currentManager()
+	if err != nil {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.neighbours
 }
 
 func confirmCopies(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) ([]bool, error) {

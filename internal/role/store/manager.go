@@ -63,6 +63,8 @@ type logManager struct {
 
 	mu    sync.Mutex
 	slots map[int]*slot
+	// neighbours has the addresses of a few other nodes that own logs.
+	neighbours []string
 	// leaving is set once the node takes no more logs, and starts no more workers.
 	leaving bool
 }

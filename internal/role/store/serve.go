@@ -22,7 +22,7 @@ func (n *Node) serveCalls(s wire.HTTPServer) {
 	serve(n, s, storeapi.Weigh, n.reportLoad)
 	serve(n, s, storeapi.Share, n.share)
 
-	serve(n, s, storeapi.Confirm, withLog(n, n.anyLog, confirm))
+	serve(n, s, storeapi.Confirm, withLog(n, n.anyLog, n.confirm))
 	serve(n, s, storeapi.Status, withLog(n, n.anyLog, n.status))
 	serve(n, s, storeapi.ClearGap, withLog(n, n.anyLog, clearGap))
 
