@@ -29,6 +29,10 @@ func revisedBy(spans pane.Spans, keepsPast bool) pane.Spans {
 // that it keeps. The appender then takes the write for stored, so the caller must drop its watch unless it queues the record.
 func (l *Log) keepsPast(ctx context.Context, w *Write, t *transaction) bool {
 	a := t.appender
+	if len(t.resent) > 0 {
+		a.watch = nil
+		return false
+	}
 	if a.watch == nil {
 		a.watch = new(replica.Watch)
 	}

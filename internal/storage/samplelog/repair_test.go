@@ -69,3 +69,24 @@ func TestASampleThatARepairGaveUpIsNoRepeat(t *testing.T) {
 		w.inEveryForm(func() { w.requireStored(sent, other) })
 	})
 }
+
+func TestAResendRestoresBeatsThatWereLostWithoutTheirSamples(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at := now()
+		var all []series.Series
+		for i := range 10_000 {
+			all = append(all, copyOf(fmt.Sprintf(`up{host="h",job="%d",replica="a"}`, i), 1, at))
+		}
+		w.put("a", all...)
+		w.must(w.Cut)
+		block := w.current().Blocks[0]
+		w.memory.Damage(w.memory.Keys(block.ID + "/chunks/")[0], 100) // Beats come first.
+		w.restart()
+		require.Positive(w.t, must(w.RepairBlock(w.ctx, block.ID)))
+
+		receipt := w.send(Write{Writer: agent("a"), Series: all, Mending: true, Lost: w.LostTimes()}).Receipts[0]
+		require.Zero(w.t, w.Stats().Appended)
+		require.NotEmpty(w.t, w.headersAfter(receipt.Previous)[0].Revised, "or summaries would keep the wrong replica")
+		w.requireStored(withBeats(all...)...)
+	})
+}

@@ -46,6 +46,8 @@ type transaction struct {
 	continuedRefusals []series.Refusal
 	// withBeats, if a replica's series was kept, is all that was kept with all its beats, new or not.
 	withBeats []series.Series
+	// resent has the samples of replicas that a mending write repeats. A damaged block may have lost only their beats.
+	resent []series.Series
 	// added and repeats count samples other than beats.
 	added, repeats int
 	// old counts the kept series that have no recent sample.
@@ -115,14 +117,14 @@ func (t *transaction) decide(all []series.Series, g *group) error {
 
 // addBeats comes after all refusals, so that a replica never leads at a time for which it has no samples.
 func (t *transaction) addBeats() error {
-	if !t.hasCopy {
+	if !t.hasCopy && len(t.resent) == 0 {
 		return nil
 	}
 	kept := make([]series.Series, len(t.kept))
 	for i, k := range t.kept {
 		kept[i] = series.Series{Labels: k.labels, Samples: k.samples}
 	}
-	beats := replica.Beats(kept)
+	beats := replica.Beats(slices.Concat(kept, t.resent))
 	t.withBeats = slices.Concat(kept, beats)
 	for i := range beats {
 		err := t.decideSeries(addedBeat, &beats[i])
@@ -262,6 +264,9 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 			if index != addedBeat {
 				t.repeats++
 			}
+			if known.isCopy && !known.isBeat && t.rules.isLost(sample.T) {
+				t.noteResent(s.Labels, sample)
+			}
 		case taken:
 			t.refuse(index, series.KindConflict, series.Conflict, sample.T)
 		case t.rules.acceptsTime(sample.T) && sample.T >= t.view.Forgotten:
@@ -274,6 +279,14 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 		}
 	}
 	return kept, nil
+}
+
+func (t *transaction) noteResent(name labels.Labels, sample series.Sample) {
+	if len(t.resent) == 0 || !labels.Equal(t.resent[len(t.resent)-1].Labels, name) {
+		t.resent = append(t.resent, series.Series{Labels: name})
+	}
+	last := &t.resent[len(t.resent)-1]
+	last.Samples = append(last.Samples, sample)
 }
 
 // keptOf returns nil unless the transaction has kept samples of a series.
