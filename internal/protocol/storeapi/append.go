@@ -26,6 +26,8 @@ type Write struct {
 	Mending bool
 	// Newest has the newest position that each log has given the caller. Each log that is written to checks its own.
 	Newest Cut
+	// UnlessLacking has a log that lacks its position in Newest store nothing, and fail with Lacking.
+	UnlessLacking bool
 }
 
 // Appended is what the logs answered to a Write.
@@ -118,6 +120,9 @@ func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) erro
 	for len(sendings) > 0 || len(p.onlyMetadata) > 0 {
 		request, spelled := newAppendRequest(w, log, sendings, p.onlyMetadata)
 		reply, err := call(ctx, c, Append, log, request)
+		if wire.Is(err, Lacking) {
+			p.verdict = objectlog.Lacking
+		}
 		if err != nil {
 			return err
 		}
@@ -139,7 +144,7 @@ func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) erro
 
 // newAppendRequest also returns the index in the write of each series with samples that it spells out.
 func newAppendRequest(w Write, log int, sendings []*samplelog.Sending, onlyMetadata []int) (_ AppendRequest, spelled []int) {
-	request := AppendRequest{Writer: w.Writer, Mending: w.Mending, Newest: w.Newest[log], Clock: time.Now().UnixMilli()}
+	request := AppendRequest{Writer: w.Writer, Mending: w.Mending, Newest: w.Newest[log], UnlessLacking: w.UnlessLacking, Clock: time.Now().UnixMilli()}
 	for _, s := range sendings {
 		spelled = append(spelled, s.Spelled...)
 		if len(s.Continued) > 0 {

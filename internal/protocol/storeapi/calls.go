@@ -115,6 +115,8 @@ type AppendRequest struct {
 	Mending       bool
 	// Newest is the newest position that this log has given the caller.
 	Newest objectlog.Position
+	// UnlessLacking has the call fail with Lacking, and store nothing, if that is the verdict on Newest.
+	UnlessLacking bool `cbor:",omitempty"`
 	// Clock is the caller's, in Unix milliseconds, or 0.
 	Clock int64
 }

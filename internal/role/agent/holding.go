@@ -53,6 +53,17 @@ type link struct{ previous, position objectlog.Position }
 // isConsistent reports whether, for all that the agent knows, the log has all samples of the copy.
 func (h *holding) isConsistent() bool { return len(h.Owed) == 0 && !h.Journal.hasUnconfirmed() }
 
+// inDoubt returns the times at which the log may lack samples of the copy.
+func (h *holding) inDoubt() pane.Spans {
+	times := h.Owed
+	for _, e := range h.Journal {
+		if !e.confirmed {
+			times = times.Union(e.Spans)
+		}
+	}
+	return times
+}
+
 // applyReceipt takes in one of the agent's own records, once the copy has its samples.
 func (h *holding) applyReceipt(receipt header.Receipt) {
 	if len(h.ahead) == maxAhead {

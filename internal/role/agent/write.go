@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -20,11 +22,17 @@ import (
 // timePerSample lengthens callTimeout for a large write.
 const timePerSample = 20 * time.Microsecond
 
+// A write waits for up to resendPatience for the resend of its times, and looks every resendPoll.
+const resendPatience, resendPoll = 5 * time.Second, 20 * time.Millisecond
+
 // Write stores series, which must be distinct, each with its samples in time order. Without an error, all but the refused are
 // durable in the raw store and on the agent's disk. With one, any of them may or may not be stored.
 func (a *Agent) Write(ctx context.Context, sent []series.Series) ([]series.Refusal, error) {
 	began := time.Now()
 	refusals, err := a.write(ctx, sent)
+	if wire.Is(err, storeapi.Lacking) {
+		refusals, err = a.write(ctx, sent) // The agent now knows of the loss.
+	}
 	if err != nil {
 		a.metrics.failedWrites.Inc()
 		return nil, err
@@ -47,6 +55,10 @@ func (a *Agent) write(ctx context.Context, sent []series.Series) ([]series.Refus
 	stored := a.asStored(sent)
 	overlong := a.overlongSources(stored)
 	stored = withoutRefused(stored, overlong)
+	err = a.awaitResends(ctx, stored)
+	if err != nil {
+		return nil, err
+	}
 
 	defer a.pendingWrites.begin()()
 	reply, appendErr := a.append(ctx, stored, false)
@@ -61,6 +73,30 @@ func (a *Agent) write(ctx context.Context, sent []series.Series) ([]series.Refus
 		return nil, err
 	}
 	return append(reply.Refusals, overlong...), nil
+}
+
+// awaitResends waits until the store has all of the copy's samples at the times of some series, so that no second value takes their place.
+func (a *Agent) awaitResends(ctx context.Context, all []series.Series) error {
+	stats := collectStats(a.layout.SourceLabels, all, func(int, plan.Source) {})
+	giveUp := time.Now().Add(resendPatience)
+	for a.mayOwe(stats) {
+		if time.Now().After(giveUp) || !await.Sleep(ctx, resendPoll) {
+			return fmt.Errorf("%w; retry", errResending)
+		}
+	}
+	return nil
+}
+
+func (a *Agent) mayOwe(stats map[plan.Source]sampleStats) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for source, sent := range stats {
+		held := a.holdings.Sources[source]
+		if held != nil && !held.isConsistent() && len(held.inDoubt().Intersect(pane.Set(sent.times...))) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // asStored returns the series under the labels that they are stored with.
@@ -105,7 +141,7 @@ func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (
 	a.mu.Lock()
 	shown := maps.Clone(a.holdings.newest)
 	a.mu.Unlock()
-	reply, err := a.opts.Store.Append(ctx, storeapi.Write{Writer: a.writer, Series: all, Mending: mending, Newest: shown})
+	reply, err := a.opts.Store.Append(ctx, storeapi.Write{Writer: a.writer, Series: all, Mending: mending, Newest: shown, UnlessLacking: !mending})
 
 	a.mu.Lock()
 	defer a.mu.Unlock()

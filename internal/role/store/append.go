@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -12,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.AppendRequest) (reply storeapi.AppendReply, _ error) {
@@ -25,7 +25,12 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 		return reply, err
 	}
 	reply.Newest = verdicts[0]
-	if reply.Newest == objectlog.OtherStore || reply.Newest == objectlog.Invalid {
+	lacking := reply.Newest == objectlog.Lacking
+	if lacking && request.Writer.ID != "" {
+		log.NoteDebt(header.Debt{Agent: request.Writer.ID, Owes: true})
+	}
+	owes := log.IsOwedBy(request.Writer.ID)
+	if reply.Newest == objectlog.OtherStore || reply.Newest == objectlog.Invalid || lacking && request.UnlessLacking {
 		return reply, reply.Newest.Err()
 	}
 	relayed, pending, err := n.judge(ctx, log, request)
@@ -36,8 +41,12 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 	if err != nil {
 		return reply, err
 	}
-	if request.Mending && meetsALimit(reply.Refusals, pending.Outcomes) {
+	refused := kindsRefused(reply.Refusals, pending.Outcomes)
+	switch {
+	case request.Mending && (refused[series.KindLimit] || refused[series.KindAge]):
 		return storeapi.AppendReply{}, errNoGap
+	case owes && refused[series.KindLimit]:
+		return storeapi.AppendReply{}, errMayBeActive
 	}
 	reply.Outcomes, reply.Refs = pending.Outcomes, relayed.ByOrigin(pending.Refs)
 	reply.Refusals = relayed.Refusals(reply.Refusals)
@@ -48,11 +57,20 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 var errNoGap = wire.Errorf(wire.Unavailable, "a limit refuses resent samples, since the log has no gap at their times; "+
 	"if this store replaces another, give the engines and controllers --replace-store too")
 
-// meetsALimit reports whether a write has any refusal that a gap would lift.
-func meetsALimit(refusals []series.Refusal, outcomes []samplelog.Outcome) bool {
-	byLimit := func(r series.Refusal) bool { return r.Kind != series.KindInvalid && r.Kind != series.KindConflict }
-	inOutcome := func(o samplelog.Outcome) bool { return slices.ContainsFunc(o.Refusals, byLimit) }
-	return slices.ContainsFunc(refusals, byLimit) || slices.ContainsFunc(outcomes, inOutcome)
+// errMayBeActive is not final, since the writer's resend may show that the series are active, and no limit refuses those.
+var errMayBeActive = wire.Errorf(wire.Unavailable, "a limit refuses some series, but the store may have lost them, and their agent has yet to resend them")
+
+func kindsRefused(refusals []series.Refusal, outcomes []samplelog.Outcome) map[series.RefusalKind]bool {
+	kinds := map[series.RefusalKind]bool{}
+	for _, refusal := range refusals {
+		kinds[refusal.Kind] = true
+	}
+	for _, outcome := range outcomes {
+		for _, refusal := range outcome.Refusals {
+			kinds[refusal.Kind] = true
+		}
+	}
+	return kinds
 }
 
 // judge decodes a write and queues its records. Only as many writes as there are cores are ever held decoded.

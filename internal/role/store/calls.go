@@ -92,19 +92,16 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 			return reply, err
 		}
 	}
-	err = log.objects.Contains(ctx, request.Cut)
-	if err != nil {
-		return reply, err
-	}
 	if request.Debt != nil && log.samples != nil {
-		err = wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: request.Debt.Agent})
-		if err != nil {
-			return reply, err
-		}
-		log.samples.NoteDebt(*request.Debt)
+		err = takeDebt(ctx, log.samples, request.Cut, *request.Debt)
 		for _, gap := range end.Gaps {
 			reply.Gaps = append(reply.Gaps, gap.ID)
 		}
+	} else {
+		err = log.objects.Contains(ctx, request.Cut)
+	}
+	if err != nil {
+		return reply, err
 	}
 	reply.Verdicts, err = log.objects.Check(ctx, request.Positions...)
 	if err != nil {
@@ -126,6 +123,22 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 	reply.Nodes = n.neighbours()
 	reply.Clock = time.Now().UnixMilli()
 	return reply, err
+}
+
+// takeDebt fails unless the log contains the agent's newest position. If it lacks that, the agent owes, whatever it says.
+func takeDebt(ctx context.Context, log *samplelog.Log, newest objectlog.Position, debt header.Debt) error {
+	err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: debt.Agent})
+	if err != nil {
+		return err
+	}
+	err = log.Objects().Contains(ctx, newest)
+	switch {
+	case err == nil:
+		log.NoteDebt(debt)
+	case errors.Is(err, objectlog.ErrLacking):
+		log.NoteDebt(header.Debt{Agent: debt.Agent, Owes: true})
+	}
+	return err
 }
 
 func (n *Node) neighbours() []string {
