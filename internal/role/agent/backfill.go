@@ -21,10 +21,11 @@ const (
 	backfillSources = 100
 )
 
-// runBackfills fetches the history that has been asked for, newest first.
+// runBackfills fetches the history that has been asked for or was lost, newest first.
 func (a *Agent) runBackfills(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for unsaved := false; ctx.Err() == nil; {
+		a.planRefills(ctx)
 		a.mu.Lock()
 		log, sources, slice := a.holdings.nextBackfill(a.now())
 		a.mu.Unlock()
@@ -56,6 +57,7 @@ func (a *Agent) postponeBackfills(sources []plan.Source) {
 		held := a.holdings.Sources[source]
 		if held != nil {
 			held.wanted = nil
+			held.postponedUntil = time.Now().Add(watchInterval)
 		}
 	}
 }

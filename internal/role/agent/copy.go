@@ -60,6 +60,9 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 		h := held[receipt.Source]
 		if h != nil && lacking[receipt.Source].samples == 0 {
 			h.applyReceipt(receipt)
+			if h.lacksItsStart() {
+				a.backfiller.Send()
+			}
 		}
 	}
 	return nil

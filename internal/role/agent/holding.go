@@ -33,6 +33,8 @@ type holding struct {
 	Surplus pane.Spans `cbor:"5,keyasint,omitempty"`
 	// Shared means that another agent has added samples to the source.
 	Shared bool `cbor:"6,keyasint,omitempty"`
+	// Uncopied is the times of samples that the agent wrote and the copy lacks, as after the loss of its disk. They are fetched unasked.
+	Uncopied pane.Spans `cbor:"7,keyasint,omitempty"`
 
 	log int
 	// ahead has the agent's own records that do not follow Whole yet. Their samples are in the copy.
@@ -45,6 +47,8 @@ type holding struct {
 	written [2]int
 	// declinedUntil is when the agent next tries to fetch a source that was too much for it.
 	declinedUntil time.Time
+	// postponedUntil is when a refill that has failed is next tried.
+	postponedUntil time.Time
 }
 
 // link is a record, and the source's record before it.
@@ -52,6 +56,9 @@ type link struct{ previous, position objectlog.Position }
 
 // isConsistent reports whether, for all that the agent knows, the log has all samples of the copy.
 func (h *holding) isConsistent() bool { return len(h.Owed) == 0 && !h.Journal.hasUnconfirmed() }
+
+// lacksItsStart reports whether the source has records from before the holding was made, whose headers it has not read.
+func (h *holding) lacksItsStart() bool { return h.Whole.IsZero() && len(h.ahead) > 0 }
 
 // inDoubt returns the times at which the log may lack samples of the copy.
 func (h *holding) inDoubt() pane.Spans {
@@ -98,6 +105,9 @@ func (h *holding) applyHeaders(headers []header.Header, agent string) {
 		if !own && len(next.Written) > 0 {
 			h.markIncomplete(next.Written.Times())
 			h.Shared = h.Shared || next.Writer.ID != "" && next.Writer.ID != agent
+			if next.Writer.ID == agent {
+				h.Uncopied = coarsen(h.Uncopied.Union(next.Written.Times()), maxHaveSpans)
+			}
 		}
 		h.Whole = next.Position
 	}
