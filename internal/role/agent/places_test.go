@@ -45,7 +45,7 @@ func TestALostValueKeepsItsPlaceUntilItsAgentHasResentIt(t *testing.T) {
 }
 
 func TestALostValueKeepsItsPlaceWhileItsAgentIsDown(t *testing.T) {
-	xfail.OnRequest(t, "a second value takes the place of a lost one whose agent is down")
+	xfail.Always(t, "a second value takes the place of a lost one whose agent is down")
 	simulate(t, func(t *testing.T, w *world) {
 		first, at := w.machine("first"), ago(time.Minute)
 		first.write(point("c", "one", ago(time.Hour), 1))

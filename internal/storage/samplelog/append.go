@@ -91,7 +91,7 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	r := l.rulesFor(w)
 	var short error
 	for _, g := range groups {
-		if !w.Mending {
+		if !w.Mending && w.Writer.ID != "" { // Rules write in no name, and their alerts must not wait.
 			g.reserved = l.reservedTimes(g.source, w.Writer.ID)
 		}
 		err := p.appendSource(ctx, &w, r, g)
