@@ -6,7 +6,7 @@ A model testing the operator's tools found it. An agent's disk was emptied, as t
 
 **Fix.** When a receipt shows that a source has earlier records, the agent reads their headers. It fetches in the background the last two days of those that it wrote itself. Fetching every source that it touches was rejected: agents behind a load balancer would each copy the whole fleet.
 
-**Test.** `TestAnEmptiedAgentBecomesASecondCopyAgain`.
+**Test.** `TestAnEmptiedAgentBecomesASecondCopyAgain`. `TestAnEmptyDiskTakesWritesAndServesNewPanesFirst` required that nothing is fetched unasked, which was the bug. It now requires the opposite, and keeps its other checks.
 
 **Cost.** One read of headers for each source that is new to an agent and not to the store. An emptied agent reads up to two days of its sources.
 

@@ -97,7 +97,7 @@ func (l *Log) reservedTimes(name plan.Source, writer string) (times pane.Spans) 
 	}
 	l.reviewGaps(func(gap objectlog.Gap, r *roster) {
 		if slices.ContainsFunc(src.writers, func(w *writerRow) bool { return w.ID != writer && r.expects(w.ID) }) {
-			times = times.Union(pane.Set(storableTimes.Intersect(pane.Span{From: gap.From, To: min(gap.To, gap.Written)})))
+			times = times.Union(pane.Set(storableTimes.Intersect(pane.Span{From: gap.From, To: min(gap.To, gap.Written-1)})))
 		}
 	})
 	return times
