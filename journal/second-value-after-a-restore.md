@@ -4,15 +4,14 @@ A model testing the operator's tools found it. After a restore, a rival sender's
 
 **Cause.** The store had lost the first value, so it took the second for new, and then refused the resend.
 
-**Fix.**
+**Fix, for a value that comes through the same agent.** A log that lacks the agent's newest position stores nothing of the write. The agent holds a write for up to 5 s while it may owe samples of that source at those times, and then answers 503.
 
-- Through the same agent: a log that lacks the agent's newest position stores nothing of the write. The agent holds a write for up to 5 s while it may owe samples of that source at those times, and then answers 503.
-- Through another agent: the owner answers 503 to a new sample from before the gap was found, while another agent of that source is expected to resend. An agent is expected for 2 minutes, and then for as long as it keeps saying that it owes.
+**Test.** `TestALostValueKeepsItsPlaceAtItsOwnAgent`.
 
-**What was rejected.** Holding the place for an agent that is down. A host that has moved to another agent sends its backlog first, and so would send nothing until an admin gave the first agent up. The same goes for the other replica of an HA pair. Letting the resend replace the second value would break that one's acknowledgement instead.
+**Cost.** An agent's first write after a loss is sent twice. Each write is scanned once more for its times, which was not measured.
 
-**Tests.** `TestALostValueKeepsItsPlaceUntilItsAgentHasResentIt` and `TestAnAgentThatIsDownHoldsUpNoBacklogForGood`.
+**Still open, through another agent.** That is the case that was found. `TestALostValueKeepsItsPlaceAtAnotherAgent` shows it, and is marked as expected to fail.
 
-**Cost.** After a restore, the backlog of a source with several agents waits for their resends, or for 2 minutes if one is down. Samples with later times do not wait.
+**What failed.** The owner answered 503 to a new sample from before the gap, while another agent of that source was on the gap's roster. It did so for 2 minutes, and then for as long as that agent kept saying that it owed. The script passed. But the store cannot tell a second value from a backlog, so a host that had moved to another agent could not write meanwhile. That breaks the promise that writes go on. `TestAnAgentMendsWhatOnlyItHas` and `TestABeatThatTheStoreWillNeverHaveIsInNoPane` failed for it, and the change was undone. An idle agent calls only once a minute, so no shorter wait would do. Letting the resend replace the second value would break that one's acknowledgement instead.
 
-**Still open.** A second value can still win if the first agent is down for over 2 minutes, or first wrote the source after the backup, or the sample is dated after the restore, or is written straight to the store. Rules write that way, and must not wait. `TestALostValueKeepsItsPlaceWhileItsAgentIsDown` shows the first, and is marked as expected to fail.
+**Left to try.** The owner could call the awaited agent, and ask for the times that it owes. That would not help while the agent is down.

@@ -91,12 +91,9 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	r := l.rulesFor(w)
 	var short error
 	for _, g := range groups {
-		if !w.Mending && w.Writer.ID != "" { // Rules write in no name, and their alerts must not wait.
-			g.reserved = l.reservedTimes(g.source, w.Writer.ID)
-		}
 		err := p.appendSource(ctx, &w, r, g)
-		if errors.Is(err, memory.ErrShort) || errors.Is(err, errReserved) {
-			// A source that has to wait must not keep the write's other sources out.
+		if errors.Is(err, memory.ErrShort) {
+			// A source whose new series find no room must not keep the write's other sources out.
 			short = err
 		} else if err != nil {
 			return nil, err
@@ -177,8 +174,6 @@ type group struct {
 	indexes []int
 	// continuation is nil if the source has none.
 	continuation *Continuation
-	// reserved is the times at which the write may add no sample.
-	reserved pane.Spans
 }
 
 func (l *Log) groupBySource(all []series.Series, continuations []Continuation) (groups []*group, _ error) {

@@ -2,14 +2,12 @@ package samplelog
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -33,20 +31,14 @@ type rosters struct {
 
 // roster is the agents that one gap waits for.
 type roster struct {
-	// agents has when each last said that it owes, or the zero time.
-	agents map[string]time.Time
+	// agents is true for those that have said that they owe, and false for those that have said nothing.
+	agents map[string]bool
 	// listenUntil is when every running agent has had time to call.
 	listenUntil time.Time
 }
 
 func (r *roster) isListening() bool { return time.Now().Before(r.listenUntil) }
 func (r *roster) isDone() bool      { return len(r.agents) == 0 && !r.isListening() }
-
-// expects reports whether an agent is awaited, and has not been silent for so long that it must be down.
-func (r *roster) expects(agent string) bool {
-	said, awaited := r.agents[agent]
-	return awaited && (r.isListening() || time.Since(said) < header.CallWithin)
-}
 
 // LostTimes returns the times of the log's gaps. The cleared ones count too, for agents that come back late.
 func (l *Log) LostTimes() (times pane.Spans) {
@@ -58,12 +50,12 @@ func (l *Log) LostTimes() (times pane.Spans) {
 
 // NoteDebt takes an agent's word. The caller has passed the fence, and found that the log contains the agent's newest position.
 func (l *Log) NoteDebt(debt header.Debt) {
-	l.reviewGaps(func(gap objectlog.Gap, r *roster) {
+	l.reviewGaps(func(gapID string, r *roster) {
 		switch {
-		case slices.Contains(debt.Settled, gap.ID):
+		case slices.Contains(debt.Settled, gapID):
 			delete(r.agents, debt.Agent)
 		case debt.Owes:
-			r.agents[debt.Agent] = time.Now()
+			r.agents[debt.Agent] = true
 		}
 	})
 }
@@ -73,49 +65,26 @@ func (l *Log) IsOwedBy(agent string) bool {
 	l.rosters.mu.Lock()
 	defer l.rosters.mu.Unlock()
 	for _, r := range l.rosters.byGap {
-		if !r.agents[agent].IsZero() {
+		if r.agents[agent] {
 			return true
 		}
 	}
 	return false
 }
 
-// errReserved is not final: the sample is a repeat, a second value or a new one, and only the resend can tell.
-var errReserved = errors.New("the store may have lost samples at those times, and another agent of their source has yet to resend them; retry")
-
-// reservedTimes returns those at which a writer may add no sample to a source, since another of its agents is expected to resend.
-// One that is down reserves nothing, or a host that has left it could never send its backlog.
-func (l *Log) reservedTimes(name plan.Source, writer string) (times pane.Spans) {
-	if !slices.ContainsFunc(l.objects.Applied().Gaps, func(gap objectlog.Gap) bool { return !gap.Mended }) {
-		return nil
-	}
-	l.mu.Lock()
-	src := l.state.sources.get(name)
-	l.mu.Unlock()
-	if src == nil {
-		return nil
-	}
-	l.reviewGaps(func(gap objectlog.Gap, r *roster) {
-		if slices.ContainsFunc(src.writers, func(w *writerRow) bool { return w.ID != writer && r.expects(w.ID) }) {
-			times = times.Union(pane.Set(storableTimes.Intersect(pane.Span{From: gap.From, To: min(gap.To, gap.Written-1)})))
-		}
-	})
-	return times
-}
-
 // Mending returns what each unmended gap waits for, by its id.
 func (l *Log) Mending() map[string]header.Mending {
 	unmended := map[string]header.Mending{}
-	l.reviewGaps(func(gap objectlog.Gap, r *roster) {
+	l.reviewGaps(func(gapID string, r *roster) {
 		if !r.isDone() {
-			unmended[gap.ID] = header.Mending{Agents: slices.Sorted(maps.Keys(r.agents)), Listening: r.isListening()}
+			unmended[gapID] = header.Mending{Agents: slices.Sorted(maps.Keys(r.agents)), Listening: r.isListening()}
 		}
 	})
 	return unmended
 }
 
 // reviewGaps calls visit with each open gap's roster, and then marks the gap as mended or not.
-func (l *Log) reviewGaps(visit func(gap objectlog.Gap, r *roster)) {
+func (l *Log) reviewGaps(visit func(gapID string, r *roster)) {
 	l.rosters.mu.Lock()
 	defer l.rosters.mu.Unlock()
 	open := map[string]*roster{}
@@ -125,14 +94,14 @@ func (l *Log) reviewGaps(visit func(gap objectlog.Gap, r *roster)) {
 			r = l.newRoster(gap)
 		}
 		open[gap.ID] = r
-		visit(gap, r)
+		visit(gap.ID, r)
 		l.objects.SetMended(gap.ID, r.isDone())
 	}
 	l.rosters.byGap = open
 }
 
 func (l *Log) newRoster(gap objectlog.Gap) *roster {
-	r := &roster{agents: map[string]time.Time{}}
+	r := &roster{agents: map[string]bool{}}
 	if gap.Mended {
 		return r
 	}
@@ -144,7 +113,7 @@ func (l *Log) newRoster(gap objectlog.Gap) *roster {
 	for _, src := range l.current().sources.all() {
 		for _, w := range src.writers {
 			if w.Address != "" && w.wrote >= lostAt-rosterReach.Milliseconds() {
-				r.agents[w.ID] = time.Time{}
+				r.agents[w.ID] = false
 			}
 		}
 	}
@@ -153,7 +122,7 @@ func (l *Log) newRoster(gap objectlog.Gap) *roster {
 
 func (l *Log) mendingLoop(ctx context.Context) {
 	for ctx.Err() == nil {
-		l.reviewGaps(func(objectlog.Gap, *roster) {})
+		l.reviewGaps(func(string, *roster) {})
 		await.Sleep(ctx, reviewEvery)
 	}
 }

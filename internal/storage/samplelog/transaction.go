@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
@@ -112,25 +111,7 @@ func (t *transaction) decide(all []series.Series, g *group) error {
 			return err
 		}
 	}
-	if t.addsAt(g.reserved) {
-		return errReserved
-	}
 	return t.addBeats()
-}
-
-// addsAt reports whether the transaction has kept a sample at any of some times.
-func (t *transaction) addsAt(times pane.Spans) bool {
-	if !t.existing.suffices() {
-		return false // Blocks may yet show that it is a repeat.
-	}
-	for _, span := range times {
-		for i := range t.kept {
-			if slices.ContainsFunc(t.kept[i].samples, func(s series.Sample) bool { return span.Has(s.T) }) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // addBeats comes after all refusals, so that a replica never leads at a time for which it has no samples.
