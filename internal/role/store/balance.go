@@ -26,8 +26,10 @@ const (
 	// After that its successor must wait for silence.
 	releaseTimeout  = 8 * time.Second
 	releaseRequests = 12
-	// askLoadTimeout is how long a node waits to learn whether another can take its logs.
-	askLoadTimeout = time.Second
+	// askLoadTimeout is how long a node waits to learn whether another can take its logs. That one writes to the bucket
+	// first, so it also has the time for askLoadRequests.
+	askLoadTimeout  = time.Second
+	askLoadRequests = 2
 	// maxNeighbours is how many other nodes a node names to its callers.
 	maxNeighbours = 2
 )
@@ -221,7 +223,7 @@ func (k *logManager) releaseContext() (context.Context, context.CancelFunc) {
 
 // askLoad asks another node whether it can take logs.
 func (k *logManager) askLoad(ctx context.Context, node objectlog.Owner) (storeapi.Load, error) {
-	ctx, cancel := context.WithTimeout(ctx, askLoadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askLoadTimeout+k.store.TimeFor(askLoadRequests))
 	defer cancel()
 	return storeapi.Weigh.Call(ctx, k.transport, storeapi.PeerOf(node), storeapi.Envelope[wire.Empty]{Store: k.layout.Store})
 }

@@ -75,6 +75,21 @@ func TestOnASlowBucketAStoppingNodeHandsItsLogOver(t *testing.T) {
 	})
 }
 
+func TestOnASlowBucketANewNodeGetsItsShare(t *testing.T) {
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 5 * time.Second} {
+		inWorld(t, 2, oneNode, func(t *testing.T, w *world) {
+			finish := w.startWriters()
+			w.slowDown("all", delay)
+			time.Sleep(time.Minute)
+			w.start("b")
+			w.slowDown("all", delay)
+			time.Sleep(time.Minute + 60*delay)
+			assert.Equal(t, map[string]int{"a": 1, "b": 1}, w.shares())
+			finish()
+		})
+	}
+}
+
 func TestSlowListingsDelayOnlyTheFirstWritesAfterAPause(t *testing.T) {
 	for _, delay := range []time.Duration{3 * time.Second, 5 * time.Second, 20 * time.Second} {
 		inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
