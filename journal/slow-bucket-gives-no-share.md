@@ -9,3 +9,5 @@ A model checking a record of requests found it. At 1.1 s for each request to the
 **Test.** `TestOnASlowBucketANewNodeGetsItsShare`.
 
 **Cost.** A stopping node waits for a dead successor for the time of two more requests.
+
+A stopping node also had one time limit for finding successors and for handing over, so slow listings could use it up. `TestOnASlowBucketAStoppingNodeHandsItsLogOver` failed in 5 of 40 runs. Each step now has its own limit.

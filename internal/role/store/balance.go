@@ -243,8 +243,6 @@ func (k *logManager) release(ctx context.Context, owned *ownedLog, successor obj
 
 // leave hands every log over, each to the node that has fewest. The manager takes none after that, but still says who owns them.
 func (k *logManager) leave() {
-	ctx, cancel := k.releaseContext()
-	defer cancel()
 	k.mu.Lock()
 	k.leaving = true
 	var tenures []*ownership
@@ -258,7 +256,9 @@ func (k *logManager) leave() {
 		return
 	}
 
-	successors := k.findSuccessors(ctx)
+	successors := k.findSuccessors()
+	ctx, cancel := k.releaseContext()
+	defer cancel()
 	var handovers sync.WaitGroup
 	for _, t := range tenures {
 		handovers.Go(func() {
@@ -281,7 +281,9 @@ type successors struct {
 	loads []*storeapi.Load
 }
 
-func (k *logManager) findSuccessors(ctx context.Context) *successors {
+func (k *logManager) findSuccessors() *successors {
+	ctx, cancel := k.releaseContext()
+	defer cancel()
 	h := new(successors)
 	if k.alone {
 		return h

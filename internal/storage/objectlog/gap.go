@@ -15,6 +15,9 @@ import (
 // GapAfter is how far a sample may be ahead of its record's time. It may be any time behind, as in an import.
 const GapAfter = 10 * time.Minute
 
+// unnoticedFor is how long after a loss an agent may still show a position from it, and resend.
+const unnoticedFor = 50 * time.Hour
+
 // keptGaps is the number of gaps above which cleared ones are forgotten.
 const keptGaps = 256
 
@@ -41,8 +44,11 @@ type Gap struct {
 	// From and To bound the times of the samples that may be lost, and Written is when the loss was found. All are
 	// Unix milliseconds. From is math.MinInt64 if those samples may be of any age.
 	From, To, Written int64
-	// WholeAt is a moment such that this loss took no write that was acknowledged before it. It is 0 if none is known.
+	// WholeAt is a moment such that neither this loss nor an unnoticed one took a write that was acknowledged before it.
+	// It is 0 if none is known.
 	WholeAt int64 `cbor:",omitempty"`
+	// BackedUp is when the backup began, if the cause is Restored.
+	BackedUp int64 `cbor:",omitempty"`
 	// Mended says that every known agent has sent back what it has. See SetMended.
 	Mended bool `cbor:",omitempty"`
 }
@@ -178,8 +184,19 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, lost.Time)
 	gap.Nonce = lost.Nonce
-	gap.WholeAt = l.manifest.sharedUntil(lost)
+	gap.WholeAt = l.manifest.wholeAt(l.manifest.sharedUntil(lost))
 	return l.enqueueGap(gap)
+}
+
+// wholeAt returns the WholeAt of a loss that began at some moment. The log may have had another that nobody has shown yet:
+// any epoch may have lost its end. So the result is no later than the start of an epoch that ended within unnoticedFor before.
+func (m *manifest) wholeAt(moment int64) int64 {
+	for i, next := range m.Epochs[1:] {
+		if next.ID.Time >= moment-unnoticedFor.Milliseconds() {
+			return min(moment, m.Epochs[i].ID.Time)
+		}
+	}
+	return moment
 }
 
 // sharedUntil returns a moment up to which the log has the history of a record that it lacks.
@@ -236,8 +253,8 @@ func (l *Log) findGapRecord(test func(storedGap) bool) (_ *Pending, found bool) 
 func (l *Log) WriteGap(ctx context.Context, detail string, from, to int64) error {
 	gap := newGap(l.number, Damaged, strings.ToValidUTF8(detail, "?"), 0)
 	gap.From, gap.To = from, to
-	gap.WholeAt = max(from, GapAfter.Milliseconds()) - GapAfter.Milliseconds()
 	l.mu.Lock()
+	gap.WholeAt = l.manifest.wholeAt(max(from, GapAfter.Milliseconds()) - GapAfter.Milliseconds())
 	pending, err := l.enqueueGap(gap)
 	l.mu.Unlock()
 	if err != nil {

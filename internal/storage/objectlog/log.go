@@ -179,7 +179,7 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 	var gap *storedGap
 	if replayed.damage != "" {
 		gap = newGap(l.number, Damaged, replayed.damage, replayed.last.Time)
-		gap.WholeAt = replayed.last.Time
+		gap.WholeAt = won.manifest.wholeAt(replayed.last.Time)
 		gap.Stranded = rangesOf(replayed.stranded)
 	}
 

@@ -243,7 +243,8 @@ func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark) error {
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.Head.Time)
-		gap.WholeAt = mark.Began
+		gap.BackedUp = mark.Began
+		gap.WholeAt = m.wholeAt(min(mark.Began, m.Head.Time))
 		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -106,10 +107,7 @@ func (l *Log) newRoster(gap objectlog.Gap) *roster {
 		return r
 	}
 	r.listenUntil = time.Now().Add(header.CallWithin)
-	lostAt := gap.Written
-	if gap.Cause == objectlog.Restored && gap.WholeAt != 0 {
-		lostAt = gap.WholeAt
-	}
+	lostAt := cmp.Or(gap.BackedUp, gap.Written)
 	for _, src := range l.current().sources.all() {
 		for _, w := range src.writers {
 			if w.Address != "" && w.wrote >= lostAt-rosterReach.Milliseconds() {
