@@ -13,7 +13,7 @@ Dropping ended sources from the table would have no limit at all, but summaries 
 **Tests.** `TestPastPodsKeepNoLiveHostOut` and the two beside it. `import-of-old-pods-stops-all-writes.py more` and `upgraded-store-takes-no-writes.py` pass.
 At first `import-of-old-pods-stops-summaries.py` still gave a new host 400, since imports counted towards its shard's room. It passes now. A store that 0.4.0 had wedged with 120,000 pods took writes again, and had all 240,000 samples.
 
-**What remains.** An import is refused by batches, and not before it writes, and one into a stopped store is not refused. A log whose packed sources pass all
+**What remains.** An import counts its new sources before it writes (`TestAnImportWhoseSourcesCannotFitWritesNothing`), but only the least that each takes. Near the limit a later batch may be refused. One into a stopped store is not refused. A log whose packed sources pass all
 the memory for logs, by arithmetic 480,000 at 256 MiB, does not open until `--max-memory` is raised. Aggregators still keep every source, with no limit for imported ones.
 
-**Cost.** Each cut unpacks every such source, partly under the log's lock. That was not measured. Packed sources lower a node's limit on series, by 30% at most.
+**Cost.** An import reads its indexes once more. Each cut unpacks every such source, partly under the log's lock. That was not measured. Packed sources lower a node's limit on series, by 30% at most.

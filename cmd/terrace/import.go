@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
@@ -87,10 +88,28 @@ func (c importCommand) reachStore(ctx context.Context) (importRunner, error) {
 			return err
 		}
 		retention := time.Duration(logs[0].RetentionSeconds) * time.Second
-		store = blockimport.Store{Logs: layout.Logs, SourceLabels: layout.SourceLabels, Retention: retention, Import: client.Import}
+		store = blockimport.Store{Logs: layout.Logs, SourceLabels: layout.SourceLabels, Retention: retention, Room: importRoom(client, logs), Import: client.Import}
 		return nil
 	})
 	return func(p *blockimport.Plan) (blockimport.Result, error) { return p.Run(ctx, store, importProgress()) }, err
+}
+
+func importRoom(client *storeapi.Client, logs []storeapi.LogStatus) *blockimport.Room {
+	room := &blockimport.Room{Owners: map[int]string{}, Bytes: map[string]int64{}}
+	for _, log := range logs {
+		if log.Log != objectlog.Catalog {
+			room.Owners[log.Log] = log.Owner.ID
+			room.Bytes[log.Owner.ID] = log.ImportRoomBytes
+		}
+	}
+	room.Known = func(ctx context.Context, log int, sources []plan.Source) (known []plan.Source, _ error) {
+		reply, err := client.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources})
+		for _, row := range reply.Sources {
+			known = append(known, row.Source)
+		}
+		return known, err
+	}
+	return room
 }
 
 func (c importCommand) reachStopped(ctx context.Context) (importRunner, error) {

@@ -253,6 +253,8 @@ type LogStatus struct {
 	MemoryBytes      int64 `json:"memory_bytes"`
 	Blocks           int64 `json:"blocks"`
 	BlockBytes       int64 `json:"block_bytes"`
+	// ImportRoomBytes is what the owner has left for imported sources, in all its logs together.
+	ImportRoomBytes int64 `cbor:"import_room_bytes" json:"-"`
 	// Offenders are those that a limit has refused in the last 5 minutes.
 	Offenders cardinality.Offenders `json:"offenders,omitempty"`
 	// Certificates are those that the owner has found near their end. Status shows them as a problem, and not for each log.

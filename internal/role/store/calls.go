@@ -244,6 +244,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())
 		status.Mending = log.samples.Mending()
+		status.ImportRoomBytes = n.resources.ImportRoom()
 		status.Offenders = log.samples.Offenders()
 	}
 	status.HasCatalog = log.catalog != nil && !log.catalog.isEmpty()

@@ -33,6 +33,8 @@ type Store struct {
 	SourceLabels plan.SourceLabels
 	// Retention is 0 if the store keeps everything.
 	Retention time.Duration
+	// Room is nil if it is not known, as for a stopped store.
+	Room *Room
 	// Import is samplelog's ImportBatch at a log's owner. It is called concurrently.
 	Import func(ctx context.Context, log int, batch []byte) (Counts, error)
 }
@@ -64,6 +66,10 @@ func (p *Plan) Run(ctx context.Context, store Store, report func(Progress)) (Res
 		report: report,
 		scheme: replica.Scheme{Replica: p.options.replicaLabels(), Target: p.options.TargetLabels, Source: store.SourceLabels},
 		newest: time.Now().Add(maxAhead).UnixMilli(),
+	}
+	err = r.checkRoom(ctx)
+	if err != nil {
+		return Result{}, err
 	}
 	for _, s := range p.streams() {
 		r.covered = r.covered.Union(s.covered)
