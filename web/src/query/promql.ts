@@ -38,11 +38,15 @@ const pooledCompletion: Completion = {
   info: `${pooled}(q, range, "label", …) ranks every sample in the window, for each group of the labels.`,
 };
 
-/** The editor parses for only 20 ms after a key, and completing from half a tree offers nothing. */
+/** The editor parses for only 20 ms after a key. Half a tree offers no completion, and shows no error. */
+function parseAll(view: EditorView): void {
+  forceParsing(view, view.state.doc.length, Infinity);
+}
+
 function fullyParsed(context: CompletionContext): CompletionContext {
   const { view, pos, explicit } = context;
   if (!view) return context;
-  forceParsing(view, view.state.doc.length, Infinity);
+  parseAll(view);
   return new CompletionContext(view.state, pos, explicit, view);
 }
 
@@ -59,6 +63,7 @@ async function lint(view: EditorView): Promise<Diagnostic[]> {
   const isSpurious = ({ from, message }: Diagnostic) =>
     view.state.sliceDoc(from, from + pooled.length) === pooled &&
     Number(/^expected 2 argument.* got (\d+)$/.exec(message)?.[1]) > 2;
+  parseAll(view);
   const diagnostics = await support.getLinter().promQL()(view);
   return diagnostics.filter((diagnostic) => !isSpurious(diagnostic));
 }
