@@ -50,6 +50,8 @@ The store learns from beats alone whether a write changes the past. To say so of
 
 Without a late queue, about one world in 2,000 still has a hole. No test shows that. In the two that were read, the leader's only sample was left out as a repeat, and it then stopped.
 
+The oracle now counts apart its *unexcused* points, at which no replica alone has a wrong value and one has the right one. Its ceilings still hold for all points.
+
 Two things are impossible for any merge that picks stored samples. A change of phase leaves one gap that is not an interval.
 And at intervals over 8 minutes that gap can near two, since a merge looks only 4 minutes ahead to see whether the leader is dead.
 
@@ -58,5 +60,15 @@ And at intervals over 8 minutes that gap can near two, since a merge looks only 
 A merged sample depends on 121 minutes of copies, for 12, and on 262 minutes of beats, for 90. A raw read of a pair fetches all of that, and a late write touches as many panes.
 Under a steady leader only 12 minutes of each copy are decoded. Series without replicas are read as before.
 A first form had every agent need the 121 minutes. An agent with an empty disk then served new panes later, which a test caught.
+
+These are milliseconds, in three alternate runs on an idle machine. `BenchmarkReplicas` was given 300 minutes of samples, for its usual 40. Neither benchmark has a network.
+
+| | 3b452cf | c38cbed |
+|---|---|---|
+| `BenchmarkRead`, a pair, 5 minutes | 269, 280, 236 | 388, 431, 380 |
+| The same, 60 minutes | 480, 610, 446 | 526, 527, 503 |
+| The same, no replicas, 5 minutes | 63, 59, 48 | 49, 52, 49 |
+| `BenchmarkReplicas`, an agent's live pane of a pair | 129, 123, 107 | 192, 241, 222 |
+| The same, no replicas | 15, 11, 11 | 13, 12, 11 |
 
 An agent keeps two hours more than its plan's history. So with a history of two days or more, a pair's oldest panes are built from the raw store.

@@ -6,10 +6,12 @@ A counter that was scraped every 5 minutes, and recorded every 2, showed a false
 **Cause.** At a change of replica, any lower value read as the old leader's last for 90 s. The merge does not know a metric's type, and a rule can lag by a whole scrape interval.
 
 **Fix.** In hold.go, a value is not held if its own replica came back down to no less than the heir's value. A counter's reset would go below that.
-A recorded series that has risen before is held until it next rises, for at most a lookback.
+A recorded series that has risen in the last hour, and never fallen, is held until it next rises, for at most a lookback.
+The first form did not ask that it had never fallen. A model that tested it showed a gauge held for 5 minutes in a rolling restart: `TestARecordedGaugeThatFellDuringARestartIsNotHeldForMinutes`.
 
 **Tests.** `TestAChangeOfLeaderDoesNotRepeatAGaugesSpike`, `TestARecordedCounterIsLevelUntilTheHeirsNextScrape` and `TestAgreeingReplicasCountOnce`.
 
 **What is left.** A spike in the very last sample of a replica looks like a counter's rise, and is still held if that sample is shown. An heir's term usually begins minutes before it.
+A gauge that falls just as one replica stops, while the other is only just back, is likewise held for 90 s.
 
 **Cost.** The rule looks ahead in a series. So the writes of the first 90 s of a term always say that they may change the past.

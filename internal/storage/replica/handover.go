@@ -65,5 +65,8 @@ func (p pick) repeats(before pick) bool {
 		return false
 	}
 	former, own := before.copy.intervalAt(before.T), p.copy.intervalAt(p.T)
+	if former == 0 && own == 0 {
+		own = p.copy.witness().intervalAt(p.T)
+	}
 	return p.T-before.T < min(cmp.Or(former, own), cmp.Or(own, former))/2
 }

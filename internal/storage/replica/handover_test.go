@@ -73,3 +73,25 @@ func TestAFollowersReloadChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestATargetThatIsBackFromAnOutageHasEachRoundOnce(t *testing.T) {
+	const interval, end = 15_000, 30 * minute
+	for seed := range uint64(50) {
+		r, s := rand.New(rand.NewPCG(seed, 9)), newTestStore(t)
+		down := 20*minute + r.Int64N(minute)
+		for _, name := range []string{"a", "b"} {
+			up := rounds(r.Int64N(interval), end, interval, 1)
+			failed := up.between(down, down+50_000)
+			sent := slices.Concat(up.between(0, down-1), samples{marker(failed[0].T)}, up.between(down+50_001, end))
+			for i := range failed {
+				failed[i].F = 0
+			}
+			s.write(fmt.Sprintf(`up{instance="i",__replica__=%q}`, name), up...)
+			s.write(fmt.Sprintf(`x{instance="i",__replica__=%q}`, name), sent...)
+		}
+		times := s.timesShown("x", pane.Span{From: down + 50_001, To: end})
+		for i := 1; i < len(times); i++ {
+			require.InDelta(t, interval, times[i]-times[i-1], interval/2+1, "seed %d", seed)
+		}
+	}
+}

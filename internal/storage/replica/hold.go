@@ -42,7 +42,11 @@ func (p pick) lagsBehind(before pick) bool {
 func (p pick) awaitsScrape(before pick) bool {
 	c := p.copy
 	isRecorded := c.witness().scrapeAt(p.T) == nil
-	return isRecorded && p.T < before.T+lookback && !c.between(before.T+1, p.T).everRise() && c.between(p.T-longestRound, p.T).everRise()
+	if !isRecorded || p.T >= before.T+lookback || c.between(before.T+1, p.T).everRise() {
+		return false
+	}
+	history := c.between(p.T-longestRound, p.T)
+	return history.everRise() && history.onlyRise()
 }
 
 // wasSpike reports whether a pick's own copy has come back down towards a later pick. A counter's reset would go below that.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,4 +32,12 @@ func TestARecordedCounterIsLevelUntilTheHeirsNextScrape(t *testing.T) {
 	s.write(`x{instance="i",__replica__="a"}`, recorded(0, 0, 30*minute+1)...)
 	s.write(`x{instance="i",__replica__="b"}`, recorded(40_000, 4*minute, hour)...)
 	assert.Equal(t, "1800@1800 1800@1840 1800@1900 1800@1960 1800@2020 2040@2080", s.shows("x", seconds(1800, 2100)))
+}
+
+func TestARecordedGaugeThatFellDuringARestartIsNotHeldForMinutes(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x{instance="i",__replica__="a"}`, slices.Concat(rounds(0, 600_000, 30_000, 0), rounds(600_000, 1_200_000, 30_000, 100))...)
+	s.write(`x{instance="i",__replica__="b"}`, slices.Concat(
+		rounds(0, 600_000, 30_000, 0), rounds(600_000, 1_100_000, 30_000, 100), rounds(1_200_000, hour, 30_000, 0))...)
+	assert.NotContains(t, s.shows("x", seconds(1290, 3600)), "100@")
 }

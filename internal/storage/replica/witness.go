@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -47,6 +48,12 @@ func (w *witness) scrapeAt(t int64) samples {
 		return nil
 	}
 	return w.ups[i]
+}
+
+// intervalAt returns the interval of a scrape at a time. For any other sample it returns the period, which is no longer than its interval.
+func (w *witness) intervalAt(t int64) int64 {
+	b, _ := w.beatAt(t)
+	return cmp.Or(w.scrapeAt(t).intervalAt(t), b.period)
 }
 
 // beatsThrough counts the beats up to a time.

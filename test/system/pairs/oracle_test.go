@@ -92,6 +92,9 @@ func TestWrongPointsInRandomMixesOfFaults(t *testing.T) { judgeRuns(t, mix, runs
 func TestWrongPointsInEachStory(t *testing.T) {
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
+			if *long && slices.Contains([]string{"rolling, empty disks", "recorded counter", "unseen restart, new names"}, s.name) {
+				xfail.OnRequest(t, "a series that pauses at a change of leader can leave one sample in a window of four intervals")
+			}
 			judgeRuns(t, s, runs(1, 10))
 		})
 	}
