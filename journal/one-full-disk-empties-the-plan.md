@@ -13,7 +13,10 @@ engine-started-on-a-full-disk-empties-the-plan.py.
 rollouts and `wait` pass it over, unless no other engine is better off. The default budget rises when there is more room, and is kept
 in the checkpoint. It falls only if the file system shrinks. Taking it afresh each time would have let a nearly full disk shrink the plan.
 
+A model testing that fix had all installs refused by a new engine on a disk with 8 MiB free. So a disk also counts as full
+while its default budget has reached neither 4 GiB nor a twentieth of its size.
+
 **Tests.** controller/disk_test.go, engine/disk_test.go, and the test of a full disk in `storage/columns`.
 
 **Cost.** The catalog and the checkpoint each have one more optional field. If other files take an engine's room for good, its budget
-stays too high until `--disk` is given. A new engine on a nearly full disk still counts as a small engine, until it has more room.
+stays too high until `--disk` is given.

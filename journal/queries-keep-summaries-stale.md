@@ -12,7 +12,14 @@ summaries for reads or stand-ins, and keep to half of a raw node's cores while a
 
 **Options.** One gate for all of a raw node's query work, and one ordered list of fallbacks, are not built.
 
-**Tests.** `TestASlowAgentThatAnswersPingsIsNotSilent` covers only the marking. The script gave 30 of 30, the first after 18 s,
-in one run. That build also had time limits on queries that are not part of this change.
+**Tests.** `TestAPlannedQueryThatLeavesItsSummariesSparesTheAgents`, `TestASlowAgentThatAnswersPingsIsNotSilent` and
+`TestQueriesKeepToHalfOfTheCoresWhileARoundReads` each cover one link. No Go test plays the whole collapse, and it has not been
+tried with 40,000 agents. These runs of the script also had [the time limits on queries](overloaded-queries-get-no-reply.md):
+
+| Load, one run each | Fresh probes | The first after |
+|---|---|---|
+| 100 queries a second | 30 of 30 | 13 s |
+| 1,000 queries a second | 31 of 31 | 12 s |
+| 750 rules | 30 of 30 | 21 s |
 
 **Cost.** More planned queries may be refused during an outage, and a raw node may run twice as many reads at once. Not measured.

@@ -8,7 +8,10 @@ was not built until the unwanted one was complete.
 **Fix.** If a generation is staged, and nothing that the partial one adds is wanted, the partial one is retired and its predecessor
 is active again. Dropping the predecessor instead would have sent fine graphs of the wanted queries to raw.
 
-**Test.** `TestARollbackDoesNotWaitForThePartialGenerationThatItUndoes`.
+The first fix went by the queries' digests alone. A model testing it showed that a longer `history` then took a query off summaries
+until the next generation was built. So a generation also stays if its successor adds a summary of a metric that it adds.
+
+**Tests.** `TestARollbackDoesNotWaitForThePartialGenerationThatItUndoes`, `TestAnEditOfAQueryLeavesThePartialGenerationThatServesIt`.
 
 **Cost.** The active generation's number goes back until the staged one is built.
 

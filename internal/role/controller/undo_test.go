@@ -36,6 +36,23 @@ func TestARollbackDoesNotWaitForThePartialGenerationThatItUndoes(t *testing.T) {
 	}
 }
 
+func TestAnEditOfAQueryLeavesThePartialGenerationThatServesIt(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.script(func() {
+			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
+				return controlapi.SummaryReport{Coarse: true, Ready: s.Input != "slow"}
+			}
+		})
+		partial := c.installAs("", "slow").Generation
+		time.Sleep(10 * time.Second)
+		longer := summing("slow")
+		longer.Queries[0].History = (48 * time.Hour).Milliseconds()
+		require.True(c, ask(c, admin.InstallMethod, longer).Fits)
+		time.Sleep(10 * time.Second)
+		require.Equal(c, partial, c.catalog().Rollout(plan.Large).Active)
+	})
+}
+
 func TestAQueryThatWasRemovedCannotComeBackToRoomThatAnotherWasGiven(t *testing.T) {
 	serving(t, func(c *cluster) {
 		large := func(owner string, groups int) admin.PlanRequest {

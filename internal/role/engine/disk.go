@@ -39,8 +39,17 @@ func (b *diskBudget) highest() int64 {
 	return b.most
 }
 
-// fullBelow is the free space under which a disk counts as full before any write has failed.
-const fullBelow = 1 << 20
+const (
+	// fullBelow is the free space under which a disk counts as full before any write has failed.
+	fullBelow = 1 << 20
+	// So does one whose default budget has never reached crampedBelow, nor a crampedShare-th of its size.
+	crampedBelow, crampedShare = 4 << 30, 20
+)
+
+// isFull reports whether a file system of some size has too little room for plans to go by it.
+func (b *diskBudget) isFull(free, size int64) bool {
+	return free < fullBelow || b.given == 0 && b.highest() < max(min(crampedBelow, size/crampedShare), int64(minDisk))
+}
 
 // checkDisk applies the present disk budget. It returns that, and why panes cannot be saved.
 func (c *collector) checkDisk() (budget int64, problem error) {
@@ -48,8 +57,8 @@ func (c *collector) checkDisk() (budget int64, problem error) {
 	budget = c.disk.update(free, size, c.store.DiskUsed())
 	c.store.Limit(c.budget, budget)
 	problem = c.store.Problem()
-	if problem == nil && free < fullBelow {
-		problem = wire.Errorf(wire.DiskFailed, "cannot save panes to the disk: it is full")
+	if problem == nil && c.disk.isFull(free, size) {
+		problem = wire.Errorf(wire.DiskFailed, "has too little room for panes: its disk is full, or nearly so")
 	}
 	return budget, problem
 }

@@ -20,6 +20,15 @@ func TestTheDefaultDiskBudgetRisesWithRoomAndDoesNotFallWithoutIt(t *testing.T) 
 	require.EqualValues(t, 8*gb, b.update(0, 10*gb, gb), "the disk itself has shrunk")
 }
 
+func TestANewEngineOnANearlyFullDiskDoesNotPassForASmallOne(t *testing.T) {
+	const size = 100 << 30
+	for free, full := range map[int64]bool{8 << 20: true, 1 << 30: true, 10 << 30: false} {
+		var b diskBudget
+		b.update(free, size, 0)
+		require.Equal(t, full, b.isFull(free, size), free)
+	}
+}
+
 func TestTheDefaultDiskBudgetOutlastsARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := newRig(t), t.TempDir()
