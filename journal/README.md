@@ -264,28 +264,51 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 [The ledger](bugs-of-0.4.md) has the state of each.
 
 - [A comment, a new folder or another rule's label resolved alerts (4.6)](a-comment-resolved-alerts.md)
+- [A crashed engine paged for an alert that it had resolved (11.7)](a-crashed-engine-paged-again.md)
+- [A host that died just before an outage got no page (11.5)](a-host-that-died-before-an-outage-was-held.md)
+- [A host with no `up` was held by another region's outage (11.15)](a-host-with-no-up-was-held.md)
+- [A lost region resolved an alert about no one host (11.8)](a-lost-region-resolved-a-services-alert.md)
+- [A rule that moved stopped its new group (11.2)](a-moved-rule-stopped-its-group.md)
+- [Removing a namesake rule resolved an untouched alert (11.10)](a-namesake-resolved-an-alert.md)
+- [An engine that took over a group guessed what was recorded (11.9, 11.13)](a-new-engine-guessed-what-was-recorded.md)
+- [A page that was put off was lost (11.1)](a-page-that-was-put-off-was-lost.md)
 - [A passing fault of its disk cost an agent its samples (10.6, 10.7)](a-passing-disk-fault-wiped-an-agent.md)
+- [A planted bug was caught only by luck](a-planted-bug-was-caught-by-luck.md)
 - [A reboot paged falsely, and recorded zeros (4.4)](a-reboot-paged-falsely.md)
+- [A broken rule file with no `expr:` was dropped (11.12)](a-rule-file-with-no-expr-was-dropped.md)
+- [A shorter interval paged for the past (11.11)](a-shorter-interval-paged-for-the-past.md)
+- [A slow group stretched `for` (11.4)](a-slow-group-stretched-for.md)
 - [A stall of the bucket moved the logs of healthy owners](a-stall-moved-healthy-owners-logs.md)
 - [A short stall started every `for` again (4.3)](a-stall-restarted-for.md)
 - [A storm of alerts took an engine past its ceiling (6.2, 4.14)](a-storm-of-alerts-passed-the-ceiling.md)
 - [A tail that could never be cut (1.5)](a-tail-that-could-not-be-cut.md)
+- [A takeover repeated the resolve of a removed rule (11.6)](a-takeover-repeated-an-old-resolve.md)
 - [Abort and rollback dropped an active install, or another owner's (5.4)](abort-drops-an-active-install.md)
 - [`absent` kept a label that Prometheus drops (3.16)](absent-kept-a-label.md)
+- [Running agents did not use added raw nodes (bug 9.7)](added-raw-nodes-are-unknown.md)
+- [An agent that restarted on a full disk resent nothing (10.9)](agent-did-not-open-on-a-full-disk.md)
 - [An agent's key gave a healthy store a gap (bug 6.10)](agent-key-makes-a-gap.md)
 - [An agent's key passed the limits by saying that it was resending (bug 6.11)](agent-key-passes-limits.md)
 - [Aggregators ignored --replace-store (2.9)](aggregators-ignore-replace-store.md)
+- [An outage that tears a scrape changes alerts (11.16, open)](an-outage-tears-a-scrape.md)
 - [Answers over a gap claimed a fresh `as_of` (bug 2.4)](as-of-over-a-gap.md)
 - [A backup of a half-done upgrade lacked the history (2.15)](backup-of-half-an-upgrade.md)
 - [A blank `regex:` dropped every sample (1.7)](blank-regex.md)
+- [Replicas that agree got holes and doubles (3.5, 3.6, parts of 3.8 and 3.9)](breaks-by-period.md)
+- [A pair held a gauge's spike, and let a recorded counter fall (3.7)](bug-pair-holds-the-wrong-values.md)
 - [A busy agent answered good writes with 413 (1.4)](busy-agent-answers-413.md)
+- [The console's editor marked no error on a busy machine](console-missed-an-error-under-load.md)
 - [One damaged block stopped the resend of other hosts (bug 2.13)](damaged-block-stops-the-resend.md)
 - [A damaged tile revived a stale graph (3.3)](damaged-tile-revived-a-stale-graph.md)
 - [A dead man's switch outlived all engines (4.5)](dead-mans-switch-outlived-the-engines.md)
 - [A deposed owner kept an agent from resending (bug 2.3)](deposed-owner-confirms-lost-positions.md)
+- [A drop-down lacked a value after `wait` (9.9)](drop-down-lacked-a-value-after-wait.md)
+- [An agent that was emptied, or full, could not resend (bug 2.6)](emptied-agent-refills.md)
 - [CI failed on a machine whose clock was being stepped (8.1)](engine-clock-and-small-steps.md)
+- [Refreshes went back once many panels had evicted their floors (3.14)](evicted-floors.md)
 - [An export logged a password (6.12)](export-logged-a-password.md)
 - [An export lost and repeated samples (7.1, 7.3)](export-lost-samples.md)
+- [A chunk that could not be read gave 422 (12.5)](failed-chunk-read-is-a-422.md)
 - [A failing mount crashed an import (7.9)](failing-mount-crashed-an-import.md)
 - [The fleet's flag beat a machine's own (1.13)](fleets-flag-beat-a-machines.md)
 - [A follower's reload ended the leader's series (3.1)](followers-reload.md)
@@ -293,42 +316,67 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Groups missed each other's points (4.1)](groups-missed-each-others-points.md)
 - [Groups ran at past times, or on the wrong engine (4.8, 4.11 to 4.13)](groups-ran-at-past-times.md)
 - [A change of leader doubled or lost a scrape (3.2)](handover-by-series.md)
+- [Fetched history filled an agent's disk (10.10)](history-filled-an-agents-disk.md)
 - [A hung refresh of credentials, or a long listing, stopped a node (1.20)](hung-refresh-and-long-listing.md)
 - [An import doubled sums, or merged two servers (7.2)](import-guessed-at-labels.md)
 - [After an upgrade or an import, hosts had no region (9.2)](imported-hosts-had-no-region.md)
+- [An install that could not fit was admitted (5.9, partly fixed)](install-admitted-that-cannot-fit.md)
+- [Instant requests of a planned query went to raw (5.10)](instant-binds-to-a-coarse-summary.md)
+- [The lag hid stale summaries (5.14)](lag-hides-stale-summaries.md)
 - [A large scrape passed the ceiling, or kept failing (6.1, 7.5)](large-scrapes.md)
 - [A restore's late DELETE stopped the store (2.8)](late-delete-of-a-restore.md)
 - [An upgrade carried no queries if the new nodes had run first (9.5)](late-upgrade-dropped-the-queries.md)
 - [Reads of long labels passed the ceiling (6.3)](long-labels-passed-the-ceiling.md)
+- [A lost claim left two owners, and two related losses (1.19)](lost-claim-left-two-owners.md)
+- [Metadata can list an old description first (9.12, open)](metadata-lists-an-old-description-first.md)
 - [Mistyped rules were dropped, and the install exited 0 (4.7)](mistyped-rules-were-dropped.md)
 - [No series equalled its own maximum (3.4)](no-series-equalled-its-own-maximum.md)
 - [`store.logs` was refused for a folder, and a refused `--logs` was saved (7.8)](number-of-logs-refused-and-saved.md)
 - [Old OTLP senders got 200, and nothing was stored (1.12)](old-otlp-senders-stored-nothing.md)
 - [One dead agent stopped all rounds (5.2)](one-dead-agent-stops-rounds.md)
 - [One ended series held back the pages of healthy hosts (4.2, 4.9, 4.10)](one-ended-series-held-back-pages.md)
-- [One engine's full disk took queries off summaries (5.6, partly fixed)](one-full-disk-empties-the-plan.md)
+- [One engine's full disk took queries off summaries (5.6)](one-full-disk-empties-the-plan.md)
 - [One pause made every write list the bucket (1.9)](one-pause-made-every-write-list.md)
 - [One file with a read error closed a log, or could not be repaired (1.15)](one-unreadable-file.md)
+- [Three bugs of the store that stay open (1.16, 1.17, 1.18)](open-bugs-of-the-store.md)
+- [Overloaded queries got no reply in 30 s (5.3)](overloaded-queries-get-no-reply.md)
 - [The past pods of an import stopped writes and summaries (1.6)](past-pods-stopped-writes.md)
+- [A raw node's public port took any number of connections (6.12)](public-ports-took-any-connections.md)
 - [Queries that left summaries kept them stale (5.1)](queries-keep-summaries-stale.md)
+- [After a restore, a quota refused active series (bug 2.11)](quota-after-a-restore.md)
 - [A blank quota was 0, and `250.000` was 250 (7.7)](quotas-were-misread.md)
 - [A raw node refused the restored store (2.12)](raw-node-refused-the-restored-store.md)
 - [A reload that relabelled series left doubles and holes (9.8)](reload-doubled-relabelled-series.md)
 - [Remote Read made Prometheus count a long series twice (9.3)](remote-read-counted-a-series-twice.md)
 - [Remote Read was empty for a Prometheus with `prometheus_replica` (7.4)](remote-read-was-empty-for-a-replica.md)
 - [Removing the last scrape job kept an agent from starting (9.10)](removing-the-last-job-stopped-the-agent.md)
+- [A renewal let a former authority's keys back in (9.6)](renewal-let-old-keys-back-in.md)
 - [`repair-block` gave up sound blocks behind a proxy (1.10)](repair-gave-up-sound-blocks.md)
+- [A repair started again whenever a shard moved (5.7)](repair-restarts-for-ever.md)
+- [A repeated token got another generation's number (5.16)](repeated-token-names-another-generation.md)
+- [After a repair and a resend, a pair showed the wrong replica (bug 2.7)](resend-restores-beats.md)
 - [A restart undid a longer retention (1.1)](restart-undoes-retention.md)
 - [A restore took the retention and the quotas back (1.3)](restore-takes-retention-back.md)
 - [At the end of retention a sum had only some logs' hosts (1.14)](retention-edge-had-some-logs.md)
+- [The roll-up of one source's backlog passed the ceiling (6.4)](roll-up-of-one-source.md)
 - [Rules acted on the hole that a restore left (2.2, 2.10)](rules-acted-on-a-restored-hole.md)
+- [Rules did not wait after a quick reboot, or for senders with no `up` (11.14, 4.4)](rules-did-not-wait-after-a-quick-reboot.md)
 - [`upgrade --salvage` dropped samples with no gap (1.11)](salvaged-upgrade-dropped-samples.md)
 - [A second YAML document was passed over (7.9)](second-document-was-passed-over.md)
+- [A second value took a lost sample's place (bug 2.5)](second-value-after-a-restore.md)
 - [Retention and quotas were still lost in five ways (10.1 to 10.5)](settings-after-their-first-fix.md)
+- [On a slow bucket, a new raw node got no log (bug 12.2)](slow-bucket-gives-no-share.md)
 - [A slow bucket stopped takeovers (1.8)](slow-bucket-stops-takeovers.md)
+- [A slow generation blocked its own rollback (5.8, partly fixed)](slow-generation-blocks-its-rollback.md)
 - [The scraper's spool trusted a second sync (7.9)](spool-trusted-a-second-sync.md)
+- [Stand-ins passed an aggregator's ceiling (6.5, partly fixed)](stand-ins-pass-the-ceiling.md)
+- [Status said that the last serving aggregator could be stopped (5.12)](status-says-the-last-aggregator-can-stop.md)
 - [A step that does not divide the hour hung its rollout (5.5)](step-off-the-hour-hangs-the-rollout.md)
+- [A stuck edit raised no alert (4.13)](stuck-edit-raises-no-alert.md)
 - [A subquery split a renamed series (3.11)](subquery-split-a-renamed-series.md)
+- [Each change of owner let a team further past its quota (7.7)](takeovers-let-teams-past-their-quotas.md)
+- [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
+- [`TestOneMergeServesBothCopies` was unsteady](unsteady-test-of-one-merge.md)
 - [An upgrade deleted all history past 35 days (1.2)](upgrade-loses-retention.md)
 - [An agent that wiped its samples during a resend vouched for them (bug 2.14)](wipe-during-a-resend.md)
 - [Writes within the limits got a 413 (7.6, 9.4)](writes-within-the-limits-got-413.md)
