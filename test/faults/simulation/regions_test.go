@@ -80,6 +80,21 @@ func asksForOldPanes(m message) bool {
 }
 
 func TestOneMergeServesBothCopies(t *testing.T) {
+	askLate(t, func(sinceLost time.Duration) bool { return sinceLost >= 500*time.Millisecond }, 0)
+}
+
+// A pull that is failing over has passed its merger, and asks another. That one asks each of the four shards once at most.
+func TestAFailoverCostsAtMostOneMoreMerge(t *testing.T) {
+	rested := false
+	askLate(t, func(sinceLost time.Duration) bool {
+		rested = rested || sinceLost >= 500*time.Millisecond
+		return rested && sinceLost < 500*time.Millisecond
+	}, 4)
+}
+
+// askLate loses one engine's pulls until mayEnd agrees, given the time since it last lost one of old panes.
+// Mergers may then make at most so many calls for those panes.
+func askLate(t *testing.T, mayEnd func(sinceLost time.Duration) bool, calls int64) {
 	inRegion(t, func(s *story, _ *machine) {
 		require.Zero(s.t, s.count(fromEngineToShard, func() { s.rebuild(31 * time.Hour) }), "engines hear only from mergers")
 
@@ -99,11 +114,11 @@ func TestOneMergeServesBothCopies(t *testing.T) {
 			s.writeOne(agent, sample{host, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
 		}
 		time.Sleep(25 * time.Second)
-		// The fault ends between two pulls. One that is failing over has passed its merger, and rightly asks another.
-		for time.Now().UnixMilli()-lastLost.Load() < 500 {
-			time.Sleep(100 * time.Millisecond)
+		for began := time.Now(); !mayEnd(time.Since(time.UnixMilli(lastLost.Load()))); {
+			require.Less(s.t, time.Since(began), 5*time.Second, "the engine pulls about once a second")
+			time.Sleep(time.Millisecond)
 		}
-		require.Zero(s.t, s.count(oldPanesFromMerger, func() { s.reviewBursts(s.sent, s.bursts) }))
+		require.LessOrEqual(s.t, s.count(oldPanesFromMerger, func() { s.reviewBursts(s.sent, s.bursts) }), calls)
 	})
 }
 
