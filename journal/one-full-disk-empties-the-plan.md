@@ -20,3 +20,6 @@ while its default budget has reached neither 4 GiB nor a twentieth of its size.
 
 **Cost.** The catalog and the checkpoint each have one more optional field. If other files take an engine's room for good, its budget
 stays too high until `--disk` is given.
+
+**Still open.** With a little more room, such as 120 of 1,500 MiB, a new engine passes for a small one, and installs are refused.
+new-engine-on-a-nearly-full-disk.py shows it. A higher threshold would only move the edge: the planner must leave out an engine that is too small.
