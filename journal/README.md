@@ -378,6 +378,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
 - [`TestOneMergeServesBothCopies` was unsteady](unsteady-test-of-one-merge.md)
 - [An upgrade deleted all history past 35 days (1.2)](upgrade-loses-retention.md)
+- [What the fixes of 0.4.0's bugs cost](what-the-fixes-cost.md)
 - [An agent that wiped its samples during a resend vouched for them (bug 2.14)](wipe-during-a-resend.md)
 - [Writes within the limits got a 413 (7.6, 9.4)](writes-within-the-limits-got-413.md)
 - [The sign of zero, a window's fraction, and unsorted instants (3.12)](zeros-windows-and-order.md)

@@ -12,6 +12,8 @@ Each fix's own entry says what it costs and what it leaves.
 - **Formats.** The agent's holdings and the engine's checkpoint each gained an optional key, and a sketch's bucket -1 a narrower meaning, with no new version. Clusters that mix this code with 0.4.0 are untested.
 - **Open bugs with no marked test:** 1.20, 2.12, 3.7, 3.15, 5.15, 6.5 to 6.8, 7.5, 7.7, 11.12, 11.17, 13.10, 1.18's slow takeovers, and part 8.
 - **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery is answered where Prometheus refuses duplicate series. A gap that is left open stops retention, and `status` does not say so.
+- **Tests not seen to fail** without their fix: those of 1.4, 1.5, 2.9, 2.13, 2.14, 4.13, 5.2, 5.4 and 6.3, and some of 1.6, 5.1, 5.6 and part 4.
+- **The collapse** (5.1) passed once in each of three forms, and not five times running. CI tests only its single links.
 
 ## Known bugs
 
