@@ -337,6 +337,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [One ended series held back the pages of healthy hosts (4.2, 4.9, 4.10)](one-ended-series-held-back-pages.md)
 - [One engine's full disk took queries off summaries (5.6)](one-full-disk-empties-the-plan.md)
 - [One pause made every write list the bucket (1.9)](one-pause-made-every-write-list.md)
+- [One step of huge histograms outlasts its timeout (5.13, open)](one-step-outlasts-its-timeout.md)
 - [One file with a read error closed a log, or could not be repaired (1.15)](one-unreadable-file.md)
 - [Three bugs of the store that stay open (1.16, 1.17, 1.18)](open-bugs-of-the-store.md)
 - [Overloaded queries got no reply in 30 s (5.3)](overloaded-queries-get-no-reply.md)

@@ -5,13 +5,13 @@ Each fix's own entry says what it costs and what it leaves.
 
 ## What the fixes still owe
 
-- **No second tester** has tried the mends of parts 13, 14 and 15, or the fixes of 1.10, 1.11, 1.14, 1.15, 1.20, 2.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 10.9 and 10.10. Every tester that ran a batch of fixes for half an hour found regressions in it.
+- **No second tester** has tried the mends of parts 13, 14 and 15, or the fixes of 1.10, 1.11, 1.14, 1.15, 1.20, 2.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 10.9 and 10.10. Nearly every tester of a batch of fixes found regressions in it.
 - **Scripts.** 9.1's was not run again. 2.1's passes only as adapted, since its last query is now refused.
-- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. pull/moves_test.go lost its case of 80 shards. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file.
+- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. pull/moves_test.go lost its case of 80 shards. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor.
 - **The history checker** still uses `clear-gap --no-wait`, and excuses values while a gap is unmended. Neither it nor the soak has been run whole.
 - **Formats.** The agent's holdings and the engine's checkpoint each gained an optional key, and a sketch's bucket -1 a narrower meaning, with no new version. Clusters that mix this code with 0.4.0 are untested.
 - **Open bugs with no marked test:** 1.20, 2.12, 3.7, 3.15, 5.15, 6.5 to 6.8, 7.5, 7.7, 11.12, 11.17, 13.10, 1.18's slow takeovers, and part 8.
-- **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery is answered where Prometheus refuses duplicate series. A gap that is left open stops retention, and `status` does not say so.
+- **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery is answered where Prometheus refuses duplicate series. With earlier restarts, `TestAnEditOfItsNamesakesLeavesAnAlertAlone` fails 28 of 80 runs, once by a tie in `mirror.sentSince`. A gap that is left open stops retention, and `status` does not say so.
 - **Tests not seen to fail** without their fix: those of 1.4, 1.5, 2.9, 2.13, 2.14, 4.13, 5.2, 5.4 and 6.3, and some of 1.6, 5.1, 5.6 and part 4.
 - **The collapse** (5.1) passed once in each of three forms, and not five times running. CI tests only its single links.
 
@@ -224,9 +224,19 @@ Found by a model testing the fixes to plans and pairs, and their author. Those f
 | 14.6 | open | A dead leader's part of a scrape tears a pair's histogram, if its heir has just started. |
 | 14.7 | open | In three long stories of the pairs' oracle, reads have 8 to 15 gaps, and 0.4.0 had at most 2. |
 
-Found by a model testing the fixes of part 11, which caused them:
+Found by a model testing the fixes of part 11, which caused 15.1 to 15.3:
 
 | Id | State | What happens |
 |---|---|---|
 | 15.1 | open | Batch jobs that have ended stop all rules after a restart. |
 | 15.2 | open | A lost region resolves the alerts of its targets that were down. |
+| 15.3 | open | An alert that moves to a group with a `query_offset` pages again for the past. |
+| 15.4 | open | A sending host whose `up` has ended does not page, after an engine's restart in its region's outage. |
+| 15.5 | open | A rule file with quoted keys and a missing colon is dropped. |
+
+Found by a model testing the fixes to restores, on cb646a75:
+
+| Id | State | What happens |
+|---|---|---|
+| 16.1 | open | A raw node's restart forgets that an agent unknown to the backup owes samples, so `clear-gap` ends the warning: 12,000 of 48,000. |
+| 16.2 | open | After a restore, logs that never knew an agent that is down answer without its newer hosts, with only a warning. |

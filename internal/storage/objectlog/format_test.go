@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -86,10 +87,13 @@ func TestALaterVersionIsRefusedAndIsNoGap(t *testing.T) {
 	for _, key := range slices.Concat([]string{"store"}, sound.Keys("/0/manifest/")[:1], sound.Keys("/0/segment/")) {
 		memory := sound.Clone()
 		content := withoutChecksum(t, memory, key)
-		content[4] = 3
+		content[4] = 2
+		if strings.Contains(key, "/manifest/") {
+			content[4] = 3
+		}
 		putWithChecksum(t, memory, key, content)
 		_, err := takeLog(t.Context(), memory, 0, objectlog.Options{})
-		require.ErrorContains(t, err, "format version 3 is unknown")
+		require.ErrorContains(t, err, fmt.Sprintf("format version %d is unknown", content[4]))
 
 		content[4] = 1
 		putWithChecksum(t, memory, key, content)
