@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -120,6 +121,11 @@ func (r *Ruler) judgeBacklogs(ctx context.Context, began, ended time.Time, wasLa
 	// A sender with several queues may deliver new samples first. Its pauses double, so each queue tries again
 	// within about as long as the break lasted.
 	mayRetry := isBeganKnown && time.Since(ended) < now.Add(-time.Since(ended)).Sub(began)+overdueGrace
+	// Nothing marks the end of a host that pushes. Once it has had time to retry, and others get through, it may just have finished.
+	isAnyHeard := slices.ContainsFunc(call.hosts, func(h Host) bool { return !call.pulses[h.Source].last.Before(back) })
+	if !mayRetry && isAnyHeard {
+		call.hosts = slices.DeleteFunc(call.hosts, call.isPusher)
+	}
 	short := call.count(call.hosts, func(p pulse) bool {
 		return call.isMissing(p) || isUnheard(p) && call.isLate(p) || mayRetry && p.resumed.After(began)
 	})

@@ -63,6 +63,10 @@ type pulse struct {
 	due      time.Time
 	interval time.Duration
 	ended    bool
+	// timeout is the part of the time until due that allows for a scrape that times out.
+	timeout time.Duration
+	// pushed is set if a host was judged by other series than `up`.
+	pushed bool
 }
 
 func (p pulse) isOverdue(at time.Time, grace time.Duration) bool {
@@ -87,10 +91,10 @@ func pulseOfSeries(s storage.Series, from, to time.Time) (p pulse, _ error) {
 	if n := len(times); n > 1 {
 		p.interval = time.Duration(min(times[1]-times[0], times[n-1]-times[n-2])) * time.Millisecond
 	}
-	p.due = p.last.Add(p.interval)
 	if failed { // A sample has the time at which its scrape began, and one that times out may take a whole interval.
-		p.due = p.due.Add(p.interval)
+		p.timeout = p.interval
 	}
+	p.due = p.last.Add(p.interval + p.timeout)
 	return p, samples.Err()
 }
 

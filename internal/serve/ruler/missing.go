@@ -89,8 +89,9 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 			waits = true
 		default:
 			patience := p.interval + countedWithin
-			hasStopped := p.isOverdue(at, scrapeJitter) && !p.last.After(d.heard)
-			waits = m.mayBegin && hasStopped && !p.isOverdue(at, patience) && at.Sub(d.since) < patience
+			// Only the next sample tells a scrape that is timing out from one that is lost.
+			hasStopped := p.isOverdue(at.Add(p.timeout), scrapeJitter) && !p.last.After(d.heard)
+			waits = m.mayBegin && hasStopped && !p.isOverdue(at, patience) && at.Sub(d.since) < patience+p.timeout
 		}
 		if waits {
 			delays[keys[i]] = d

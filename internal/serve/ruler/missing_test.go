@@ -349,3 +349,45 @@ func TestAnOutageDoesNotHoldASendingHostWithNoUpInItsRegion(t *testing.T) {
 		w.requirePages("Broken 12 resolved", "TerraceDataMissing")
 	})
 }
+
+func TestJobsThatEndedOrAreLateDoNotStopRulesAfterARestart(t *testing.T) {
+	for name, late := range map[string]time.Duration{"ended": 0, "late": 25 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 1, func(w *world) {
+				restart := time.Now().Add(3 * time.Minute)
+				w.scrape(20, "up", func(host int) float64 {
+					if since := time.Since(restart); host == 0 && since > 30*time.Second && since <= 90*time.Second {
+						return 0
+					}
+					return 1
+				})
+				go func() {
+					for at := time.Now(); (late > 0 || at.Before(restart)) && await.Sleep(w.t.Context(), time.Until(at.Add(late))); at = at.Add(5 * time.Second) {
+						for job := range 3 {
+							w.put(labels.FromStrings("__name__", "work", "host", fmt.Sprint("job", job)), at.UnixMilli(), 1)
+						}
+					}
+				}()
+				w.install(time.Until(restart), groupOf("g", `{alert: Down, expr: up == 0, for: 15s}`))
+				w.stop("0")
+				w.start("0")
+				time.Sleep(5 * time.Minute)
+				w.requirePages("Down 0 resolved")
+			})
+		})
+	}
+}
+
+func TestALostRegionResolvesNoAlertAboutATargetThatIsDown(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.install(0, groupOf("g", `{alert: Down, expr: 'max_over_time(up{host="0"}[90s]) == 0'}`))
+		for range 4 {
+			for host := range 24 {
+				w.put(labels.FromStrings("__name__", "up", "host", fmt.Sprint(host)), time.Now().UnixMilli(), 0)
+			}
+			time.Sleep(time.Minute)
+		}
+		time.Sleep(5 * time.Minute)
+		w.requirePages("Down 0", "TerraceDataMissing")
+	})
+}

@@ -37,11 +37,15 @@ func (r *Ruler) readAnyPulses(ctx context.Context, fleet Fleet, hosts []Host, fr
 			return nil, err
 		}
 		if len(series) > 0 {
-			pulses[host.Source] = pulseOfHost(series)
+			p := pulseOfHost(series)
+			p.pushed = true
+			pulses[host.Source] = p
 		}
 	}
 	return pulses, nil
 }
+
+func (c rollCall) isPusher(h Host) bool { return h.LacksUp || c.pulses[h.Source].pushed }
 
 // unwrittenMetrics matches those that no rule writes.
 func (r *Ruler) unwrittenMetrics() (*labels.Matcher, error) {
