@@ -10,7 +10,7 @@ import (
 type term struct {
 	replica  string
 	from, to int64
-	// earliest is the first time at which its election may change what is shown. See bridges.
+	// earliest is the first time at which its election may change what is shown. See bridges and isReplacedIn.
 	earliest int64
 	// since is when the replica's last break or failure before the term ended, or about a lookback before the term if that is later.
 	since int64
@@ -168,7 +168,7 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 		if best.failing(from-1) > best.failures {
 			next.since = from
 		}
-		next.earliest = min(max(limit, next.since), from)
+		next.earliest = min(max(limit, min(next.since, lastBeat-flush)), from)
 		if next.earliest < from {
 			l.won = append(l.won, next)
 		}

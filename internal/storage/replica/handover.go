@@ -26,7 +26,7 @@ func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	var picks []pick
 	for _, t := range line.reachingInto(span) {
 		heir := copyIn(copies, line, t.replica)
-		for _, s := range heir.between(t.earliest, t.from-1) {
+		for _, s := range heir.between(max(t.earliest, t.since), t.from-1) {
 			former := copyIn(copies, line, line.at(s.T).replica)
 			interval := former.shortIntervalAt(s.T)
 			if isLive(s) && interval > 0 && former.samples[former.last(s.T)].T+interval >= t.from {
@@ -37,7 +37,21 @@ func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	return picks
 }
 
-// reachingInto returns the terms, as they were won, that may show a sample from before their start in a span.
+// isReplacedIn reports whether a pick is of the former leader's last round, which may have come in part, and the heir has that round too.
+// That happens where the heir is too new for its term to begin earlier.
+func (p pick) isReplacedIn(t term, heir *copyOf) bool {
+	if !isLive(p.Sample) || p.copy.replica == t.replica || p.T < max(t.earliest, t.partial-flush) || p.T >= t.from {
+		return false
+	}
+	interval := p.copy.shortIntervalAt(p.T)
+	next := heir.between(t.from, min(t.from+lag, p.T+backdate))
+	if len(next) == 0 {
+		return interval <= lag && t.from-p.T < interval/2
+	}
+	return next[0].T-p.T < interval/2
+}
+
+// reachingInto returns the terms, as they were won, that may change what a span shows before their start.
 func (l *timeline) reachingInto(span pane.Span) []term {
 	var terms []term
 	for _, t := range l.won {

@@ -95,3 +95,15 @@ func TestATargetThatIsBackFromAnOutageHasEachRoundOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestANewHeirsFirstScrapeReplacesOneThatCameInPart(t *testing.T) {
+	s := newTestStore(t)
+	for metric, last := range map[string]int64{"sent": 900, "lost": 890} {
+		s.write(metric+`{instance="i",__replica__="a"}`, scrapes(0, last, 0)...)
+		s.write(metric+`{instance="i",__replica__="b"}`, scrapes(903, 1503, 0)...)
+	}
+	for _, metric := range []string{"sent", "lost"} {
+		require.Equal(t, "890@890 903@903 913@913", s.shows(metric, seconds(890, 915)))
+		require.Equal(t, "890@890", s.shows(metric, seconds(890, 901)))
+	}
+}

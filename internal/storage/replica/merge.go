@@ -97,6 +97,10 @@ func follow(copies []*copyOf, line *timeline, span pane.Span) []pick {
 			picks = append(picks, pick{Sample: s, copy: leader})
 		}
 	}
+	for _, t := range line.reachingInto(span) {
+		heir := copyIn(copies, line, t.replica)
+		picks = slices.DeleteFunc(picks, func(p pick) bool { return p.isReplacedIn(t, heir) })
+	}
 	return union(picks, bridges(copies, line, span))
 }
 

@@ -201,10 +201,10 @@ func (l *timeline) clipped(span pane.Span) []term {
 	return append(terms, l.reachingInto(span)...)
 }
 
-// awaitsSeries reports whether a leader that took over before a time is so new that later samples can change how it is joined.
-// See continuesIn and wasSpike.
+// awaitsSeries reports whether a leader that took over by a time is so new that later samples can change how it is joined.
+// See continuesIn, isReplacedIn and wasSpike.
 func (l *timeline) awaitsSeries(t int64) bool {
-	recent := l.overlapping(t-lag-lookback, t-1)
+	recent := l.overlapping(t-lag-lookback, t)
 	return len(recent) > 1 && slices.ContainsFunc(recent[1:], func(later term) bool { return later.from+lag >= t })
 }
 

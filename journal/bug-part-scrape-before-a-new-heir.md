@@ -1,0 +1,14 @@
+# A dead leader's part of a scrape tore a histogram (14.6)
+
+**Found by** a model testing the fix of [3.2](handover-by-series.md). No release had it.
+
+**How it showed.** One replica started, and the other was killed between two requests of its last scrape. For an interval, a histogram had buckets of both.
+
+**Cause.** A new heir's term cannot begin before its first scrape. So the old leader's last scrape was shown, and the heir's whole one was dropped as its repeat.
+
+**Fix.** The old leader's last round is left out if the heir has one within half an interval. Other repeats still lose the later sample, since always dropping the earlier one had made gaps.
+
+**Test.** `TestANewHeirsFirstScrapeReplacesOneThatCameInPart`, seen to fail without the fix. The cost was not measured.
+
+**What is left.** The last scrape is still shown if the heir's first is over half an interval later. So is a scrape before the last, which 0.4.0 left out within half an interval of the heir's first.
+For that reason `TestAnHeirThatLeadsFromItsFirstScrapeAddsNoSample` and `TestAnHeirThatReachesLessHidesOnlyTheDeadLeadersLastScrapes` still fail with their expectations of 0.4.0, and keep the new ones.
