@@ -267,6 +267,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A crashed engine paged for an alert that it had resolved (11.7)](a-crashed-engine-paged-again.md)
 - [A host that died just before an outage got no page (11.5)](a-host-that-died-before-an-outage-was-held.md)
 - [A host with no `up` was held by another region's outage (11.15)](a-host-with-no-up-was-held.md)
+- [A lost region resolved the alerts of targets that were down (15.2)](a-lost-region-resolved-a-down-targets-alert.md)
 - [A lost region resolved an alert about no one host (11.8)](a-lost-region-resolved-a-services-alert.md)
 - [A rule that moved stopped its new group (11.2)](a-moved-rule-stopped-its-group.md)
 - [Removing a namesake rule resolved an untouched alert (11.10)](a-namesake-resolved-an-alert.md)
@@ -296,6 +297,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A blank `regex:` dropped every sample (1.7)](blank-regex.md)
 - [Replicas that agree got holes and doubles (3.5, 3.6, parts of 3.8 and 3.9)](breaks-by-period.md)
 - [A pair held a gauge's spike, and let a recorded counter fall (3.7)](bug-pair-holds-the-wrong-values.md)
+- [A dead leader's part of a scrape tore a histogram (14.6)](bug-part-scrape-before-a-new-heir.md)
 - [A busy agent answered good writes with 413 (1.4)](busy-agent-answers-413.md)
 - [The console's editor marked no error on a busy machine](console-missed-an-error-under-load.md)
 - [One damaged block stopped the resend of other hosts (bug 2.13)](damaged-block-stops-the-resend.md)
@@ -310,6 +312,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [An export lost and repeated samples (7.1, 7.3)](export-lost-samples.md)
 - [A chunk that could not be read gave 422 (12.5)](failed-chunk-read-is-a-422.md)
 - [A failing mount crashed an import (7.9)](failing-mount-crashed-an-import.md)
+- [Jobs that had finished stopped all rules after a restart (15.1)](finished-jobs-stopped-all-rules.md)
 - [The fleet's flag beat a machine's own (1.13)](fleets-flag-beat-a-machines.md)
 - [A follower's reload ended the leader's series (3.1)](followers-reload.md)
 - [Timers stood in for the agents' word (bugs 2.1, 2.2 and 9.1)](gaps-wait-for-agents.md)
@@ -377,6 +380,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A subquery split a renamed series (3.11)](subquery-split-a-renamed-series.md)
 - [Each change of owner let a team further past its quota (7.7)](takeovers-let-teams-past-their-quotas.md)
 - [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
+- [Two timers in one select kept a seed from replaying](two-timers-broke-replay.md)
 - [`TestOneMergeServesBothCopies` was unsteady](unsteady-test-of-one-merge.md)
 - [An upgrade deleted all history past 35 days (1.2)](upgrade-loses-retention.md)
 - [What the fixes of 0.4.0's bugs cost](what-the-fixes-cost.md)

@@ -10,10 +10,11 @@ Each fix's own entry says what it costs and what it leaves.
 - **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. pull/moves_test.go lost its case of 80 shards. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor.
 - **The history checker** still uses `clear-gap --no-wait`, and excuses values while a gap is unmended. Neither it nor the soak has been run whole.
 - **Formats.** The agent's holdings and the engine's checkpoint each gained an optional key, and a sketch's bucket -1 a narrower meaning, with no new version. Clusters that mix this code with 0.4.0 are untested.
-- **Open bugs with no marked test:** 1.20, 2.12, 3.7, 3.15, 5.15, 6.5 to 6.8, 7.5, 7.7, 11.12, 11.17, 13.10, 1.18's slow takeovers, and part 8.
+- **Open bugs with no marked test:** 1.20, 2.12, 3.7, 3.15, 5.15, 6.5 to 6.8, 7.5, 7.7, 11.12, 11.17, 13.10, 15.1, 1.18's slow takeovers, and part 8.
 - **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery is answered where Prometheus refuses duplicate series. With earlier restarts, `TestAnEditOfItsNamesakesLeavesAnAlertAlone` fails 28 of 80 runs, once by a tie in `mirror.sentSince`. A gap that is left open stops retention, and `status` does not say so.
 - **Tests not seen to fail** without their fix: those of 1.4, 1.5, 2.9, 2.13, 2.14, 4.13, 5.2, 5.4 and 6.3, and some of 1.6, 5.1, 5.6 and part 4.
 - **The collapse** (5.1) passed once in each of three forms, and not five times running. CI tests only its single links.
+- **No test** fails if the aggregator stops confining a stand-in's long names (6.5): the test wraps the store itself.
 
 ## Known bugs
 
@@ -185,7 +186,7 @@ Found by a model testing rules and alerts, on e747b268, and an unsteady test:
 | 11.14 | fixed | A short reboot records low sums. |
 | 11.15 | open in part. A sending host with no `up` has its resolves held by its region's outage. | A sending host with no `up` is held by another region's outage. |
 | 11.16 | open | If an outage tears its last scrape, an alert can resolve or page falsely. |
-| 11.17 | open | By reading, rules do not wait after a reboot for samples that have no source label. |
+| 11.17 | open | After a reboot, rules can record low sums if a sender has no `up` and is slow to catch up, or has no source label. |
 
 Found by a model checking a record of requests on a bucket, on 699ba519:
 
@@ -221,15 +222,15 @@ Found by a model testing the fixes to plans and pairs, and their author. Those f
 | 14.3 | fixed | A target's outage doubled a pair's scrape. |
 | 14.4 | fixed | A longer `history` withdrew the serving generation. |
 | 14.5 | open | A new engine on a nearly full disk makes installs fail. |
-| 14.6 | open | A dead leader's part of a scrape tears a pair's histogram, if its heir has just started. |
+| 14.6 | fixed | A dead leader's part of a scrape tears a pair's histogram, if its heir has just started. |
 | 14.7 | open | In three long stories of the pairs' oracle, reads have 8 to 15 gaps, and 0.4.0 had at most 2. |
 
 Found by a model testing the fixes of part 11, which caused 15.1 to 15.3:
 
 | Id | State | What happens |
 |---|---|---|
-| 15.1 | open | Batch jobs that have ended stop all rules after a restart. |
-| 15.2 | open | A lost region resolves the alerts of its targets that were down. |
+| 15.1 | open in part. After a long break, batch jobs that have ended can stop rules for 2 minutes. | Batch jobs that have ended stop all rules after a restart. |
+| 15.2 | fixed | A lost region resolves the alerts of its targets that were down. |
 | 15.3 | open | An alert that moves to a group with a `query_offset` pages again for the past. |
 | 15.4 | open | A sending host whose `up` has ended does not page, after an engine's restart in its region's outage. |
 | 15.5 | open | A rule file with quoted keys and a missing colon is dropped. |

@@ -84,9 +84,10 @@ func (w *Watcher) Watch(ctx context.Context, silent func()) (stop func() bool) {
 
 // findsSilent reports false if ctx ends first.
 func (w *Watcher) findsSilent(ctx context.Context) bool {
-	var impatient, again <-chan time.Time
+	began := time.Now()
+	var again <-chan time.Time
 	if w.Silent() {
-		impatient, again = time.After(ProbeEvery), time.Tick(probeAgain)
+		again = time.Tick(probeAgain)
 	}
 	for {
 		select {
@@ -96,8 +97,9 @@ func (w *Watcher) findsSilent(ctx context.Context) bool {
 			if !w.Silent() {
 				return false
 			}
-		case <-impatient:
-			return w.Silent()
+			if time.Since(began) >= ProbeEvery {
+				return true
+			}
 		case <-ctx.Done():
 			return false
 		}
