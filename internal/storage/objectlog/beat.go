@@ -20,9 +20,16 @@ const (
 // Beat notes a call: the owner shows other nodes within a second that it is alive. An owner that nobody calls writes nothing.
 func (l *Log) Beat() { l.called.Store(true) }
 
+// BeatDuring shows other nodes that the owner is alive, while it does some work before which it takes no calls.
+func (l *Log) BeatDuring(work func() error) error {
+	l.preparing.Store(true)
+	defer l.preparing.Store(false)
+	return work()
+}
+
 func (l *Log) beatLoop(count uint64) {
 	l.store.beatLoop(l.ctx, l.number, l.epoch, count, func() bool {
-		called := l.called.Swap(false)
+		called := l.called.Swap(false) || l.preparing.Load()
 		return l.replaying.Load() || called && !l.isStuck()
 	})
 }

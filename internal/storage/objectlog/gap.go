@@ -177,6 +177,9 @@ func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
 func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.manifest.hasGapForDisowned(lost) {
+		return nil, nil
+	}
 	pending, found := l.findGapRecord(func(g storedGap) bool { return g.explains(lost) })
 	if found {
 		return pending, nil

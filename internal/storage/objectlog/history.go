@@ -126,7 +126,7 @@ func (l *Log) verdictOf(ctx context.Context, p Position) (Verdict, error) {
 	tail := l.tail
 	head := l.head
 	l.mu.Unlock()
-	if p.Seq > head.Seq {
+	if p.Seq > head.Seq || m.disowns(p.Seq) {
 		return Lacking, nil
 	}
 	epoch := m.epochIndex(p.Seq)

@@ -28,7 +28,7 @@ type Record struct {
 // Machine is the state that a log's records build.
 type Machine interface {
 	// Load is called once, before any record, with the last checkpoint or the zero one. Its folders are in data, which
-	// is the Log's Data.
+	// is the Log's Data. Any error but a *PartialLoad keeps the log from opening.
 	Load(ctx context.Context, checkpoint Checkpoint, data bucket.Bucket) error
 	// Apply is called with each record after the checkpoint, in order: first in the replay, and then as each new one has
 	// become durable, before anyone is told so. It must not wait for the Log. An error closes the Log.
@@ -77,6 +77,7 @@ type Log struct {
 	sweepWanted await.Signal
 	called      atomic.Bool // Whether there has been a call since the last beat.
 	replaying   atomic.Bool
+	preparing   atomic.Bool // See BeatDuring.
 
 	// manifestGate is held while a manifest is written, and guards manifestInDoubt.
 	manifestGate await.Gate
@@ -169,7 +170,8 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 // recover brings the machine to the end of the log, and fixes that end in the epoch's first manifest.
 func (l *Log) recover(ctx context.Context, won *claimed) error {
 	err := l.machine.Load(ctx, won.manifest.checkpoint(), l.Data())
-	if err != nil {
+	partial, isPartial := errors.AsType[*PartialLoad](err)
+	if err != nil && !isPartial {
 		return err
 	}
 	replayed, err := replay(ctx, l.objects, won.manifest, won.segments, func(f fetched) error { return l.apply(f.segment) })
@@ -183,10 +185,16 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 		gap.Stranded = rangesOf(replayed.stranded)
 	}
 
+	if isPartial {
+		gap = l.gapFor(partial, replayed.last)
+	}
 	ended := *won.manifest
 	ended.Head = replayed.last
 	ended.Gaps = l.gaps
 	first := ended.nextEpoch(l.epoch, gap)
+	if isPartial {
+		first.Epochs[len(first.Epochs)-1].DisownsFrom = partial.WholeThrough.Seq + 1
+	}
 	err = l.commitManifest(ctx, first)
 	if err != nil {
 		return err

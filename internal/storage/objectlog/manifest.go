@@ -47,6 +47,8 @@ type epochStart struct {
 	ID    RecordID `cbor:"2,keyasint"`
 	// Gap is the id of the gap that the epoch began with, if any.
 	Gap string `cbor:"4,keyasint,omitempty"`
+	// DisownsFrom, unless it is 0, is a Seq from which the log lacks every record before this epoch. See PartialLoad.
+	DisownsFrom uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // lineageMask is the bits of an epoch's nonce that stay the same from one restore to the next.

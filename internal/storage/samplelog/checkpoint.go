@@ -11,7 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys of the archive.
+// checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys.
 const checkpointVersion = 2
 
 // checkpoint is the State of an objectlog.Checkpoint.
@@ -26,8 +26,7 @@ type checkpoint struct {
 
 // rollUp describes one roll-up.
 type rollUp struct {
-	// Each of Folders has all its objects. No later roll-up or record can be read without those, and their records'
-	// positions stay in the log, so no agent would mend their loss.
+	// Each of Folders has all its objects.
 	Folders [2]string `cbor:"folders"`
 	Pieces  int       `cbor:"pieces"`
 	// Full says that it has every source with all its headers. Of the roll-ups before it, only samples are read.
@@ -36,6 +35,8 @@ type rollUp struct {
 	Metadata bool `cbor:"metadata"`
 	// Period is the latest that it has samples of.
 	Period uint32 `cbor:"period"`
+	// After is the record that its own follow, if they are only writes. It is zero if it may have headers of blocks.
+	After objectlog.RecordID `cbor:"after,omitzero"`
 }
 
 // saved is what the checkpoint in force holds, apart from its archive.

@@ -43,6 +43,15 @@ type entry struct {
 	revised pane.Spans
 }
 
+// absorb makes an entry stand for the next one too.
+func (e *entry) absorb(next entry) {
+	e.last = next.last
+	e.writer = next.writer
+	e.period = min(e.period, next.period)
+	e.written = mergeChanges(e.written, next.written)
+	e.revised = joinSpans(e.revised.Union(next.revised))
+}
+
 // history is the headers of all of a source's records, oldest first.
 type history []entry
 
@@ -67,11 +76,7 @@ func (h history) thinned(now int64) history {
 			out = append(out, e)
 			continue
 		}
-		older.last = e.last
-		older.writer = e.writer
-		older.period = min(older.period, e.period)
-		older.written = mergeChanges(older.written, e.written)
-		older.revised = joinSpans(older.revised.Union(e.revised))
+		older.absorb(e)
 	}
 	return out
 }

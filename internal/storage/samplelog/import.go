@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -64,7 +65,7 @@ func (l *Log) importBlocks(ctx context.Context, all iter.Seq2[series.Series, err
 		if len(sources) > 0 {
 			snapshot = snapshot.Only(sources...)
 		}
-		b := &importBatch{log: l, snapshot: snapshot, compared: span, sources: map[plan.Source]*importedSource{}}
+		b := &importBatch{log: l, snapshot: snapshot, compared: span, sources: importedSources{}}
 		err = b.write(ctx, store, all, &result)
 		if err != nil || len(b.blocks) == 0 {
 			return result, err
@@ -122,7 +123,7 @@ type importBatch struct {
 	snapshot *Snapshot
 	compared pane.Span
 	blocks   []blocks.Meta
-	sources  map[plan.Source]*importedSource
+	sources  importedSources
 }
 
 // importedSource gathers the header of one source.
@@ -188,32 +189,41 @@ func (b *importBatch) check(one series.Series) error {
 }
 
 func (b *importBatch) note(one series.Series) {
-	name := b.log.sourceLabels.Of(one.Labels)
-	src := b.sources[name]
-	if src == nil {
-		src = &importedSource{metrics: map[pane.Metric]struct{}{}}
-		b.sources[name] = src
-	}
 	var spans pane.Spans
 	for _, sample := range one.Samples {
 		spans = extendSpans(spans, sample.T)
 	}
-	d := traitsOf(one.Labels)
-	src.spans = joinSpans(src.spans.Union(spans))
+	b.sources.note(b.log.sourceLabels.Of(one.Labels), one.Labels, spans)
+}
+
+type importedSources map[plan.Source]*importedSource
+
+// note takes in a series of a source, with samples at some times.
+func (all importedSources) note(source plan.Source, name labels.Labels, times pane.Spans) {
+	src := all[source]
+	if src == nil {
+		src = &importedSource{metrics: map[pane.Metric]struct{}{}}
+		all[source] = src
+	}
+	d := traitsOf(name)
+	src.spans = joinSpans(src.spans.Union(times))
 	src.metrics[d.metric] = struct{}{}
 	src.hasCopy = src.hasCopy || d.isCopy
+}
+
+func (s *importedSource) update(name plan.Source) update {
+	u := update{source: name, written: pane.Changes{{Spans: s.spans, Metrics: metricSet(slices.Collect(maps.Keys(s.metrics)))}}}
+	if s.hasCopy {
+		u.revised = revisedBy(s.spans, false)
+	}
+	return u
 }
 
 // record returns the record that adopts the batch, with its sources in order. Their homes are not set.
 func (b *importBatch) record() *record {
 	r := &record{writer: importer}
 	for _, name := range slices.Sorted(maps.Keys(b.sources)) {
-		src := b.sources[name]
-		u := update{source: name, written: pane.Changes{{Spans: src.spans, Metrics: metricSet(slices.Collect(maps.Keys(src.metrics)))}}}
-		if src.hasCopy {
-			u.revised = revisedBy(src.spans, false)
-		}
-		r.updates = append(r.updates, u)
+		r.updates = append(r.updates, b.sources[name].update(name))
 	}
 	for _, meta := range b.blocks {
 		r.adopted = append(r.adopted, meta.Folder)

@@ -8,22 +8,29 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// ErrDamaged means that both copies of an object are lost, and that the log cannot be read without it.
-var ErrDamaged = errors.New("an object of the log is missing or damaged")
+// errLost means that both copies of an object of a roll-up are missing or damaged.
+var errLost = errors.New("both copies of an object of a roll-up are missing or damaged")
+
+// readAgainAfter is the pause before the second and last attempt at an object that seems lost.
+const readAgainAfter = time.Second
 
 // machine is a Log as the object log sees it.
 type machine struct {
 	log *Log
 	// trailingGaps has the gaps that no record with data has followed. Log.mu guards it.
 	trailingGaps []objectlog.Gap
+	// renumbering is nil unless a piece of a roll-up is lost.
+	renumbering *renumbering
 }
 
 func (m *machine) Apply(r objectlog.Record) (err error) {
@@ -39,6 +46,12 @@ func (m *machine) Apply(r objectlog.Record) (err error) {
 		}
 	}
 	l.change(func(s *state) {
+		if r.Local == nil {
+			err = m.renumbering.fitRecord(s, decoded)
+		}
+		if err != nil {
+			return
+		}
 		err = s.apply(r.ID, decoded)
 		if err != nil {
 			return
@@ -96,6 +109,10 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 	m.log.change(func(live *state) { *live = *s })
 	m.log.saved = saved{through: c.Through, rollUps: c.RollUps, metadataChanges: s.families.changes}
 	m.log.rollUps = len(c.RollUps)
+	m.renumbering = loader.renumbering
+	if loader.loss != nil {
+		return loader.loss
+	}
 	return nil
 }
 
@@ -108,8 +125,13 @@ func (l *rowLoader) loadRollUps(ctx context.Context, data bucket.Bucket, rollUps
 		l.withHeaders = !slices.ContainsFunc(later, func(r rollUp) bool { return r.Full })
 		loads, loading := errgroup.WithContext(ctx)
 		loads.SetLimit(min(runtime.GOMAXPROCS(0), transfers))
+		var lost error
 		for n := 0; n < r.Pieces && loading.Err() == nil; n++ {
 			piece, err, _ := nextPiece()
+			if errors.Is(err, errLost) {
+				lost = err
+				continue
+			}
 			loads.Go(func() error {
 				if err != nil {
 					return err
@@ -124,19 +146,35 @@ func (l *rowLoader) loadRollUps(ctx context.Context, data bucket.Bucket, rollUps
 		if err != nil {
 			return fmt.Errorf("loading the roll-up in %s: %w", r.Folders[0], err)
 		}
+		if lost != nil {
+			l.noteLoss(r, lost)
+		}
 	}
 	return nil
+}
+
+func (l *rowLoader) noteLoss(r rollUp, cause error) {
+	if l.loss == nil {
+		l.renumbering = newRenumbering()
+	}
+	if l.loss == nil || r.After.Seq < l.loss.WholeThrough.Seq {
+		l.loss = &objectlog.PartialLoad{Detail: cause.Error(), WholeThrough: r.After}
+	}
 }
 
 // rowLoader adds the rows of one roll-up to a state. Those of different sources may be loaded at once.
 type rowLoader struct {
 	// withHeaders is false if a later roll-up has the headers.
 	withHeaders bool
-	mu          sync.Mutex
-	state       *state
-	resources   *Resources
-	reported    usage
-	needsMerge  []plan.Source
+	// loss and renumbering are nil unless an earlier roll-up has lost a piece.
+	loss        *objectlog.PartialLoad
+	renumbering *renumbering
+
+	mu         sync.Mutex
+	state      *state
+	resources  *Resources
+	reported   usage
+	needsMerge []plan.Source
 }
 
 func (l *rowLoader) load(r row) error {
@@ -148,7 +186,14 @@ func (l *rowLoader) load(r row) error {
 		if a.period <= cut {
 			continue
 		}
-		err := src.extend(a)
+		a, err := l.renumbering.fit(src, a)
+		if err != nil {
+			return err
+		}
+		if a.segment == nil && a.defined.count == 0 {
+			continue
+		}
+		err = src.extend(a)
 		if err != nil {
 			return err
 		}
@@ -206,7 +251,7 @@ func (s *source) thin(now int64, resources *Resources) {
 
 func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, r rollUp) error {
 	body, err := r.read(ctx, data, metadataName)
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, errLost) {
 		// Senders repeat their metadata.
 		return nil
 	}
@@ -252,10 +297,19 @@ func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) iter.
 	}
 }
 
-// read returns the body of the first sound copy of an object.
+// read returns the body of an object. It asks twice before it gives the object up.
 func (r rollUp) read(ctx context.Context, data bucket.Bucket, name string) ([]byte, error) {
+	body, err := r.readAnyCopy(ctx, data, name)
+	if !errors.Is(err, errLost) {
+		return body, err
+	}
+	await.Sleep(ctx, readAgainAfter)
+	return r.readAnyCopy(ctx, data, name)
+}
+
+func (r rollUp) readAnyCopy(ctx context.Context, data bucket.Bucket, name string) ([]byte, error) {
 	key := r.Folders[0] + name
-	failure := fmt.Errorf("%w: %s, and its copy in %s; put one back, or restore the store from a backup", ErrDamaged, key, r.Folders[1])
+	failure := fmt.Errorf("%w: %s, and its copy in %s", errLost, key, r.Folders[1])
 	for _, folder := range r.Folders {
 		object, err := bucket.ReadAll(ctx, data, folder+name)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrUnreadable) {

@@ -153,11 +153,14 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 		return nil, err
 	}
 	l.objects = objects
-	l.change(l.begin)
 
 	background, stop := context.WithCancel(context.Background())
 	l.stop = stop
-	l.recover(ctx, m)
+	err = objects.BeatDuring(func() error { return l.prepare(ctx, m) })
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
 	l.workers.Go(func() { l.rollUpLoop(background) })
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
@@ -172,6 +175,21 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 }
 
 var logsOpened atomic.Uint64
+
+// prepare runs between the replay and the first call.
+func (l *Log) prepare(ctx context.Context, m *machine) error {
+	l.change(l.begin)
+	disownedFrom := l.objects.DisownedFrom()
+	if disownedFrom == 0 {
+		l.recover(ctx, m)
+		return nil
+	}
+	err := l.rebuild(ctx, disownedFrom)
+	if err != nil {
+		return fmt.Errorf("rebuilding log %d, which has lost a part of a roll-up: %w", l.number, err)
+	}
+	return nil
+}
 
 // begin derives what the owner needs from the state that it has taken over.
 func (l *Log) begin(s *state) {

@@ -13,7 +13,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAFormerOwnerRefusesNothing(t *testing.T) {
@@ -100,14 +99,10 @@ func TestAnyOneObjectOfARollUpCanBeLost(t *testing.T) {
 				require.Zero(w.t, w.warnings(at, at))
 			}
 		}
-		w.Close()
-		w.memory.Lose(objects...)
-		require.ErrorIs(w.t, w.tryTakeOver(), ErrDamaged)
 	})
 }
 
 func TestLosingBothCopiesOfARollUpIsAGap(t *testing.T) {
-	xfail.Always(t, "a log that has lost both copies of a piece of a roll-up does not open")
 	inWorld(t, manual, func(w *world) {
 		at := now()
 		inBlock := floats(`disk{host="h"}`, 1, at-hour)

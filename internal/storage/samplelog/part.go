@@ -55,8 +55,10 @@ func (p *part) extend(a addition) error {
 		p.dictionary = p.dictionary.extended(a.defined)
 		p.bytes += p.dictionary.bytes()
 	}
-	p.segments = append(p.segments, a.segment)
-	p.bytes += a.segment.bytes()
+	if a.segment != nil {
+		p.segments = append(p.segments, a.segment)
+		p.bytes += a.segment.bytes()
+	}
 	return nil
 }
 

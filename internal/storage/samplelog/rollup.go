@@ -44,6 +44,9 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 	}
 
 	r := rollUp{Full: cut != nil}
+	if !r.Full && s.lastBlockHeaders <= l.saved.through.Seq {
+		r.After = l.saved.through
+	}
 	for i := range r.Folders {
 		folder, done := l.objects.NewFolder()
 		defer done()

@@ -16,7 +16,7 @@ import (
 // segment is some samples of one source, by series. A record has one, and a roll-up merges a minute's into one.
 // It is immutable, never empty, and has no pointers for the collector to follow.
 type segment struct {
-	// times are the distinct times of its samples, rising. A scrape's samples share one.
+	// times are the distinct times of its samples, rising. A scrape's samples share one. A renumbering may leave some unused.
 	times []int64
 	// runs name its series, in rising order.
 	runs []refRun

@@ -21,6 +21,8 @@ type state struct {
 	// adopted has the blocks that records have adopted since the last roll-up, oldest first.
 	adopted []blocks.Meta
 
+	// lastBlockHeaders is the Seq of the newest record, since the log was opened, whose headers describe blocks.
+	lastBlockHeaders uint64
 	// removals counts the sources that were removed since the log was opened.
 	removals int
 }
@@ -133,6 +135,9 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 	}
 	for _, d := range r.descriptions {
 		s.families.add(d, id.Time)
+	}
+	if r.writer == importer {
+		s.lastBlockHeaders = id.Seq
 	}
 	s.applied = id
 	return nil
