@@ -12,7 +12,7 @@ import (
 )
 
 func TestANewHostIsTakenDuringAFloodThroughItsAgent(t *testing.T) {
-	xfail.Always(t, "the new sources of one agent share its room, and a real host's first sample looks like a flood's")
+	xfail.Always(t, "a real host's first sample looks like a flood's, so only its later ones are taken")
 	inWorld(t, manual, func(w *world) {
 		w.put("gateway", floats(`up{host="known"}`, 1, now()))
 		for shard := range defaultMinShards {

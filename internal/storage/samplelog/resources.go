@@ -37,6 +37,8 @@ type Resources struct {
 	// active has the counts for each open log. The slice is never changed in place, and mu guards its replacement.
 	mu     sync.Mutex
 	active []*activeCounts
+	// waiting has the new sources that have found their room crowded.
+	waiting waitingSources
 	// refused says that a write has found no room since the last cut.
 	refused atomic.Bool
 	// A cut frees memory, so it never waits for a merge.

@@ -13,10 +13,12 @@ import (
 
 // A source takes memory on its raw node and on its shard's aggregator until retention has deleted its samples. So a flood
 // must never be given all of either room. Any writer may fill openShare at once. From then on slowShare more is let out
-// over the time of the retention, most of it early. The rest is only for writers of few sources, such as a host's own agent.
+// over the time of the retention, most of it early. A source that keeps asking may use waitingShare beyond that, and all
+// of it after fullWait, so it passes any flood whose names are shorter-lived. The rest is only for writers of few sources, such as a host's own agent.
 const (
-	openShare, slowShare = 0.7, 0.15
-	fewFounded           = 100
+	openShare, slowShare, waitingShare = 0.7, 0.1, 0.05
+	fullWait                           = time.Hour
+	fewFounded                         = 100
 )
 
 // SetRoom limits the sources of one of the log's shards.
@@ -36,12 +38,12 @@ func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) *limitViolation
 	minShards := l.minShards(writer.Region)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.mayFill(writer, wholeNode, l.resources.tablesFilled()) {
+	if !l.mayFill(writer, name, wholeNode, l.resources.tablesFilled()) {
 		return newViolation(cardinality.Writer, writer.ID, "the source %.200q is new, and the raw node is at its limit of sources; send fewer, or raise its --max-memory", name)
 	}
 	shard := l.placement.choose(writer, minShards).shard
 	room, limited := l.rooms[shard]
-	if !limited || l.mayFill(writer, shard, float64(l.placement.bytes[shard]+header.SourceBytes(name))/float64(room.Bytes)) {
+	if !limited || l.mayFill(writer, name, shard, float64(l.placement.bytes[shard]+header.SourceBytes(name))/float64(room.Bytes)) {
 		return nil
 	}
 	return newViolation(cardinality.Writer, writer.ID,
@@ -50,7 +52,7 @@ func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) *limitViolation
 }
 
 // mayFill reports whether a writer may take a room to some fraction of its size. It must be called with l.mu held.
-func (l *Log) mayFill(writer header.Writer, shard int, filled float64) bool {
+func (l *Log) mayFill(writer header.Writer, name plan.Source, shard int, filled float64) bool {
 	p := l.placement
 	if filled <= openShare {
 		delete(p.crowdedSince, shard)
@@ -62,8 +64,10 @@ func (l *Log) mayFill(writer header.Writer, shard int, filled float64) bool {
 	}
 	elapsed := float64(now-p.crowdedSince[shard]) / float64(cmp.Or(l.state.Retention, plan.DefaultRetention))
 	allowed := openShare + slowShare*math.Sqrt(min(max(elapsed, 0), 1))
+	waited := l.resources.waiting.note(name)
+	allowed += waitingShare * math.Sqrt(min(waited.Seconds()/fullWait.Seconds(), 1))
 	if p.founded[founder{writer.ID, writer.Region}] < fewFounded {
-		allowed += 1 - openShare - slowShare
+		allowed += 1 - openShare - slowShare - waitingShare
 	}
 	return filled <= allowed
 }
