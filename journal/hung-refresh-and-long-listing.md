@@ -8,4 +8,6 @@
 
 **Tests.** `TestAnUnansweredRequestForKeysIsMadeAgain` and `TestALogOpensHoweverLongItsListingTakes`.
 
-**What remains.** A listing that brings only empty pages for over a minute still fails. That takes a bucket with versioning, which the manual forbids.
+**Empty pages.** That first fix left a listing whose pages had no key for over a minute, as in a bucket that keeps versions. No attempt could begin after those pages.
+The time limit is now for each page. `TestALogOpensHoweverManyPagesAreEmpty` fails without that, and `TestAnEmptyPageIsProgressUnlessItRepeats` tests the S3 client.
+It was not run on a real bucket with versions. Such a bucket is still slow to list, so the manual still forbids it.

@@ -73,7 +73,7 @@ func readClaim(ctx context.Context, objects bucket.Bucket, epoch uint64) (*claim
 }
 
 func newestEpoch(ctx context.Context, objects bucket.Bucket) (newest uint64, err error) {
-	err = pacesOf(objects).listings.retry(ctx, 0, func(ctx context.Context) error {
+	err = retryListing(ctx, objects, func(ctx context.Context) error {
 		for object, err := range objects.List(ctx, claimDir, "") {
 			if err != nil {
 				return err

@@ -43,3 +43,31 @@ func TestALogOpensHoweverLongItsListingTakes(t *testing.T) {
 		assert.Equal(t, texts, o.texts())
 	})
 }
+
+// versioned has five minutes of empty pages before the keys of each listing.
+type versioned struct{ bucket.Bucket }
+
+func (v versioned) List(ctx context.Context, prefix, after string) iter.Seq2[bucket.Object, error] {
+	return func(yield func(bucket.Object, error) bool) {
+		for range 300 {
+			if !await.Sleep(ctx, time.Second) {
+				yield(bucket.Object{}, ctx.Err())
+				return
+			}
+			bucket.NoteProgress(ctx)
+		}
+		v.Bucket.List(ctx, prefix, after)(yield)
+	}
+}
+
+func TestALogOpensHoweverManyPagesAreEmpty(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		former := w.take()
+		former.write(t, "a")
+		former.Close()
+		o, err := takeLog(t.Context(), versioned{w}, 0, objectlog.Options{})
+		require.NoError(t, err)
+		defer o.Close()
+		assert.Equal(t, []string{"a"}, o.texts())
+	})
+}

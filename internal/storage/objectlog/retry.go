@@ -2,6 +2,7 @@ package objectlog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,11 +34,35 @@ func retrySized(ctx context.Context, size int64, request func(context.Context) e
 
 // retry is retrySized with time limits that allow for the pace, which it keeps current.
 func (p *pace) retry(ctx context.Context, size int64, request func(context.Context) error) error {
+	return p.retryWithin(ctx, size, context.WithTimeout, request)
+}
+
+// retryListing is retry with a time limit for each page, and none for the whole. Any number of pages may have no key,
+// as in a bucket that keeps the versions of deleted objects, and no later attempt could begin after those.
+func retryListing(ctx context.Context, b bucket.Bucket, listing func(context.Context) error) error {
+	return pacesOf(b).listings.retryWithin(ctx, 0, withPageTimeout, listing)
+}
+
+type timeLimiter func(context.Context, time.Duration) (context.Context, context.CancelFunc)
+
+func withPageTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return bucket.WithProgress(ctx, func() { timer.Reset(timeout) }), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func (p *pace) retryWithin(ctx context.Context, size int64, limit timeLimiter, request func(context.Context) error) error {
 	transfer := time.Duration(size/slowestRate) * time.Second
 	for attempt := 0; ; attempt++ {
 		began := time.Now()
-		limited, cancel := context.WithTimeout(ctx, (firstTimeout+transfer)<<attempt+2*p.latest())
+		limited, cancel := limit(ctx, (firstTimeout+transfer)<<attempt+2*p.latest())
 		err := request(limited)
+		if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+			err = cmp.Or(context.Cause(limited), err)
+		}
 		cancel()
 		if isDefinite(err) {
 			p.note(time.Since(began) - transfer)
@@ -85,7 +110,7 @@ func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, _
 
 // listAfter returns the keys that it got, even if it then failed.
 func listAfter(ctx context.Context, b bucket.Bucket, prefix, after string) (keys []string, err error) {
-	err = pacesOf(b).listings.retry(ctx, 0, func(ctx context.Context) error {
+	err = retryListing(ctx, b, func(ctx context.Context) error {
 		for object, err := range b.List(ctx, prefix, after) {
 			if err != nil {
 				return err
@@ -100,7 +125,7 @@ func listAfter(ctx context.Context, b bucket.Bucket, prefix, after string) (keys
 
 // firstKey returns the first key of a listing, or "" if it is empty.
 func firstKey(ctx context.Context, b bucket.Bucket, prefix, after string) (key string, err error) {
-	err = pacesOf(b).listings.retry(ctx, 0, func(ctx context.Context) error {
+	err = retryListing(ctx, b, func(ctx context.Context) error {
 		for object, err := range b.List(ctx, prefix, after) {
 			key = object.Key
 			return err

@@ -181,6 +181,9 @@ func (b *Bucket) List(ctx context.Context, prefix, after string) iter.Seq2[bucke
 			if !*page.IsTruncated {
 				return
 			}
+			if aws.ToString(page.NextContinuationToken) != aws.ToString(input.ContinuationToken) {
+				bucket.NoteProgress(ctx)
+			}
 			input.ContinuationToken = page.NextContinuationToken
 		}
 	}

@@ -1,6 +1,7 @@
 package s3bucket_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -142,4 +143,17 @@ func TestOnlyTheObjectsOwnSizeMakesItTooShort(t *testing.T) {
 		require.Error(t, err, contentRange)
 		assert.NotErrorIs(t, err, bucket.ErrTooShort, contentRange)
 	}
+}
+
+func TestAnEmptyPageIsProgressUnlessItRepeats(t *testing.T) {
+	var pages atomic.Int32
+	b := mock(t, func(w http.ResponseWriter, r *http.Request) {
+		page := pages.Add(1)
+		const format = "<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken></ListBucketResult>"
+		reply(http.StatusOK, fmt.Sprintf(format, page < 6, min(page, 3)))(w, r)
+	})
+	progress := 0
+	_, err := bucket.ListAll(bucket.WithProgress(t.Context(), func() { progress++ }), b, "")
+	require.NoError(t, err)
+	assert.Equal(t, 3, progress)
 }
