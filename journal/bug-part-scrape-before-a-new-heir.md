@@ -10,5 +10,10 @@
 
 **Test.** `TestANewHeirsFirstScrapeReplacesOneThatCameInPart`, seen to fail without the fix. The cost was not measured.
 
-**What is left.** The last scrape is still shown if the heir's first is over half an interval later. So is a scrape before the last, which 0.4.0 left out within half an interval of the heir's first.
-For that reason `TestAnHeirThatLeadsFromItsFirstScrapeAddsNoSample` and `TestAnHeirThatReachesLessHidesOnlyTheDeadLeadersLastScrapes` still fail with their expectations of 0.4.0, and keep the new ones.
+**What that fix left.** The last scrape was still shown if the heir's first was over half an interval later. So was a scrape before the last, which 0.4.0 left out within half an interval of the heir's first.
+For that reason `TestAnHeirThatLeadsFromItsFirstScrapeAddsNoSample` and `TestAnHeirThatReachesLessHidesOnlyTheDeadLeadersLastScrapes` had been changed to expect that.
+
+**The second fix.** Where a dead leader's heir cannot lead from minutes before, any of the old leader's rounds gives way to the heir's same round. Both tests have their expectations of 0.4.0 again, with which they failed before.
+A histogram's [partial rounds](bug-late-queue-tears-a-histogram.md) just before a term are left out even if the heir has no such round: `TestADeadLeadersPartOfAHistogramIsLeftOutBeforeANewHeirsFirstScrape`.
+
+**Cost.** An heir that cannot reach a target hides up to one more of the old leader's scrapes. In 10 runs of that story of the oracle, gaps rose from 27,362 to 27,432.

@@ -16,6 +16,8 @@ type term struct {
 	since int64
 	// partial is the last beat of the leader before, which may have sent only a part of those samples.
 	partial int64
+	// doubtful is the time from which that leader's rounds give way to the same rounds of this one.
+	doubtful int64
 }
 
 // timeline is all that a merge needs to know of a target.
@@ -168,7 +170,11 @@ func (l *timeline) vote(now int64, candidates []candidate) {
 		if best.failing(from-1) > best.failures {
 			next.since = from
 		}
-		next.earliest = min(max(limit, min(next.since, lastBeat-flush)), from)
+		next.doubtful = lastBeat - flush
+		if !alive && (doubtful > limit || next.since == from) {
+			next.doubtful = min(next.doubtful, from-lag/2) // The term is too short to leave out all that a queue may have held.
+		}
+		next.earliest = min(max(limit, min(next.since, next.doubtful)), from)
 		if next.earliest < from {
 			l.won = append(l.won, next)
 		}

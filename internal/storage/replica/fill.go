@@ -16,7 +16,7 @@ func fill(copies []*copyOf, led samples) []pick {
 			for c.samples[first].T < s.T-fillReach && (first < i-1 || c.samples[first].T < s.T-longestRound) {
 				first++
 			}
-			o := offer{copy: c, run: c.samples[first : i+1], t: s.T, led: led, earlier: copies[:n]}
+			o := offer{copy: c, run: c.samples[first : i+1], t: s.T, led: led, earlier: copies[:n], all: copies}
 			if o.isTaken() {
 				picks = append(picks, pick{Sample: s, copy: c})
 			}
@@ -34,6 +34,7 @@ type offer struct {
 	// led and earlier are the samples that go before the copy's.
 	led     samples
 	earlier []*copyOf
+	all     []*copyOf
 }
 
 func (o offer) isTaken() bool {
@@ -43,7 +44,7 @@ func (o offer) isTaken() bool {
 		return o.isAloneSince(o.t - lag)
 	case leading.replica == o.copy.replica || len(o.run) < 2 || o.failedAlone(leading):
 		return false
-	case o.interval() > fillReach:
+	case o.interval() > fillReach || copyIn(o.all, o.copy.line, leading.replica).hidesAny(o.t-o.interval(), o.t):
 		return o.isAloneInRound(o.interval())
 	}
 	return o.wasMissedIn(leading) || o.hasLasted()

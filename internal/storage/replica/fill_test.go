@@ -59,7 +59,7 @@ func TestAnHeirThatReachesLessHidesOnlyTheDeadLeadersLastScrapes(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{instance="i",__replica__="a"}`, scrapes(0, 1000, 0)...)
 	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_100_000, 10_000, 0)...)
-	assert.Equal(t, "970@970 980@980 990@990 stale@993", s.shows("x", seconds(970, 1100)))
+	assert.Equal(t, "970@970 980@980 stale@993", s.shows("x", seconds(970, 1100)))
 }
 
 func TestAQueueThatWasMinutesLateWhenItsLeaderDiedTearsNoScrape(t *testing.T) {

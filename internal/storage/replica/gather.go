@@ -38,17 +38,23 @@ type gathered struct {
 	share    memory.Share
 }
 
-// gather drains a set of copies. The span must lie within that of the elections.
+// gather drains a set of copies, which may have more buckets than the matchers want. The span must lie within that of the elections.
 // A nil *Elections gathers series that are wanted for their labels alone.
-func (e *Elections) gather(ctx context.Context, copies storage.SeriesSet, span pane.Span) (*gathered, error) {
+func (e *Elections) gather(ctx context.Context, copies storage.SeriesSet, span pane.Span, matchers []*labels.Matcher) (*gathered, error) {
 	var err error
 	if e != nil {
 		err = e.load()
 	}
 	g := &gathered{byLabels: map[string]*merged{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
 	builder := labels.NewBuilder(labels.EmptyLabels())
+	var histograms Histograms
 	for err == nil && copies.Next() {
 		stored := copies.At()
+		err = charge(&g.share, stored)
+		histograms.Add(stored)
+		if !wantsBucket(matchers, stored.Labels()) {
+			continue
+		}
 		builder.Reset(stored.Labels())
 		shown := builder.Del(Label).Labels()
 		key := keyOf(shown)
@@ -56,9 +62,8 @@ func (e *Elections) gather(ctx context.Context, copies storage.SeriesSet, span p
 			g.byLabels[key] = &merged{labels: shown, span: span}
 		}
 		if e != nil {
-			g.byLabels[key].add(stored, e)
+			g.byLabels[key].add(stored, e, &histograms)
 		}
-		err = charge(&g.share, stored)
 	}
 	err = cmp.Or(err, copies.Err())
 	if err != nil {

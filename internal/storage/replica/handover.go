@@ -37,10 +37,10 @@ func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	return picks
 }
 
-// isReplacedIn reports whether a pick is of the former leader's last round, which may have come in part, and the heir has that round too.
+// isReplacedIn reports whether a pick is of a former leader's round that may have come in part, and the heir has that round too.
 // That happens where the heir is too new for its term to begin earlier.
 func (p pick) isReplacedIn(t term, heir *copyOf) bool {
-	if !isLive(p.Sample) || p.copy.replica == t.replica || p.T < max(t.earliest, t.partial-flush) || p.T >= t.from {
+	if !isLive(p.Sample) || p.copy.replica == t.replica || p.T < max(t.earliest, t.doubtful) || p.T >= t.from {
 		return false
 	}
 	interval := p.copy.shortIntervalAt(p.T)
@@ -60,6 +60,11 @@ func (l *timeline) reachingInto(span pane.Span) []term {
 		}
 	}
 	return terms
+}
+
+// isAboutToLose reports whether another replica's election may change what is shown of a replica at a time.
+func (l *timeline) isAboutToLose(replica string, t int64) bool {
+	return slices.ContainsFunc(l.reachingInto(pane.Span{From: t, To: t}), func(next term) bool { return next.replica != replica })
 }
 
 // withoutRepeats leaves out each pick that is of the same round as the one before it.

@@ -16,6 +16,8 @@ type copyOf struct {
 	line *timeline
 	// acrossTargets is set if the series has no host or instance, and so may be a rule's sum over several targets.
 	acrossTargets bool
+	// hidden are the times of the rounds that are left out of a bucket, in order. See histograms.go.
+	hidden []int64
 	samples
 }
 

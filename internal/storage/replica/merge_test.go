@@ -225,5 +225,5 @@ func TestAnHeirThatLeadsFromItsFirstScrapeAddsNoSample(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`x{instance="i",__replica__="a"}`, scrapes(0, 100, 0)...)
 	s.write(`x{instance="i",__replica__="b"}`, scrapes(92, 142, 0)...)
-	assert.Equal(t, "70@70 80@80 90@90 102@102", s.shows("x", seconds(70, 105)))
+	assert.Equal(t, "70@70 80@80 92@92 102@102", s.shows("x", seconds(70, 105)))
 }

@@ -24,6 +24,8 @@ type merged struct {
 	copies []storedCopy
 	// plain is what is stored under these labels with no replica, or nil.
 	plain storage.Series
+	// histogram is nil unless the series is a bucket.
+	histogram *classicHistogram
 }
 
 type storedCopy struct {
@@ -33,25 +35,27 @@ type storedCopy struct {
 
 // Merge returns the samples that one series shows in a span, which must lie within that of the elections. Stored are its
 // copies, and what it has with no replica if anything. They must have their samples in CopySpan(span).
-func (e *Elections) Merge(stored []storage.Series, span pane.Span, reuse chunkenc.Iterator) chunkenc.Iterator {
+// If it is a bucket, histograms must have all the copies of its histogram.
+func (e *Elections) Merge(stored []storage.Series, histograms *Histograms, span pane.Span, reuse chunkenc.Iterator) chunkenc.Iterator {
 	err := e.load()
 	if err != nil {
 		return series.NewIterator(nil, err)
 	}
 	m := &merged{span: span, copies: make([]storedCopy, 0, len(stored))}
 	for _, s := range stored {
-		m.add(s, e)
+		m.add(s, e, histograms)
 	}
 	return m.Iterator(reuse)
 }
 
 // add takes in a stored series, and keeps the copies in order of name.
-func (m *merged) add(stored storage.Series, e *Elections) {
+func (m *merged) add(stored storage.Series, e *Elections, histograms *Histograms) {
 	name := stored.Labels().Get(Label)
 	if name == "" {
 		m.plain = stored
 		return
 	}
+	m.histogram = histograms.of(stored.Labels())
 	at := sort.Search(len(m.copies), func(i int) bool { return m.copies[i].Labels().Get(Label) > name })
 	m.copies = slices.Insert(m.copies, at, storedCopy{stored, e.of(stored.Labels())})
 }
@@ -80,25 +84,30 @@ func (m *merged) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 			return series.NewIterator(nil, err)
 		}
 		target := stored.election.target
-		c := it.decode(stored.Series)
-		c.replica, c.line = replicaOf(stored.Labels()), line
+		name := replicaOf(stored.Labels())
+		hidden, err := m.histogram.hiddenTimes(name, line)
+		if err != nil {
+			return series.NewIterator(nil, err)
+		}
+		c := it.decode(stored.Series, hidden)
+		c.replica, c.line = name, line
 		c.acrossTargets = !target.Has("host") && !target.Has(model.InstanceLabel)
 		it.copies = append(it.copies, c)
 	}
 	if m.plain != nil {
-		it.plain = it.decode(m.plain)
+		it.plain = it.decode(m.plain, nil)
 	}
 	return it
 }
 
 // decode adds a decoder, in the memory of an earlier series' if there was one, and returns its window.
-func (it *mergedIterator) decode(s storage.Series) *copyOf {
+func (it *mergedIterator) decode(s storage.Series, hidden []int64) *copyOf {
 	if len(it.decoders) == len(it.made) {
 		it.made = append(it.made, new(decoder))
 	}
 	it.decoders = it.made[:len(it.decoders)+1]
 	d := it.decoders[len(it.decoders)-1]
-	d.stored = s
+	d.stored, d.window.hidden = s, hidden
 	d.rewind()
 	return &d.window
 }
@@ -221,7 +230,9 @@ func (d *decoder) startAt(t int64) int64 {
 // decodeThrough adds the samples up to a time.
 func (d *decoder) decodeThrough(t int64) error {
 	for d.next != chunkenc.ValNone && d.it.AtT() <= t {
-		d.window.samples = append(d.window.samples, sampleAt(d.it, d.next))
+		if t := d.it.AtT(); !d.window.hidesAny(t, t) {
+			d.window.samples = append(d.window.samples, sampleAt(d.it, d.next))
+		}
 		d.next = d.it.Next()
 	}
 	return d.it.Err()

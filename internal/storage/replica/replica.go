@@ -51,6 +51,9 @@ func Needed(read pane.Span) pane.Span { return widen(read, Reach, backdate) }
 // CopySpan returns the times of the copies' samples that a merge of a span depends on.
 func CopySpan(span pane.Span) pane.Span { return widen(span, seriesReach, backdate) }
 
+// BucketSpan is CopySpan for the buckets of a classic histogram. Whether a round of those is whole depends on the round before.
+func BucketSpan(span pane.Span) pane.Span { return widen(CopySpan(span), longestRound, 0) }
+
 // NearSpan returns the times at which a series must have a copy's sample, for any copy to matter to a span.
 func NearSpan(span pane.Span) pane.Span { return widen(span, nearReach, backdate) }
 

@@ -25,6 +25,9 @@ type selection struct {
 	// askAll has ask called on this selection and on those that were made with it.
 	askAll func() error
 
+	// hasBuckets is set by a look at the index, if it finds the copy of a bucket.
+	hasBuckets bool
+
 	// These are set by ask. Elections is nil if no samples are merged.
 	elections     *Elections
 	copies, plain storage.SeriesSet
@@ -59,9 +62,12 @@ func (s *selection) ask(store storage.Querier, elections *Elections, elected []*
 		hints.Limit = 0 // Several copies may make one series, or none.
 		s.copies = store.Select(s.ctx, false, &hints, copiesOf(withoutShown(s.matchers))...)
 	case elections != nil:
-		needed := CopySpan(s.span)
+		needed, matchers := CopySpan(s.span), s.matchers
+		if s.hasBuckets {
+			needed, matchers = BucketSpan(s.span), withAllBuckets(matchers)
+		}
 		s.elections = elections
-		s.copies = store.Select(s.ctx, false, &storage.SelectHints{Start: needed.From, End: needed.To}, and(copiesOf(s.matchers), elected...)...)
+		s.copies = store.Select(s.ctx, false, &storage.SelectHints{Start: needed.From, End: needed.To}, and(copiesOf(matchers), elected...)...)
 	default:
 		s.copies = storage.EmptySeriesSet()
 		plain = slices.Clone(s.matchers)
@@ -82,7 +88,7 @@ func (s *selection) open() {
 	if ShowsEach(s.matchers) {
 		s.gathered, s.err = gatherEach(s.ctx, s.copies, s.matchers)
 	} else {
-		s.gathered, s.err = s.elections.gather(s.ctx, s.copies, s.span)
+		s.gathered, s.err = s.elections.gather(s.ctx, s.copies, s.span, s.matchers)
 	}
 	if s.err == nil {
 		s.replicated = s.gathered.series()

@@ -122,7 +122,7 @@ func (q *querier) ask(ctx context.Context) error {
 	for _, s := range batch {
 		s.ask(store, nil, nil)
 	}
-	targets, err := targetsIn(scouts)
+	targets, err := readScouts(scouts)
 	if err != nil || len(targets) == 0 {
 		return err
 	}
@@ -155,27 +155,35 @@ func (q *querier) open(span pane.Span) (storage.Querier, func() error, error) {
 	return opened, closeOnce, nil
 }
 
-// scout selects the labels of the copies that some selections would merge.
-func scout(store storage.Querier, batch []*selection) []storage.SeriesSet {
-	var sets []storage.SeriesSet
+// scouted is the labels of the copies that a selection would merge.
+type scouted struct {
+	selection *selection
+	copies    storage.SeriesSet
+}
+
+func scout(store storage.Querier, batch []*selection) []scouted {
+	var all []scouted
 	for _, s := range batch {
 		if s.merges() {
 			needed := NearSpan(s.span)
 			hints := &storage.SelectHints{Start: needed.From, End: needed.To, Func: labelsOnly}
-			sets = append(sets, store.Select(s.ctx, false, hints, copiesOf(s.matchers)...))
+			all = append(all, scouted{selection: s, copies: store.Select(s.ctx, false, hints, copiesOf(s.matchers)...)})
 		}
 	}
-	return sets
+	return all
 }
 
-func targetsIn(sets []storage.SeriesSet) (targetSet, error) {
+// readScouts returns the targets of the copies, and tells each selection whether it has buckets.
+func readScouts(all []scouted) (targetSet, error) {
 	targets := targetSet{}
-	for _, set := range sets {
-		for set.Next() {
-			targets.add(TargetOf(set.At().Labels()))
+	for _, s := range all {
+		for s.copies.Next() {
+			name := s.copies.At().Labels()
+			targets.add(TargetOf(name))
+			s.selection.hasBuckets = s.selection.hasBuckets || name.Has(BucketLabel)
 		}
-		if set.Err() != nil {
-			return nil, set.Err()
+		if s.copies.Err() != nil {
+			return nil, s.copies.Err()
 		}
 	}
 	return targets, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -28,7 +29,7 @@ func (s *Snapshot) ScanCopies(ctx context.Context, name string, span pane.Span, 
 		group = group[:0]
 	}
 	matchGroup := func(stored Key) (_ bool, ruledOutBy string) {
-		if shown := stored.withoutReplica(); !bytes.Equal(shown, key) {
+		if shown := stored.WithoutReplica(); !bytes.Equal(shown, key) {
 			flush()
 			key = append(key[:0], shown...)
 			wanted, ruledOutBy = match(key)
@@ -58,7 +59,13 @@ func (s *Series) detached() *Series {
 // IsCopy reports whether the series is one replica's.
 func (s *Series) IsCopy() bool { return s.key.hasReplica() }
 
-// Stored returns the series as a querier would.
-func (s *Series) Stored(builder *labels.ScratchBuilder) storage.Series {
-	return &storage.SeriesEntry{Lset: s.key.Labels(builder), SampleIteratorFn: s.iterator}
+// Stored returns the series as a querier of a span would. The span must lie within that of the scan.
+func (s *Series) Stored(builder *labels.ScratchBuilder, span pane.Span) storage.Series {
+	part := &Series{key: s.key, span: span, pieces: s.pieces, recent: s.recent}
+	return &storage.SeriesEntry{Lset: s.key.Labels(builder), SampleIteratorFn: part.iterator}
+}
+
+// Bytes returns the memory that a series of ScanCopies takes.
+func (s *Series) Bytes() int64 {
+	return int64(int(unsafe.Sizeof(*s)) + len(s.key) + len(s.pieces)*int(unsafe.Sizeof(piece{})) + len(s.recent)*int(unsafe.Sizeof(s.recent[0])))
 }

@@ -36,7 +36,7 @@ func TestCopiesStayTogetherAndKeepTheirBeatsWhenThinned(t *testing.T) {
 	require.NoError(t, snapshot.ScanCopies(t.Context(), "", allTime, func(Key) (bool, string) { return true, "" }, func(group []*Series) error {
 		var names []string
 		for _, series := range group {
-			stored := series.Stored(new(labels.ScratchBuilder)).Labels()
+			stored := series.Stored(new(labels.ScratchBuilder), allTime).Labels()
 			names = append(names, stored.Get("__name__")+stored.Get("a")+stored.Get(replica.Label))
 		}
 		groups = append(groups, names)

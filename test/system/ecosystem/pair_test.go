@@ -135,7 +135,7 @@ func TestAPairOutlastsARollingRestartAndAKill(t *testing.T) {
 		t.Cleanup(server.Close)
 		addresses = append(addresses, strconv.Quote(server.Listener.Addr().String()))
 	}
-	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, p99, joined)}, Agents: 2})
+	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, p99, joined, resets)}, Agents: 2})
 	rules := cluster.File(t, "rules.yml", `groups: [{name: sums, rules: [{record: "all:requests", expr: 'sum(latency_bucket{le="+Inf"})'}]}]`)
 
 	var running [2]*exec.Cmd
@@ -166,6 +166,7 @@ remote_write: [{url: %q, queue_config: {batch_send_deadline: 1s, min_shards: 4}}
 	at := settledPane(t, c, joined)
 	requireServed(t, c, p99, at)
 	requireServed(t, c, joined, at)
+	require.Zero(t, c.Value(resets, at, "summary")) // An instant query of a recorded metric gets summaries only if it asks for them.
 	for expr, want := range map[string]float64{p99: 0.00495, joined: targets, resets: 0} {
 		graph := load.Range(expr, at, at.Sub(from).Truncate(time.Second), time.Second)
 		graph.Source = "store"

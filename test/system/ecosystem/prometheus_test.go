@@ -46,7 +46,8 @@ func requireServed(t *testing.T, c *cluster.Cluster, expr string, at time.Time) 
 	ask := func(query string) model.Vector {
 		return promtool[model.Vector](t, "instant", fmt.Sprint("--time=", at.Unix()), c.Query[0]+query, expr)
 	}
-	require.Equal(t, "summary", c.Ask(load.Instant(expr, at)).Terrace.Source)
+	served := c.Ask(load.Instant(expr, at)).Terrace
+	require.Equal(t, "summary", served.Source, "%s: %+v", expr, served)
 	exact := map[string]*model.Sample{}
 	for _, s := range ask("?source=store") {
 		exact[s.Metric.String()] = s

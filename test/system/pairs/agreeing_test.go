@@ -43,7 +43,7 @@ func TestAgreeingReplicasLeaveNoLongGap(t *testing.T) {
 }
 
 func TestAgreeingReplicasTearNoHistogram(t *testing.T) {
-	xfail.Always(t, "a beat does not say whether its scrape is whole")
+	t.Parallel()
 	requireNone(t, anyMishap, tornAtStop, tornUnseen)
 }
 

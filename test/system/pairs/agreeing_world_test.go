@@ -61,7 +61,11 @@ type seriesKey struct {
 }
 
 func (k seriesKey) labels() labels.Labels {
-	return labels.FromStrings("__name__", k.metric, "instance", "i", "g", strconv.Itoa(k.group), "v", "v"+k.label)
+	name := labels.NewBuilder(labels.FromStrings("__name__", k.metric, "instance", "i", "g", strconv.Itoa(k.group)))
+	if k.metric == "bucket" {
+		return name.Set("le", k.label).Labels()
+	}
+	return name.Set("v", k.label).Labels()
 }
 
 func (w *agreeing) String() string { return fmt.Sprintf("%+v %+v", w.groups, w.mishaps) }

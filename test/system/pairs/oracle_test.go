@@ -22,22 +22,21 @@ var (
 	live  = flag.Bool("live", false, "ask each step at its own time, of what has arrived; wrong points are then only logged")
 )
 
-// referenceSeed is the first seed of testdata/reference.json. Rules are tuned on the seeds from 0.
+// referenceSeed is the first seed of testdata/reference.json. Some rules were tuned on it, so judge a new one on others too.
 const referenceSeed = 20_000
 
-// reference returns the wrong points that the design's prototype had in a story, on the same seeds. They are ceilings.
-// The excess is where later rules cost a few more, which is an open bug. See journal/ha-pairs-merged-when-read.md.
-func reference(t *testing.T, name string) (prototype, excess map[Kind]int) {
+// ceilings returns the wrong points that the design's prototype had in a story, on the same seeds.
+func ceilings(t *testing.T, name string) map[Kind]int {
 	t.Helper()
 	text, err := os.ReadFile("testdata/reference.json")
 	require.NoError(t, err)
-	var byStory map[string]struct{ Quick, Long, QuickExcess, LongExcess map[Kind]int }
+	var byStory map[string]struct{ Quick, Long map[Kind]int }
 	require.NoError(t, json.Unmarshal(text, &byStory))
 	require.Contains(t, byStory, name)
 	if *long {
-		return byStory[name].Long, byStory[name].LongExcess
+		return byStory[name].Long
 	}
-	return byStory[name].Quick, byStory[name].QuickExcess
+	return byStory[name].Quick
 }
 
 // runs returns one number by default, and another with -long.
@@ -48,8 +47,8 @@ func runs(quick, thorough uint64) uint64 {
 	return quick
 }
 
-// judgeRuns allows the known excess, and returns how many wrong points the runs have beyond the prototype's.
-func judgeRuns(t *testing.T, s story, n uint64) (beyond int) {
+// judgeRuns plays a story on n seeds, and adds up its points.
+func judgeRuns(t *testing.T, s story, n uint64) Tally {
 	t.Helper()
 	sum := newTally()
 	var mu sync.Mutex
@@ -75,34 +74,36 @@ func judgeRuns(t *testing.T, s story, n uint64) (beyond int) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%s: %v", s.name, sum)
-
-	prototype, excess := reference(t, s.name)
-	for _, kind := range Kinds {
-		assert.Positive(t, sum.Points[kind], kind)
-		if *first == referenceSeed && !*live {
-			assert.LessOrEqual(t, sum.Wrong[kind], prototype[kind]+excess[kind], kind)
-			beyond += max(0, sum.Wrong[kind]-prototype[kind])
-		}
-	}
-	return beyond
+	return sum
 }
 
-func TestWrongPointsInRandomMixesOfFaults(t *testing.T) { judgeRuns(t, mix, runs(12, 400)) }
+func assertWithinCeilings(t *testing.T, name string, sum Tally, kinds ...Kind) {
+	t.Helper()
+	for _, kind := range kinds {
+		assert.Positive(t, sum.Points[kind], kind)
+		if *first == referenceSeed && !*live {
+			assert.LessOrEqual(t, sum.Wrong[kind], ceilings(t, name)[kind], kind)
+		}
+	}
+}
+
+func TestWrongPointsInRandomMixesOfFaults(t *testing.T) {
+	assertWithinCeilings(t, mix.name, judgeRuns(t, mix, runs(12, 400)), Kinds...)
+}
 
 func TestWrongPointsInEachStory(t *testing.T) {
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
-			if *long && slices.Contains([]string{"rolling, empty disks", "recorded counter", "unseen restart, new names"}, s.name) {
-				xfail.OnRequest(t, "a series that pauses at a change of leader can leave one sample in a window of four intervals")
-			}
-			judgeRuns(t, s, runs(1, 10))
+			sum := judgeRuns(t, s, runs(1, 10))
+			assertWithinCeilings(t, s.name, sum, Reset, Torn, Double, Join)
+			t.Run("gaps", func(t *testing.T) {
+				if *long && (s.name == "recorded counter" || s.name == "unseen restart, new names") {
+					xfail.OnRequest(t, "a series that pauses at a change of leader can leave one sample in a window of four intervals")
+				}
+				assertWithinCeilings(t, s.name, sum, Gap)
+			})
 		})
 	}
-}
-
-func TestMixesHaveNoMoreWrongPointsThanThePrototype(t *testing.T) {
-	xfail.OnRequest(t, "with -long, a few more points are torn than in the design's prototype")
-	assert.Zero(t, judgeRuns(t, mix, runs(12, 400)))
 }
 
 func TestTwoPairsWithOneTargetHideNothing(t *testing.T) {

@@ -75,7 +75,7 @@ func eachTrace(t *testing.T, quick uint64, test func(t *testing.T, trace Trace, 
 	}
 }
 
-var someMetrics = []string{"state", "name:state", "host:state", "shard:requests", "requests_total", "stamped_total", "up"}
+var someMetrics = []string{"state", "name:state", "host:state", "shard:requests", "requests_total", "stamped_total", "up", "lat_bucket", "shard:lat_bucket"}
 
 func TestNeitherTheSpanNorTheMatchersChangeABit(t *testing.T) {
 	eachTrace(t, 8, func(t *testing.T, trace Trace, r *rand.Rand) {
@@ -92,7 +92,7 @@ func TestNeitherTheSpanNorTheMatchersChangeABit(t *testing.T) {
 			}
 			require.Equal(t, whole, pieces, metric)
 
-			for _, m := range []*labels.Matcher{equal("name", "t1"), equal("instance", "t0"), equal("v", "18")} {
+			for _, m := range []*labels.Matcher{equal("name", "t1"), equal("instance", "t0"), equal("v", "18"), equal("le", "+Inf")} {
 				matching := maps.Clone(whole)
 				maps.DeleteFunc(matching, func(name string, _ []bits) bool { return !strings.Contains(name, m.String()) })
 				require.Equal(t, matching, read(t, st, wholeStory, metric, m), "%s{%s}", metric, m)
@@ -128,7 +128,7 @@ func requireRevisionsAreTold(t *testing.T, trace Trace) {
 	trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t0" || s.Labels.Get("shard") > "0" })
 	eachWrite(t, trace, func(before, after *store, span pane.Span, revises bool) {
 		past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
-		for _, metric := range []string{"state", "name:state", "shard:requests"} {
+		for _, metric := range []string{"state", "name:state", "shard:requests", "lat_bucket"} {
 			if !revises {
 				require.Equal(t, read(t, before, past, metric), read(t, after, past, metric), "%s at %d", metric, after.now)
 			}
