@@ -18,8 +18,10 @@ If the piece may have had headers of blocks, it disowns all positions, and deriv
 It writes no record for any of this, and one checkpoint. Records would not fit their dictionaries if the owner crashed and the piece was then put back.
 
 **Tests.** `TestLosingBothCopiesOfARollUpIsAGap` failed before. `TestALogThatLosesAnyPieceOpensAndIsMendedByResending` has 60 seeds, with imports, unfinished cuts, a failed rebuild, and a piece that is put back.
+On real processes, with either of two roll-ups lost, agents brought back all 532 samples, and summaries equalled the store.
 
-**Cost.** Manifests and checkpoints each gain a key. If a full roll-up, an import's or one of 0.4.0 loses a piece, agents resend all their two days to that log.
+**Cost.** No admin is asked, as for a lost segment: the piece is given up once both copies have been absent or damaged twice, a second apart.
+Manifests and checkpoints each gain a key. If a full roll-up, an import's or one of 0.4.0 loses a piece, agents resend all their two days to that log.
 
 **Left.** If headers are lost and a block's index is damaged too, the log stays shut, since that block could be put back with no headers.
 An agent that only the lost piece knew is awaited only if it calls.

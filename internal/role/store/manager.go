@@ -199,7 +199,7 @@ func (k *logManager) takeIfAble(log int, status objectlog.Status) error {
 	case !k.hasRoomFor(log, status):
 		return k.errNoRoom()
 	}
-	t := &ownership{taken: make(chan struct{})}
+	t := &ownership{taken: make(chan struct{}), deposesClone: s.deposed && status.Owner == k.self}
 	s.ownership, s.deposed = t, false
 	k.workers.Go(func() { k.runOwnership(log, status, t) })
 	return nil
@@ -219,6 +219,9 @@ func (k *logManager) runOwnership(log int, from objectlog.Status, t *ownership) 
 		k.endOwnership(log, err)
 		close(t.taken)
 		return
+	}
+	if t.deposesClone {
+		k.holdAgainstClone(owned)
 	}
 	t.log = owned
 	close(t.taken)

@@ -56,6 +56,8 @@ type ownership struct {
 	taken chan struct{}
 	log   *ownedLog
 	err   error
+	// deposesClone is set if the last owner is another process with this node's id and address.
+	deposesClone bool
 }
 
 // await returns the log once it has been replayed.

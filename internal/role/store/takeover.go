@@ -29,6 +29,8 @@ const (
 	referAfter = 3 * time.Second
 	// watchFor is how long after the last request for a log a watch goes on that cannot end in a takeover.
 	watchFor = time.Minute
+	// cloneBeatsLast is how long one call keeps an owner in its place against a clone. An idle agent calls each minute.
+	cloneBeatsLast = 90 * time.Second
 )
 
 func takeoverWait(status objectlog.Status) time.Duration {
@@ -98,6 +100,14 @@ func (k *logManager) pingOwner(ctx context.Context, holder objectlog.Owner, log 
 	}
 	request.Unheard = false
 	_, _ = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
+}
+
+// holdAgainstClone makes up for a clone's calls to this node, which reach the clone itself. Without them any short
+// lull would pass for silence, and the two would depose each other for ever. A clone that nobody calls still loses the log.
+func (k *logManager) holdAgainstClone(owned *ownedLog) {
+	k.logger.Error("Another raw node has this one's id and address. Stop one of them", "log", owned.objects.Number())
+	owned.objects.ExtendBeats(cloneBeatsLast)
+	owned.objects.Beat()
 }
 
 // noteSilence takes a log whose owner has been silent for long enough, and reports whether the watch is over.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memnet"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
@@ -453,4 +454,57 @@ func TestANodeAtItsSeriesLimitTakesItsOwnLogsBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoNodesWithOneIDAndAddressDoNotKeepDeposingEachOther(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		clone := newWorld(t, memnet.New(), w.bucket, 1, "a")
+		before := w.status(0).Epoch
+		for range 10 {
+			for _, side := range []*world{w, clone} {
+				_, _ = side.agent("agent").try(t.Context(), point("h", now(), 1))
+				time.Sleep(15 * time.Second)
+			}
+		}
+		assert.Less(t, w.status(0).Epoch-before, uint64(5))
+	})
+}
+
+func TestACloneThatNobodyWritesToLosesTheLog(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		clone := newWorld(t, memnet.New(), w.bucket, 1, "a")
+		for _, side := range []*world{w, clone, w, clone} {
+			assert.Eventually(t, func() bool {
+				_, err := side.agent("agent").try(t.Context(), point("h", now(), 1))
+				return err == nil
+			}, cloneBeatsLast+time.Minute, time.Second)
+		}
+	})
+}
+
+func TestANewOwnerIsNotDeposedWhileItPreparesItsLog(t *testing.T) {
+	inWorld(t, 3, threeNodes, func(t *testing.T, w *world) {
+		w.agent("agent").write(point(w.hostIn(0), now(), 1))
+		time.Sleep(2 * time.Minute)
+		before := w.status(0)
+		w.nodes[before.Owner.ID].kill()
+		w.bucket.Lose(w.bucket.Keys("/piece-")...)
+		for _, n := range w.nodes {
+			n.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
+				if r.Writes() && strings.Contains(r.Key, "/data/") {
+					return buckettest.Fault{Before: 25 * time.Second}
+				}
+				return buckettest.Fault{}
+			})
+		}
+		for range 100 {
+			for _, address := range w.addresses {
+				asking, cancel := context.WithTimeout(t.Context(), time.Second)
+				_, _ = w.client(wire.Admin, "admin", address).Status(asking)
+				cancel()
+			}
+			time.Sleep(time.Second)
+		}
+		assert.Equal(t, before.Epoch+1, w.status(0).Epoch)
+	})
 }

@@ -20,6 +20,9 @@ const (
 // Beat notes a call: the owner shows other nodes within a second that it is alive. An owner that nobody calls writes nothing.
 func (l *Log) Beat() { l.called.Store(true) }
 
+// ExtendBeats has each call and each acknowledged record from now on keep the owner beating for so long.
+func (l *Log) ExtendBeats(length time.Duration) { l.beatsLast.Store(int64(length)) }
+
 // BeatDuring shows other nodes that the owner is alive, while it does some work before which it takes no calls.
 func (l *Log) BeatDuring(work func() error) error {
 	l.preparing.Store(true)
@@ -28,9 +31,14 @@ func (l *Log) BeatDuring(work func() error) error {
 }
 
 func (l *Log) beatLoop(count uint64) {
+	var until time.Time
 	l.store.beatLoop(l.ctx, l.number, l.epoch, count, func() bool {
 		called := l.called.Swap(false) || l.preparing.Load()
-		return l.replaying.Load() || called && !l.isStuck()
+		if called {
+			until = time.Now().Add(time.Duration(l.beatsLast.Load()))
+		}
+		wanted := called || time.Now().Before(until)
+		return l.replaying.Load() || wanted && !l.isStuck()
 	})
 }
 

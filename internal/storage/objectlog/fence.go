@@ -268,6 +268,9 @@ func (l *Log) acknowledge(b *batch) {
 	}
 	l.lastFailure = nil
 	l.mu.Unlock()
+	if l.beatsLast.Load() > 0 {
+		l.Beat()
+	}
 	b.entries = nil // A Pending that its caller keeps must not hold the data.
 	close(b.done)
 }

@@ -77,7 +77,8 @@ type Log struct {
 	sweepWanted await.Signal
 	called      atomic.Bool // Whether there has been a call since the last beat.
 	replaying   atomic.Bool
-	preparing   atomic.Bool // See BeatDuring.
+	preparing   atomic.Bool  // See BeatDuring.
+	beatsLast   atomic.Int64 // See ExtendBeats.
 
 	// manifestGate is held while a manifest is written, and guards manifestInDoubt.
 	manifestGate await.Gate
