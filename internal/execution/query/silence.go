@@ -90,3 +90,6 @@ func (s *stalls) note(err *wire.Error, took time.Duration) {
 		s.next = nil
 	}
 }
+
+// SetStoreSlack takes the raw store's storeapi.Client.Slack. It must be called before any query.
+func (e *Answerer) SetStoreSlack(slack func() time.Duration) { e.raw.Slack = slack }

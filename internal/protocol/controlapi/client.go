@@ -23,13 +23,17 @@ type patience struct{ hedge, limit time.Duration }
 // planningPerMiB is the further time for each MiB of queries.
 const planningPerMiB = 15 * time.Second
 
-func patienceFor(method string, requestBytes int) patience {
+// A controller makes up to so many calls in a row to the raw store, for a call that plans and for any other.
+const planningStoreCalls, otherStoreCalls = 6, 2
+
+func (c *Client) patienceFor(method string, requestBytes int) patience {
+	slack := c.store.Load().Slack()
 	if strings.HasPrefix(method, Planning) {
-		more := time.Duration(requestBytes>>20) * planningPerMiB
+		more := time.Duration(requestBytes>>20)*planningPerMiB + planningStoreCalls*slack
 		return patience{hedge: 45*time.Second + more, limit: 90*time.Second + more}
 	}
 	// The limit outlasts a change of leader. A follower stops waiting sooner, but can use a late reply.
-	return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
+	return patience{hedge: 250 * time.Millisecond, limit: 15*time.Second + otherStoreCalls*slack}
 }
 
 // Client reaches whichever controller answers. It is a wire.Transport that ignores the peer it is given.
@@ -79,7 +83,7 @@ func (c *Client) Unready(ctx context.Context) map[string]error {
 
 // RoundTrip implements wire.Transport. It asks each replica at most once: the next when one fails or is slow.
 func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
-	ctx, wait := c.namingStore(ctx), patienceFor(method, len(request))
+	ctx, wait := c.namingStore(ctx), c.patienceFor(method, len(request))
 	if len(c.URLs) == 0 {
 		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
 	}

@@ -63,7 +63,7 @@ var (
 	// Describe is the one call that names no store.
 	Describe = wire.Method[wire.Empty, Layout]{Name: "raw/describe"}
 	// Locate returns the node to call for a log.
-	Locate = Method[wire.Empty, objectlog.Owner]{"raw/locate"}
+	Locate = Method[wire.Empty, Located]{"raw/locate"}
 	// Weigh tells a node that is stopping whether the callee can take its logs.
 	Weigh = Method[wire.Empty, Load]{"raw/weigh"}
 	// Share asks the callee to hand one of its logs to the caller, if that evens them out. It reports whether it did.
@@ -95,6 +95,13 @@ var (
 	FollowCatalog   = Method[CatalogFollow, CatalogChanges]{"raw/catalog-follow"}
 	SnapshotCatalog = Method[CatalogRecord, wire.Empty]{"raw/catalog-snapshot"}
 )
+
+// Located is the node to call for a log.
+type Located struct {
+	objectlog.Owner
+	// Pace is how long the bucket steadily takes over a request of the node that answers.
+	Pace time.Duration `cbor:",omitempty"`
+}
 
 // Load is what a raw node owns, and what it has room for.
 type Load struct {

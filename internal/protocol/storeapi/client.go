@@ -46,6 +46,8 @@ type Config struct {
 	Patience time.Duration
 	// Local lets a raw node read its own logs without a connection. It returns false for any other.
 	Local func(ctx context.Context, log int, scope Scope) (LocalView, bool)
+	// LocalPace returns the pace of a raw node's own bucket.
+	LocalPace func() time.Duration
 }
 
 // Client calls the store. Each of its calls is safe to repeat, and it repeats them until the log's owner answers.
@@ -59,6 +61,7 @@ type Client struct {
 	asking singleflight.Group
 	// guide indexes the address that is asked first.
 	guide atomic.Int64
+	pace  statedPace
 
 	mu sync.Mutex
 	// addresses are those that were configured, and then those that were learnt. The slice is replaced, and never changed.
@@ -136,10 +139,10 @@ func (c *Client) replaces(layout Layout) bool { return layout.Store == c.config.
 
 // retry makes attempts until one gets an answer that another would not change, or the client's patience ends.
 func (c *Client) retry(ctx context.Context, attempt func() error) error {
-	giveUp := time.Now().Add(c.config.Patience)
+	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := attempt()
-		if !mayHaveMoved(err) || time.Now().After(giveUp) {
+		if !mayHaveMoved(err) || time.Since(began) > c.config.Patience+c.Slack() {
 			return err
 		}
 		if !await.Sleep(ctx, pause/2+rand.N(pause/2)) {

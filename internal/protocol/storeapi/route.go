@@ -85,10 +85,8 @@ func (c *Client) ownerOf(ctx context.Context, log int, suspect string) (wire.Pee
 
 // locate asks the raw nodes who owns a log. The one at the suspect address is asked last.
 func (c *Client) locate(ctx context.Context, log int, suspect string) (wire.Peer, error) {
-	request := Envelope[wire.Empty]{Store: c.layout.Load().Store, Log: log}
 	owner, err := askAny(ctx, c, strconv.Itoa(log), suspect, func(ctx context.Context, node wire.Peer) (wire.Peer, error) {
-		owner, err := Locate.Call(ctx, c.transport, node, request)
-		return PeerOf(owner), err
+		return c.askForOwner(ctx, node, log)
 	})
 	if err == nil {
 		c.learn(owner.URL)
@@ -97,6 +95,16 @@ func (c *Client) locate(ctx context.Context, log int, suspect string) (wire.Peer
 		c.routes[log] = route{owner, time.Now()}
 	}
 	return owner, err
+}
+
+// askForOwner asks one node who owns a log.
+func (c *Client) askForOwner(ctx context.Context, node wire.Peer, log int) (wire.Peer, error) {
+	located, err := Locate.Call(ctx, c.transport, node, Envelope[wire.Empty]{Store: c.layout.Load().Store, Log: log})
+	if err != nil {
+		return wire.Peer{}, err
+	}
+	c.pace.note(located.Pace)
+	return PeerOf(located.Owner), nil
 }
 
 // learn remembers the addresses of raw nodes, so that the client outlives those that it was given.
@@ -126,7 +134,7 @@ func (c *Client) knownAddresses() []string {
 // they leave, so that one with a short deadline still has a silent owner watched.
 func askAny[T any](ctx context.Context, c *Client, key, suspect string, ask func(context.Context, wire.Peer) (T, error)) (answer T, _ error) {
 	shared := c.asking.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+		ctx, cancel := c.WithTimeout(context.Background(), askTimeout)
 		defer cancel()
 		return askInTurn(ctx, c, suspect, ask)
 	})
@@ -272,7 +280,6 @@ func (e *exchange) endIfMoved(ctx context.Context) {
 func (e *exchange) ownerConfirms(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
-	request := Envelope[wire.Empty]{Store: e.client.layout.Load().Store, Log: e.log}
-	owner, err := Locate.Call(ctx, e.client.transport, e.owner, request)
-	return err == nil && PeerOf(owner) == e.owner
+	owner, err := e.client.askForOwner(ctx, e.owner, e.log)
+	return err == nil && owner == e.owner
 }

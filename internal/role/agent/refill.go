@@ -21,7 +21,7 @@ func (a *Agent) planRefills(ctx context.Context) {
 	}
 	for _, log := range slices.Sorted(maps.Keys(unread)) {
 		for some := range slices.Chunk(slices.Sorted(slices.Values(unread[log])), backfillSources) {
-			limited, cancel := context.WithTimeout(ctx, callTimeout)
+			limited, cancel := a.opts.Store.WithTimeout(ctx, callTimeout)
 			err := a.catchUp(limited, log, some, cut[log])
 			cancel()
 			if err != nil {

@@ -171,7 +171,7 @@ func (a *Agent) confirm(ctx context.Context, log int, shown objectlog.Position, 
 	for first := true; first || len(positions) > 0; first = false {
 		some := positions[:min(len(positions), storeapi.MaxListed)]
 		positions = positions[len(some):]
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		limited, cancel := a.opts.Store.WithTimeout(ctx, callTimeout)
 		last, err = a.opts.Store.Confirm(limited, log, storeapi.ConfirmRequest{Cut: last.Head, Positions: some, Debt: debt})
 		cancel()
 		if err != nil {

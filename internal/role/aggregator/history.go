@@ -205,7 +205,7 @@ func (h *history) confirm(request storeapi.ConfirmRequest, own int) (reply store
 		return reply, err
 	}
 	// Whoever asked first, rounds wait for it.
-	ctx, cancel := context.WithTimeout(schedule.With(context.Background(), schedule.Urgent), storeTimeout)
+	ctx, cancel := h.store.WithTimeout(schedule.With(context.Background(), schedule.Urgent), storeTimeout)
 	defer cancel()
 	if h.room != nil {
 		request.Room = h.room()

@@ -36,7 +36,7 @@ func (s *shard) checkReads(ctx context.Context) error {
 	if !s.readsInDoubt.Load() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), storeTimeout)
+	ctx, cancel := s.history.store.WithTimeout(schedule.With(ctx, schedule.Urgent), storeTimeout)
 	defer cancel()
 	err := storewatch.SelectNothing(ctx, s.scope(s.history.newest().position, s.anySource()).queryable())
 	_, answered := errors.AsType[*wire.Error](err)

@@ -60,7 +60,7 @@ func (r *catalogCopy) checkFresh() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
-	case !r.heard.IsZero() && time.Since(r.heard) <= freshFor:
+	case !r.heard.IsZero() && time.Since(r.heard) <= freshFor+r.store.Slack():
 		return nil
 	case r.failure != nil:
 		return storeError(r.failure)
@@ -128,7 +128,7 @@ func (r *catalogCopy) read(ctx context.Context) (*rules.State, error) {
 // fetch applies the records that follow the copy. If there are none, the store first waits for one.
 // A log that lacks the copy's position has written a gap for it, and the copy is then built afresh.
 func (r *catalogCopy) fetch(ctx context.Context, wait, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := r.store.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		old := r.current()

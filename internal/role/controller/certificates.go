@@ -31,7 +31,7 @@ func (c *controller) checkAgentCertificates(ctx context.Context) {
 			continue
 		}
 		if len(rest) == 0 {
-			reading, cancel := context.WithTimeout(ctx, storeTimeout)
+			reading, cancel := c.store.WithTimeout(ctx, storeTimeout)
 			_ = c.readWriters(reading) // What the logs last said will do.
 			cancel()
 			rest = slices.Collect(maps.Values(c.seen.facts().countFleet(state.Catalog()).agents))

@@ -32,7 +32,8 @@ func (c *controller) changeAsLeader(ctx context.Context, edit func(*rules.Change
 
 // commit appends the record that propose makes of the newest state, and tries again while others come first.
 func (c *controller) commit(ctx context.Context, propose func(*rules.State) ([]byte, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*storeTimeout)
+	const calls = 4 // It may wait for another commit, meet a conflict, read, and try again.
+	ctx, cancel := context.WithTimeout(ctx, 2*storeTimeout+calls*c.store.Slack())
 	defer cancel()
 	err := c.committing.Enter(ctx)
 	if err != nil {

@@ -65,7 +65,7 @@ func (c *controller) stateFor(ctx context.Context, r controlapi.CatalogRequest) 
 
 // confirmPosition returns once the log contains a position, or has a gap for it, or can say nothing of it.
 func (c *controller) confirmPosition(ctx context.Context, position objectlog.Position) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := c.store.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_, err := c.store.Confirm(ctx, objectlog.Catalog, storeapi.ConfirmRequest{Positions: []objectlog.Position{position}})
 	if err != nil {

@@ -29,7 +29,7 @@ const silentAfter = 2 * time.Minute
 var ownMetrics = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, ".*:.*|ALERTS|ALERTS_FOR_STATE|scrape_.*|"+pairs.BeatName)
 
 func (c *controller) hosts(ctx context.Context, name string) (admin.Hosts, error) {
-	finding, cancel := context.WithTimeout(ctx, storeViewTimeout)
+	finding, cancel := c.store.WithTimeout(ctx, storeViewTimeout)
 	defer cancel()
 	found, err := c.store.Find(finding, name)
 	if err != nil && found.Total == 0 {
@@ -37,7 +37,7 @@ func (c *controller) hosts(ctx context.Context, name string) (admin.Hosts, error
 	}
 	reply := admin.Hosts{Time: now(), Hosts: make([]admin.Host, len(found.Sources)), Total: found.Total, Partial: err != nil}
 	serving := c.reports.within(recent).Serving()
-	reading, cancel := context.WithTimeout(ctx, storeViewTimeout)
+	reading, cancel := c.store.WithTimeout(ctx, storeViewTimeout)
 	defer cancel()
 	var reads sync.WaitGroup
 	for i, source := range found.Sources {

@@ -70,14 +70,15 @@ func (c *controller) runElection(ctx context.Context) {
 		if c.calls.Load() != calls || len(state.Catalog().Nodes) == 0 {
 			calls, uncalled = c.calls.Load(), uninterruptedTimer{}
 		}
-		unreachable := uncalled.elapsed() >= takeoverAfter
+		patience := takeoverAfter + 3*c.store.Slack() // A heartbeat is put off, written and read.
+		unreachable := uncalled.elapsed() >= patience
 		var err error
 		switch {
 		case unreachable:
-		case leader == c.self && time.Since(beatAt) >= heartbeatEvery:
+		case leader == c.self && time.Since(beatAt) >= heartbeatEvery+c.store.Slack(): // Other commits wait behind each.
 			err = c.commit(ctx, c.heartbeat)
 		case leader == c.self:
-		case leader == rules.Leader{}, starting && leader.ID == c.self.ID, silent >= takeoverAfter:
+		case leader == rules.Leader{}, starting && leader.ID == c.self.ID, silent >= patience:
 			err = c.takeOver(ctx, state)
 		}
 		if err != nil {
@@ -178,7 +179,7 @@ const notLeader wire.Code = "not_leader"
 // awaitingLeader returns a handler that tries again until a takeover has had its time. The methods are idempotent.
 func awaitingLeader[Request, Reply any](c *controller, attempt handler[Request, Reply]) handler[Request, Reply] {
 	return func(ctx context.Context, request Request) (Reply, error) {
-		deadline := time.Now().Add(takeoverAfter + storeTimeout)
+		deadline := time.Now().Add(takeoverAfter + storeTimeout + 4*c.store.Slack())
 		for {
 			reply, err := attempt(ctx, request)
 			if !errors.As(err, new(leaderError)) || time.Now().After(deadline) {

@@ -159,7 +159,7 @@ func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empt
 
 // removeAgent retires an agent that does not answer. A mistake costs nothing, since the agent's next write undoes it.
 func (c *controller) removeAgent(ctx context.Context, state *rules.State, id string) error {
-	reading, cancel := context.WithTimeout(ctx, storeTimeout)
+	reading, cancel := c.store.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	writers, err := c.store.Writers(reading, math.MaxInt64)
 	if err != nil {

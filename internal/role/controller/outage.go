@@ -95,7 +95,7 @@ func describeSilence(logs []admin.Log, failure error) string {
 	if down == 0 {
 		return failure.Error()
 	}
-	text := fmt.Sprintf("%d of %d logs take no writes, and were last on %s", down, len(logs), strings.Join(slices.Sorted(maps.Keys(owners)), ", "))
+	text := fmt.Sprintf("%d of %d logs do not answer, and were last on %s", down, len(logs), strings.Join(slices.Sorted(maps.Keys(owners)), ", "))
 	if errors.Is(failure, context.DeadlineExceeded) {
 		return text
 	}

@@ -108,7 +108,7 @@ func (c *controller) readLogs(ctx context.Context) error {
 
 // refreshStoreView asks every log about itself and its writers, and reads the catalog. It returns the first failure.
 func (c *controller) refreshStoreView(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := c.store.WithTimeout(ctx, timeout)
 	defer cancel()
 	readCatalog := func(ctx context.Context) error { return c.catalogCopy.fetch(ctx, 0, timeout) }
 	reads := []func(context.Context) error{c.readLogs, c.readWriters, readCatalog}
@@ -219,7 +219,7 @@ func (c *controller) watchShards(ctx context.Context) {
 
 // placeShards goes by what a log last said if it does not answer, which status reports.
 func (c *controller) placeShards(ctx context.Context) error {
-	reading, cancel := context.WithTimeout(ctx, storeTimeout)
+	reading, cancel := c.store.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_ = c.readHeads(reading)
 	state := c.catalogCopy.current()
@@ -243,7 +243,7 @@ func (c *controller) watchLogs(ctx context.Context) {
 			continue
 		}
 		pause = every
-		reading, cancel := context.WithTimeout(ctx, storeTimeout)
+		reading, cancel := c.store.WithTimeout(ctx, storeTimeout)
 		_ = c.readLogs(reading) // Status reports a log that does not answer.
 		sources := c.seen.facts().sources()
 		if sources != counted || time.Since(countedAt) > writersEvery {

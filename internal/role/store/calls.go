@@ -36,12 +36,22 @@ func (n *Node) describe(ctx context.Context, _ wire.Empty) (storeapi.Layout, err
 	return k.layout, nil
 }
 
-func (n *Node) locate(ctx context.Context, e storeapi.Envelope[wire.Empty]) (objectlog.Owner, error) {
+func (n *Node) locate(ctx context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Located, error) {
 	k, err := n.managerOf(e.Store, e.Log)
 	if err != nil {
-		return objectlog.Owner{}, err
+		return storeapi.Located{}, err
 	}
-	return k.locate(ctx, e.Log)
+	owner, err := k.locate(ctx, e.Log)
+	return storeapi.Located{Owner: owner, Pace: k.store.SteadyPace()}, err
+}
+
+// localPace is the LocalPace of the node's own client.
+func (n *Node) localPace() time.Duration {
+	k, err := n.currentManager()
+	if err != nil {
+		return 0
+	}
+	return k.store.SteadyPace()
 }
 
 func (n *Node) reportLoad(ctx context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Load, error) {

@@ -78,7 +78,7 @@ func (n *Node) checkNotEmptied(ctx context.Context) error {
 }
 
 func (n *Node) collectUseEvidence(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := n.client.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	logs, err := n.client.Status(ctx)
 	for _, log := range logs {

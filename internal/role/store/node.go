@@ -101,7 +101,7 @@ func Start(env Env, config Config) (*Node, error) {
 		n.useEvidence.listenUntil = time.Now().Add(firstCallWithin)
 	}
 	n.client, err = storeapi.NewClient(storeapi.Config{
-		Addresses: []string{env.Self.Address}, HTTP: env.HTTP, Binding: binding, Account: env.Account, Local: n.localView,
+		Addresses: []string{env.Self.Address}, HTTP: env.HTTP, Binding: binding, Account: env.Account, Local: n.localView, LocalPace: n.localPace,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--advertise: %w", err)

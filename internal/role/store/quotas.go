@@ -26,7 +26,7 @@ func (n *Node) shareTeams() {
 		if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(k.serving())), (*ownedLog).hasQuotas) {
 			continue
 		}
-		asking, cancel := context.WithTimeout(n.ctx, shareTeamsEvery)
+		asking, cancel := n.client.WithTimeout(n.ctx, shareTeamsEvery)
 		replies, _ := n.client.Teams(asking)
 		cancel()
 		total := map[string]int64{}

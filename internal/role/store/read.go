@@ -46,7 +46,7 @@ func (n *Node) localView(ctx context.Context, log int, scope storeapi.Scope) (st
 	if owned == nil {
 		return storeapi.LocalView{}, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, localLogWait)
+	ctx, cancel := n.client.WithTimeout(ctx, localLogWait)
 	defer cancel()
 	snapshot, err := scopedSnapshot(ctx, owned.samples, scope)
 	if err != nil {

@@ -9,11 +9,21 @@ import (
 
 // pace is how long the bucket took over the last request of one kind that it answered. Time limits grow with it, so
 // that a slow bucket is not taken for one that has lost the request. The zero value is that of a fast bucket.
-type pace struct{ nanoseconds atomic.Int64 }
+type pace struct {
+	nanoseconds atomic.Int64
+	// before is the same for the request before that.
+	before atomic.Int64
+}
 
 func (p *pace) latest() time.Duration { return time.Duration(p.nanoseconds.Load()) }
 
-func (p *pace) note(took time.Duration) { p.nanoseconds.Store(int64(max(took, 0))) }
+func (p *pace) note(took time.Duration) {
+	before := p.nanoseconds.Swap(int64(max(took, 0)))
+	p.before.Store(before)
+}
+
+// steady leaves out a delay that only the last request met.
+func (p *pace) steady() time.Duration { return min(p.latest(), time.Duration(p.before.Load())) }
 
 // paces has one pace for each kind of request, since a bucket may be slow at only one.
 type paces struct{ reads, writes, listings pace }
@@ -38,6 +48,11 @@ func pacesOf(b bucket.Bucket) *paces {
 func (s *Store) TimeFor(requests int) time.Duration {
 	slowest := max(s.paces.reads.latest(), s.paces.writes.latest(), s.paces.listings.latest())
 	return time.Duration(requests) * slowest
+}
+
+// SteadyPace returns how long the bucket steadily takes over the slowest kind of request.
+func (s *Store) SteadyPace() time.Duration {
+	return max(s.paces.reads.steady(), s.paces.writes.steady(), s.paces.listings.steady())
 }
 
 // steadyDelay tells a slow bucket from a pause or an outage, for a step that is taken again and again.

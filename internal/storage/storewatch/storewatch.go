@@ -38,6 +38,8 @@ var Probe = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "ter
 // Watcher shares one probe among all the requests that wait on a store.
 type Watcher struct {
 	Store storage.Queryable
+	// Slack, if set, returns how much longer a probe may take because the store's bucket is slow.
+	Slack func() time.Duration
 
 	probes singleflight.Group
 	// failed is when the last probe ended, if it went unanswered.
@@ -149,7 +151,11 @@ func (w *Watcher) note(began time.Time, silence error) error {
 // probe fails only for silence. A store that returns errors returns them to the requests too.
 // It is urgent, so that it does not queue behind the reads that make the store busy.
 func (w *Watcher) probe(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), ProbeTimeout)
+	timeout := ProbeTimeout
+	if w.Slack != nil {
+		timeout += w.Slack()
+	}
+	ctx, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), timeout)
 	defer cancel()
 	// Across a broken link the probe's own connection times out first, while the requests wait on older ones.
 	err := SelectNothing(ctx, w.Store)

@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -48,6 +49,8 @@ type network struct {
 	rough float64
 	// roughBucket is that share of the requests to a bucket. fullBucket fails the writes to a folder.
 	roughBucket float64
+	// bucketDelay, if set, is added to each request to a bucket.
+	bucketDelay func(buckettest.Request) time.Duration
 	fullBucket  bool
 	// slow has the nodes that are alive, but take their time.
 	slow map[string]slowness

@@ -328,7 +328,7 @@ func (w *world) write(through *machine, samples []sample, others []series.Series
 		attempt.agent = life
 	}
 	w.history.send(samples)
-	ctx, cancel := context.WithTimeout(running, 20*time.Second)
+	ctx, cancel := context.WithTimeout(running, 20*time.Second+w.patience)
 	defer cancel()
 	refusals, err := send(ctx, append(seriesOfSamples(samples), others...))
 	if len(refusals) > 0 {
@@ -381,7 +381,7 @@ func (w *world) answer(m *machine, s shape, r query.Request, h *history) error {
 	if engine == nil {
 		return errReset
 	}
-	ctx, cancel := context.WithTimeout(life.ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(life.ctx, 10*time.Second+w.patience)
 	defer cancel()
 	asked := time.Now()
 	a, err := engine.Queries.Query(ctx, r)

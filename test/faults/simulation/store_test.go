@@ -104,11 +104,13 @@ func (w *world) planOf(l *life) buckettest.Plan {
 		}
 		dice := w.net.dice(l.id, theBucket, string(r.Op), []byte(r.Key))
 		w.net.mu.Lock()
-		rough, full := w.net.roughBucket, w.net.fullBucket
+		rough, full, delay := w.net.roughBucket, w.net.fullBucket, w.net.bucketDelay
 		w.net.mu.Unlock()
 		switch {
 		case full && r.Writes() && !r.Reserve:
 			return buckettest.Fault{Before: time.Millisecond, Err: bucket.ErrFull}
+		case delay != nil:
+			return buckettest.Fault{Before: delay(r) + upTo(dice, 20*time.Millisecond)}
 		case !w.layout.isFolder():
 			return buckettest.Random(dice.Uint64(), rough, 20*time.Second)(r)
 		case r.Writes():

@@ -35,6 +35,9 @@ import (
 
 // world is one simulated cluster.
 type world struct {
+	// patience is how much longer than usual clients wait for a write or an answer.
+	patience time.Duration
+
 	t      *testing.T
 	ctx    context.Context
 	net    *network
