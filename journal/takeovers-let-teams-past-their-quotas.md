@@ -8,6 +8,8 @@
 
 **Cost.** With quotas, a takeover reads the labels of each such source from blocks once, in the background. That was not measured.
 
-**Left.** Series that arrive before the count ends can pass the quota. A source that has been silent for longer is not counted. A live owner forgets those too, to save memory.
+**Silent sources.** That fix left out sources that had been silent for 10 minutes, which a live owner forgot too. With quotas, both now count a team's series for the whole hour.
+So such a source keeps its memory, and its share of the node's limits, for up to 50 minutes longer. `TestASilentSourceCountsTowardsAQuotaForAnHour` shows it.
+[The series that arrive during the count](a-restart-multiplied-quotas.md) were another bug.
 
 **Test.** `TestANewOwnerCountsQuietSeriesTowardsAQuota` counted 4 of 8 series before.

@@ -19,6 +19,8 @@ var (
 type TeamsReply struct {
 	Limits cardinality.Limits
 	Series map[string]int64
+	// Partial says that a new owner is still counting.
+	Partial bool `cbor:",omitempty"`
 }
 
 // askSampleLogs returns each one's reply, by number. With an error, those that did not answer are nil.

@@ -18,9 +18,9 @@ import (
 const shareTeamsEvery = 5 * time.Second
 
 // shareTeams tells this node's logs how many series each team has in the others, while there are quotas.
-// No write waits for it. A log that does not answer counts as it last did.
+// No write waits for it. A log that does not answer counts as it last did, and one with a new owner as no less.
 func (n *Node) shareTeams() {
-	heard := map[int]map[string]int64{}
+	heard := map[int]heardTeams{}
 	for await.Sleep(n.ctx, shareTeamsEvery) {
 		k, err := n.currentManager()
 		if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(k.serving())), (*ownedLog).hasQuotas) {
@@ -29,12 +29,13 @@ func (n *Node) shareTeams() {
 		asking, cancel := n.client.WithTimeout(n.ctx, shareTeamsEvery)
 		replies, _ := n.client.Teams(asking)
 		cancel()
-		total := map[string]int64{}
+		total, partial := map[string]int64{}, false
 		for log, reply := range replies {
-			if reply != nil {
-				heard[log] = reply.Series
-			}
-			for team, series := range heard[log] {
+			heard[log] = heard[log].with(reply)
+		}
+		for log := range k.layout.Logs {
+			partial = partial || !heard[log].counted
+			for team, series := range heard[log].series {
 				total[team] += series
 			}
 		}
@@ -43,12 +44,35 @@ func (n *Node) shareTeams() {
 				continue
 			}
 			elsewhere := maps.Clone(total)
-			for team, series := range heard[log] {
+			for team, series := range heard[log].series {
 				elsewhere[team] -= series
 			}
-			owned.samples.SetTeamsElsewhere(elsewhere)
+			owned.samples.SetTeamsElsewhere(samplelog.Elsewhere{Series: elsewhere, Partial: partial})
 		}
 	}
+}
+
+// heardTeams is what a node knows of one log's teams.
+type heardTeams struct {
+	series map[string]int64
+	// counted says that some reply has had all the log's series.
+	counted bool
+}
+
+// with takes in a reply, which may be nil.
+func (h heardTeams) with(reply *storeapi.TeamsReply) heardTeams {
+	if reply == nil {
+		return h
+	}
+	if !reply.Partial {
+		return heardTeams{series: reply.Series, counted: true}
+	}
+	larger := map[string]int64{}
+	maps.Copy(larger, h.series)
+	for team, series := range reply.Series {
+		larger[team] = max(larger[team], series)
+	}
+	return heardTeams{series: larger, counted: h.counted}
 }
 
 func (l *ownedLog) hasQuotas() bool { return l.samples != nil && l.samples.SeriesLimits().HasQuotas() }
@@ -62,7 +86,9 @@ func teams(ctx context.Context, log *samplelog.Log, _ wire.Empty) (storeapi.Team
 	if err != nil {
 		return storeapi.TeamsReply{}, err
 	}
-	reply := storeapi.TeamsReply{Limits: log.SeriesLimits(), Series: log.Teams()}
+	limits := log.SeriesLimits()
+	partial := limits.HasQuotas() && !log.HasCountedTeams()
+	reply := storeapi.TeamsReply{Limits: limits, Series: log.Teams(), Partial: partial}
 	bytes := 0
 	for team := range reply.Series {
 		bytes += metricBytes + len(team)

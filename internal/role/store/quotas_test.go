@@ -95,3 +95,40 @@ func TestTheStatusOfTheTSDBFindsWhatHasGrown(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeOfOwnerLetsNoTeamPastItsQuota(t *testing.T) {
+	for name, nodes := range map[string][]string{"a restart": oneNode, "a takeover": twoNodes} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 4, nodes, func(t *testing.T, w *world) {
+				require.NoError(t, w.admin().SetLimits(t.Context(), cardinality.Limits{SeriesPerTeam: 100}))
+				a := w.agent("agent")
+				offer := func(team string, from, to int) (refused int) {
+					for log := range 4 {
+						refused += len(a.write(users(team, w.hostIn(log), from, to)...).Refusals)
+					}
+					return refused
+				}
+				require.Zero(t, offer("cart", 0, 25))
+				time.Sleep(30 * time.Second)
+
+				w.nodes["a"].kill()
+				if len(nodes) == 1 {
+					w.start("a")
+				}
+				for second := range 25 {
+					require.Equal(t, 40, offer("cart", 25, 35))
+					require.Zero(t, offer("small", second, second+1))
+					time.Sleep(time.Second)
+				}
+
+				for _, node := range nodes {
+					w.nodes[node].kill()
+				}
+				time.Sleep(61 * time.Minute)
+				w.start("a")
+				time.Sleep(time.Second)
+				require.Zero(t, offer("cart", 25, 35), "none of its series is active")
+			})
+		})
+	}
+}

@@ -33,8 +33,12 @@ type activeCounts struct {
 	teams   rows[teamID]
 	// elsewhere has the series of each team in the other logs, as last heard.
 	elsewhere map[string]int64
-	reported  usage
-	closed    bool
+	// hasOwn says that the log's quiet series are counted, and hasOthers that those of all other logs are.
+	// Until both hold, no team counts as smaller than inherited has it.
+	hasOwn, hasOthers bool
+	inherited         fullTeams
+	reported          usage
+	closed            bool
 }
 
 // rows has a row for each metric or team that has active series.
@@ -118,7 +122,31 @@ func (t *activeCounts) weightOf(metric pane.Metric) int64 {
 func (t *activeCounts) seriesInStore(team string) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return int64(t.teams[teamOf(team)].series) + t.elsewhere[team]
+	series := int64(t.teams[teamOf(team)].series) + t.elsewhere[team]
+	if t.hasOwn && t.hasOthers {
+		return series
+	}
+	return max(series, t.inherited.seriesOf(team))
+}
+
+// teamsInStore is seriesInStore for each team, once all logs have counted.
+func (t *activeCounts) teamsInStore() (_ map[string]int64, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.hasOwn || !t.hasOthers {
+		return nil, false
+	}
+	counts := t.teams.byName()
+	for team, series := range t.elsewhere {
+		counts[team] += series
+	}
+	return counts, true
+}
+
+func (t *activeCounts) edit(change func(*activeCounts)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change(t)
 }
 
 // activate has a series count towards the limits, unless it does already.

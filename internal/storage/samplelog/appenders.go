@@ -135,7 +135,7 @@ func (l *Log) lockUnlessIdle(a *appender) (_ view, locked bool) {
 	}
 	v := l.viewOf(a.name)
 	silent := len(v.source.parts) == 0 && max(v.source.latestInBlocks, a.backlog.usedAt) < time.Now().Add(-appenderIdleAfter).UnixMilli()
-	if silent && a.lastSeq <= v.applied {
+	if silent && a.lastSeq <= v.applied && !a.countsTowardsQuota(v) {
 		a.deactivateAll()
 		l.resources.update(&a.reported, usage{})
 		delete(l.appenders, a.name)
@@ -144,4 +144,8 @@ func (l *Log) lockUnlessIdle(a *appender) (_ view, locked bool) {
 	a.users++
 	_ = a.gate.Enter(context.Background()) // It has no other user, and so is free.
 	return v, true
+}
+
+func (a *appender) countsTowardsQuota(v view) bool {
+	return v.Limits.HasQuotas() && slices.ContainsFunc(a.series, func(s knownSeries) bool { return s.active && s.team != noTeam })
 }

@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -15,7 +16,7 @@ import (
 // countQuietEvery is how often an owner looks whether there are quotas.
 const countQuietEvery = 5 * time.Second
 
-// countQuietLoop counts all series of the sources that have lately been written. It does so once, as soon as there are quotas.
+// countQuietLoop counts all series of the sources that may have active ones. It does so once, as soon as there are quotas.
 func (l *Log) countQuietLoop(ctx context.Context) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
@@ -23,19 +24,26 @@ func (l *Log) countQuietLoop(ctx context.Context) {
 		if !l.SeriesLimits().HasQuotas() {
 			return nil
 		}
-		since := time.Now().Add(-appenderIdleAfter).UnixMilli()
-		for _, src := range l.current().sources.written() {
-			if max(src.latestInBlocks, src.latestTime(math.MaxUint32)) < since {
-				continue
-			}
-			err := l.countSeriesOf(ctx, src.name)
-			if err != nil {
-				return err
-			}
+		err := l.countQuiet(ctx)
+		// A damaged block must not leave all logs with old counts.
+		l.active.edit(func(t *activeCounts) { t.hasOwn = true })
+		if err != nil {
+			return err
 		}
 		done()
 		return nil
 	})
+}
+
+// countQuiet goes on past a source that it cannot count, and returns the first failure.
+func (l *Log) countQuiet(ctx context.Context) (failure error) {
+	since := time.Now().Add(-activeFor).UnixMilli()
+	for _, src := range l.current().sources.written() {
+		if ctx.Err() == nil && max(src.latestInBlocks, src.latestTime(math.MaxUint32)) >= since {
+			failure = cmp.Or(failure, l.countSeriesOf(ctx, src.name))
+		}
+	}
+	return cmp.Or(ctx.Err(), failure)
 }
 
 // countSeriesOf holds up no write while it reads blocks.
@@ -57,6 +65,7 @@ func (l *Log) countSeriesOf(ctx context.Context, name plan.Source) error {
 		knowsAll := a.knowsActive
 		l.unlockAppender(a)
 		if knowsAll {
+			l.dropIfIdle(a)
 			return nil
 		}
 		err = l.readActive(ctx, v, found, now)

@@ -29,3 +29,18 @@ func TestANewOwnerCountsQuietSeriesTowardsAQuota(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentSourceCountsTowardsAQuotaForAnHour(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerTeam: 4})
+		w.put("a", numbered(0, 4, now(), alike("host", "silent", "team", "x"))...)
+		w.must(w.Cut)
+		for range 2 {
+			time.Sleep(25 * time.Minute)
+			require.Len(w.t, w.write(numbered(0, 3, now(), alike("host", "new", "team", "x"))...), 3)
+			w.restart()
+		}
+		time.Sleep(12 * time.Minute)
+		w.put("a", numbered(0, 4, now(), alike("host", "new", "team", "x"))...)
+	})
+}

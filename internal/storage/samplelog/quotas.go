@@ -44,11 +44,23 @@ func (l *Log) Teams() map[string]int64 {
 	return cardinality.Largest(counts)
 }
 
-// SetTeamsElsewhere tells the log the sum of all other logs' Teams. It keeps the map.
-func (l *Log) SetTeamsElsewhere(series map[string]int64) {
+// HasCountedTeams reports whether Teams has the series that were written only to earlier owners.
+func (l *Log) HasCountedTeams() bool {
 	l.active.mu.Lock()
 	defer l.active.mu.Unlock()
-	l.active.elsewhere = series
+	return l.active.hasOwn
+}
+
+// Elsewhere is the sum of all other logs' Teams.
+type Elsewhere struct {
+	Series map[string]int64
+	// Partial says that some log has yet to count its own.
+	Partial bool
+}
+
+// SetTeamsElsewhere keeps the map.
+func (l *Log) SetTeamsElsewhere(others Elsewhere) {
+	l.active.edit(func(t *activeCounts) { t.elsewhere, t.hasOthers = others.Series, !others.Partial })
 }
 
 // A metric may have metricShare times the series that its node still has room for, and a source sourceShare times.
