@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
@@ -84,7 +83,7 @@ var (
 	Headers      = Method[HeadersRequest, []header.Header]{"raw/headers"}
 	Sources      = Method[SourcesRequest, SourcesReply]{"raw/sources"}
 	LookUp       = Method[LookUpRequest, LookUpReply]{"raw/look-up"}
-	Metadata     = Method[string, map[string][]metadata.Metadata]{"raw/metadata"}
+	Metadata     = Method[string, map[string][]header.Description]{"raw/metadata"}
 	SetRetention = Method[time.Duration, wire.Empty]{"raw/retention"}
 	RepairBlock  = Method[string, Repair]{"raw/repair-block"}
 )

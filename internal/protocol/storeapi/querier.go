@@ -1,6 +1,7 @@
 package storeapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -226,7 +227,7 @@ func (c *Client) Metadata(ctx context.Context, metric string) (map[string][]meta
 	if err != nil {
 		return nil, err
 	}
-	found := make([]map[string][]metadata.Metadata, layout.Logs)
+	found := make([]map[string][]header.Description, layout.Logs)
 	err = eachLog(layout.SampleLogs(), func(_, log int) (err error) {
 		found[log], err = call(ctx, c, Metadata, log, metric)
 		return err
@@ -234,15 +235,25 @@ func (c *Client) Metadata(ctx context.Context, metric string) (map[string][]meta
 	if err != nil {
 		return nil, err
 	}
-	all := map[string][]metadata.Metadata{}
-	for _, families := range found {
+	return latestFirst(found), nil
+}
+
+// latestFirst joins the descriptions that several logs have.
+func latestFirst(logs []map[string][]header.Description) map[string][]metadata.Metadata {
+	joined := map[string][]header.Description{}
+	for _, families := range logs {
 		for name, variants := range families {
-			for _, variant := range variants {
-				if !slices.Contains(all[name], variant) {
-					all[name] = append(all[name], variant)
-				}
+			joined[name] = append(joined[name], variants...)
+		}
+	}
+	all := map[string][]metadata.Metadata{}
+	for name, variants := range joined {
+		slices.SortStableFunc(variants, func(a, b header.Description) int { return cmp.Compare(b.Sent, a.Sent) })
+		for _, variant := range variants {
+			if !slices.Contains(all[name], variant.Metadata) {
+				all[name] = append(all[name], variant.Metadata)
 			}
 		}
 	}
-	return all, nil
+	return all
 }

@@ -245,3 +245,33 @@ func TestDecodingIsBoundedBeforeItAllocates(t *testing.T) {
 		a.write(point("h", now(), 1))
 	})
 }
+
+func TestTheLatestDescriptionOfAnyLogComesFirst(t *testing.T) {
+	inWorld(t, 3, oneNode, func(t *testing.T, w *world) {
+		a := w.agent("agent")
+		send := func(log int) {
+			sent := point(w.hostIn(log), now(), 1)
+			sent.Metadata = metadata.Metadata{Type: "gauge", Help: fmt.Sprint(log)}
+			a.write(sent)
+			time.Sleep(2 * time.Minute)
+		}
+		order := func() (helps string) {
+			described, err := w.admin().Metadata(t.Context(), "m")
+			require.NoError(t, err)
+			for _, m := range described["m"] {
+				helps += m.Help
+			}
+			return helps
+		}
+		send(0)
+		send(2)
+		send(1)
+		assert.Equal(t, "120", order())
+		w.nodes["a"].kill()
+		w.start("a")
+		assert.Equal(t, "120", order())
+		time.Sleep(time.Hour)
+		send(2)
+		assert.Equal(t, "210", order())
+	})
+}

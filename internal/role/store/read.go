@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
@@ -19,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // localLogWait is how long a user's read waits for this node's own log, before it asks who the owner is.
@@ -181,7 +181,7 @@ func compileMatchers(ctx context.Context, sent []storeapi.Matcher) (matchers []*
 	return matchers, nil
 }
 
-func describeMetrics(ctx context.Context, log *samplelog.Log, metric string) (map[string][]metadata.Metadata, error) {
+func describeMetrics(ctx context.Context, log *samplelog.Log, metric string) (map[string][]header.Description, error) {
 	memory.HoldOf(ctx).Lower()
 	snapshot, err := log.Snapshot(ctx)
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 func TestAgeRefusesOnlyWhatBothClocksRefuse(t *testing.T) {
@@ -73,12 +74,14 @@ func TestMendedSamplesThatAreYearsApartMakeFewBlocks(t *testing.T) {
 func TestTheLatestMetadataComesFirstAndMakesNoSource(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		old, latest := metadata.Metadata{Type: "gauge", Help: "Old."}, metadata.Metadata{Type: "gauge", Help: "New.", Unit: "seconds"}
+		var want []header.Description
 		for _, m := range []metadata.Metadata{latest, old, latest} {
+			want = append([]header.Description{{Metadata: m, Sent: now()}}, want[:min(len(want), 1)]...)
 			w.write(series.Series{Labels: labels.FromStrings("__name__", "cpu"), Metadata: m})
 			time.Sleep(2 * time.Minute)
 		}
 		w.inEveryForm(func() {
-			require.Equal(w.t, map[string][]metadata.Metadata{"cpu": {latest, old}}, w.look().Metadata(""))
+			require.Equal(w.t, map[string][]header.Description{"cpu": want}, w.look().Metadata(""))
 			require.Empty(w.t, w.look().Metadata("disk"))
 			require.Empty(w.t, w.look().Sources())
 		})

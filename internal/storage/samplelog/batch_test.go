@@ -47,7 +47,11 @@ func TestABatchIsImportedAsItWasGathered(t *testing.T) {
 		for _, want := range []ImportResult{{Added: count}, {Repeated: count}} {
 			require.Equal(w.t, want, must(w.ImportBatch(w.ctx, batch.Encode())))
 			w.requireStored(all...)
-			require.Equal(w.t, variants, w.look().Metadata("long")["long"])
+			var stored []metadata.Metadata
+			for _, d := range w.look().Metadata("long")["long"] {
+				stored = append(stored, d.Metadata)
+			}
+			require.Equal(w.t, variants, stored)
 			time.Sleep(2 * reorderEvery)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -36,7 +37,7 @@ const (
 func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 	replayed := &state{}
 	require.NoError(t, replayed.apply(objectlog.RecordID{Seq: 7, Nonce: 8, Time: 9, Digest: 10}, must(decodeRecord([]byte(recordV1)))))
-	require.Equal(t, []description{{"cpu", metadata.Metadata{Type: "gauge", Help: "Load."}}}, replayed.families.list())
+	require.Equal(t, []description{{"cpu", metadata.Metadata{Type: "gauge", Help: "Load."}}}, readList(&varint.Reader{Rest: replayed.families.encode()}, readDescription))
 	loader := &rowLoader{state: &state{}, withHeaders: true, resources: NewResources(ResourceConfig{})}
 	require.NoError(t, decodePiece([]byte(pieceV1), loader.load))
 

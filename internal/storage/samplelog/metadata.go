@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	maxMetadataBytes = 32 << 20
 	// reorderEvery is how often a known description may become the latest. Senders that disagree would do so with each write.
 	reorderEvery = time.Minute
+	// renewEvery is how often the latest is recorded again, so that it passes any in other logs that are no longer sent.
+	renewEvery = time.Hour
 )
 
 // description is the metadata of a metric family.
@@ -41,17 +45,26 @@ type families struct {
 
 type family struct {
 	// variants has the latest first, since Grafana reads only that one.
-	variants []metadata.Metadata
-	changed  int64
+	variants []header.Description
+}
+
+// isCurrent reports whether a description needs no new record.
+func (f family) isCurrent(m metadata.Metadata, now int64) bool {
+	at := slices.IndexFunc(f.variants, func(known header.Description) bool { return known.Metadata == m })
+	if at == 0 {
+		// All families fall due together, since any change has a roll-up save them all.
+		return now/renewEvery.Milliseconds() == f.variants[0].Sent/renewEvery.Milliseconds()
+	}
+	return at > 0 && distance(now, f.variants[0].Sent) < reorderEvery.Milliseconds()
 }
 
 func (f *families) add(d description, now int64) {
 	old := f.byName.get(d.family).variants
-	variants := []metadata.Metadata{d.Metadata}
+	variants := []header.Description{{Metadata: d.Metadata, Sent: now}}
 	bytes := f.bytes + d.bytes()
 	for _, variant := range old {
-		if variant == d.Metadata || len(variants) == maxVariants {
-			bytes -= description{d.family, variant}.bytes()
+		if variant.Metadata == d.Metadata || len(variants) == maxVariants {
+			bytes -= description{d.family, variant.Metadata}.bytes()
 		} else {
 			variants = append(variants, variant)
 		}
@@ -59,7 +72,7 @@ func (f *families) add(d description, now int64) {
 	if bytes > maxMetadataBytes {
 		return
 	}
-	f.byName.set(d.family, family{variants: variants, changed: now})
+	f.byName.set(d.family, family{variants: variants})
 	f.bytes = bytes
 	f.changes++
 }
@@ -69,9 +82,7 @@ func (f *families) unrecorded(all []description, now int64, maxBytes int) (news 
 	room := maxBytes - f.bytes
 	seen := map[description]bool{}
 	for _, d := range all {
-		known := f.byName.get(d.family)
-		at := slices.Index(known.variants, d.Metadata)
-		if at == 0 || at > 0 && distance(now, known.changed) < reorderEvery.Milliseconds() {
+		if f.byName.get(d.family).isCurrent(d.Metadata, now) {
 			continue
 		}
 		if seen[d] || d.bytes() > room {
@@ -86,23 +97,28 @@ func (f *families) unrecorded(all []description, now int64, maxBytes int) (news 
 	return news
 }
 
-// list returns every description, in an order in which adding them gives the same families.
-func (f *families) list() (all []description) {
+// encode lists every description in an order in which adding them gives the same families, and then their times.
+func (f *families) encode() []byte {
+	var all []description
+	var times []byte
 	for name, family := range f.byName.all() {
 		for _, variant := range slices.Backward(family.variants) {
-			all = append(all, description{name, variant})
+			all = append(all, description{name, variant.Metadata})
+			times = binary.AppendVarint(times, variant.Sent)
 		}
 	}
-	return all
+	return append(appendList(nil, all, appendDescription), times...)
 }
 
-func (f *families) encode() []byte { return appendList(nil, f.list(), appendDescription) }
-
-// decode adds what encode wrote.
+// decode adds what encode wrote. Version 1 has no times.
 func (f *families) decode(data []byte) error {
 	r := &varint.Reader{Rest: data}
 	for _, d := range readList(r, readDescription) {
-		f.add(d, 0)
+		var sent int64
+		if len(r.Rest) > 0 {
+			sent = r.Int()
+		}
+		f.add(d, sent)
 	}
 	if !r.Done() {
 		return fmt.Errorf("its metadata is %w", errMalformed)

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -250,8 +249,8 @@ func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo object
 }
 
 // Metadata returns the descriptions of one metric family, or of all if metric is empty. The latest comes first.
-func (s *Snapshot) Metadata(metric string) map[string][]metadata.Metadata {
-	found := map[string][]metadata.Metadata{}
+func (s *Snapshot) Metadata(metric string) map[string][]header.Description {
+	found := map[string][]header.Description{}
 	if metric == "" {
 		for name, family := range s.state.families.byName.all() {
 			found[name] = slices.Clip(family.variants)
