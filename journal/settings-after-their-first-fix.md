@@ -17,3 +17,4 @@ The lesson is the issue's own: each setting has one home. 10.2 came from giving 
 A folder of 0.4.0 has a retention of 10 days, and this release first starts on it with `--retention 90d`.
 Either an admin shortened the retention under an old flag, or the operator raised the flag for this start. 0.4.0 recorded neither.
 The flag counts, as it would at any restart of 0.4.0, because the other choice deletes samples. The changelog has the step.
+That holds for the store alone. [`terrace up` knows more.](upgrade-undid-a-shorter-retention.md)

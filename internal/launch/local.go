@@ -40,6 +40,8 @@ type Local struct {
 	AlertingConfig string
 	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for those that take writes or queries.
 	Certs, WebConfig string
+	// RetentionHasCounted says that the last run was an earlier release's, and had the same Retention.
+	RetentionHasCounted bool
 	// Retention, if set, is how long the raw store keeps samples. ReplaceStore is each node's flag.
 	Retention    time.Duration
 	ReplaceStore string
@@ -159,6 +161,9 @@ func (c *localCluster) addRawNodes(store storeKeys, aggregators int) (rawURL str
 		p.flag("aggregators", aggregatorsFlag(map[string]int{"": aggregators}))
 		if c.Retention != 0 {
 			p.flag("retention", c.Retention.String())
+		}
+		if c.RetentionHasCounted {
+			p.flag("retention-has-counted", "true")
 		}
 		rawURL = cmp.Or(rawURL, p.URL)
 		c.RawURLs = append(c.RawURLs, peerURL)

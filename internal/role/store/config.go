@@ -26,13 +26,14 @@ const (
 
 // Config is the role's settings. A zero field means its default.
 type Config struct {
-	Bucket       string         `env:"TERRACE_BUCKET" placeholder:"URL" help:"Where the store is: s3://BUCKET/PREFIX?region=REGION&credentials=FILE, or a folder. The default is the folder store in --data."`
-	Logs         int            `help:"Number of logs, one for each 2,500 hosts. Fixed at the first start (default 16 in a bucket, and 1 in a folder)."`
-	SourceLabels []string       `placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed at the first start (default host,instance)."`
-	Retention    time.Duration  `help:"How long samples are kept (default 35d). After the first start it can only lengthen that, and only in a folder: use terrace store retention."`
-	ReplaceStore string         `placeholder:"ID" help:"Serve the store with this id, in place of the one that the node has served so far."`
-	Aggregators  map[string]int `mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that it gets shards for all. terrace start and terrace up set it."`
-	Query        query.Limits   `embed:""`
+	Bucket              string         `env:"TERRACE_BUCKET" placeholder:"URL" help:"Where the store is: s3://BUCKET/PREFIX?region=REGION&credentials=FILE, or a folder. The default is the folder store in --data."`
+	Logs                int            `help:"Number of logs, one for each 2,500 hosts. Fixed at the first start (default 16 in a bucket, and 1 in a folder)."`
+	SourceLabels        []string       `placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed at the first start (default host,instance)."`
+	Retention           time.Duration  `help:"How long samples are kept (default 35d). After the first start it can only lengthen that, and only in a folder: use terrace store retention."`
+	RetentionHasCounted bool           `hidden:"" help:"An earlier release, which kept no note of it, has run with this --retention."`
+	ReplaceStore        string         `placeholder:"ID" help:"Serve the store with this id, in place of the one that the node has served so far."`
+	Aggregators         map[string]int `mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that it gets shards for all. terrace start and terrace up set it."`
+	Query               query.Limits   `embed:""`
 }
 
 func (c Config) check() error {

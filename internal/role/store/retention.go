@@ -19,6 +19,12 @@ func (n *Node) applyRetention(ctx context.Context, number int, log *samplelog.Lo
 	if flag == 0 && log.Retention() == 0 {
 		offer = defaultRetention
 	}
+	if n.config.RetentionHasCounted && n.isFolder() {
+		err := log.NotePastOffer(ctx, flag)
+		if err != nil {
+			return err
+		}
+	}
 	if log.AwaitsRetention() || n.isFolder() && flag != 0 {
 		err := log.OfferRetention(ctx, offer)
 		if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
@@ -122,4 +123,41 @@ func TestAFlagThatWasRaisedAfterABackupCountsAfterItsRestore(t *testing.T) {
 		w.bucket = backup
 		run(long)
 	})
+}
+
+func TestAFlagThatTheLastReleaseAppliedDoesNotCountAgain(t *testing.T) {
+	const short, long = 10 * 24 * time.Hour, 90 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		hasCounted, restored bool
+		want                 time.Duration
+	}{
+		"remembered":              {hasCounted: true, want: short},
+		"new":                     {want: long},
+		"raised after the backup": {hasCounted: true, restored: true, want: long},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 1, nil, func(t *testing.T, w *world) {
+				store, err := objectlog.OpenOrCreate(t.Context(), w.bucket, w.config.newSettings(true))
+				require.NoError(t, err)
+				log, err := samplelog.Open(t.Context(), store, objectlog.Claim{After: w.status(0).Epoch}, samplelog.Config{})
+				require.NoError(t, err)
+				require.NoError(t, log.SetRetention(t.Context(), short))
+				log.Close()
+				if c.restored {
+					backup := w.backUp()
+					w.bucket = buckettest.NewMemory()
+					_, err = objectlog.Restore(t.Context(), backup, w.bucket, objectlog.RestoreOptions{})
+					require.NoError(t, err)
+				}
+				w.isFolder, w.config.Retention = true, long
+				for _, w.config.RetentionHasCounted = range []bool{c.hasCounted, false} {
+					n := w.start("a")
+					logs, err := w.admin().Status(t.Context())
+					require.NoError(t, err)
+					require.Equal(t, c.want, time.Duration(logs[0].RetentionSeconds)*time.Second)
+					n.kill()
+				}
+			})
+		})
+	}
 }

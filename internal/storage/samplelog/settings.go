@@ -42,6 +42,14 @@ func (l *Log) OfferRetention(ctx context.Context, retention time.Duration) error
 	})
 }
 
+// NotePastOffer records an offer that 0.4.0 applied without a note. A log that has gone back may be from before that.
+func (l *Log) NotePastOffer(ctx context.Context, retention time.Duration) error {
+	if l.current().RetentionOffered != 0 || l.AwaitsRetention() || l.hasGoneBack() {
+		return nil
+	}
+	return l.changeArchive(ctx, func(a *archive) { a.RetentionOffered = retention.Milliseconds() })
+}
+
 // coveredTime returns how much time the blocks cover. A retention of that length deletes none of them.
 func (a *archive) coveredTime() (covered int64) {
 	for _, span := range coveredBy(a.Blocks) {
