@@ -37,7 +37,7 @@ const (
 func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 	replayed := &state{}
 	require.NoError(t, replayed.apply(objectlog.RecordID{Seq: 7, Nonce: 8, Time: 9, Digest: 10}, must(decodeRecord([]byte(recordV1)))))
-	require.Equal(t, []description{{"cpu", metadata.Metadata{Type: "gauge", Help: "Load."}}}, readList(&varint.Reader{Rest: replayed.families.encode()}, readDescription))
+	require.Equal(t, []description{{"cpu", metadata.Metadata{Type: "gauge", Help: "Load."}}}, replayed.families.list())
 	loader := &rowLoader{state: &state{}, withHeaders: true, resources: NewResources(ResourceConfig{})}
 	require.NoError(t, decodePiece([]byte(pieceV1), loader.load))
 
@@ -62,4 +62,8 @@ func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 
 	_, err := decodeRecord([]byte("\x02" + recordV1[1:]))
 	require.ErrorContains(t, err, "format 2")
+}
+
+func (f *families) list() []description {
+	return readList(&varint.Reader{Rest: f.encode()}, readDescription)
 }

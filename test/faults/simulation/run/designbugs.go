@@ -67,7 +67,7 @@ var designBugs = []bug{
 	// Each install aborts the staged generation.
 	{"TestWaitReturnsWhileEditsComeFasterThanTheyAreBuilt", inController("fold.go", ", !state.MayStageSmall():", ":")},
 	// Only the leader's own successor may lead.
-	{"TestEitherControllerCanBeLost", inController("leader.go", ", silent >= takeoverAfter:", ", silent < 0:")},
+	{"TestEitherControllerCanBeLost", inController("leader.go", ", silent >= patience:", ", silent < 0:")},
 
 	// A source that has another writer is left to a stand-in.
 	{"TestARulerThatWritesEveryHostCostsNoStandIn", inAgent("available.go", "		case behind:\n", `		case behind:
