@@ -136,7 +136,7 @@ type appended struct {
 
 // append sends series to their logs. With an error it still returns what some of them answered.
 func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (appended, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(countSamples(all))*timePerSample)
+	ctx, cancel := a.opts.Store.WithTimeout(ctx, callTimeout+time.Duration(countSamples(all))*timePerSample)
 	defer cancel()
 	a.mu.Lock()
 	shown := maps.Clone(a.holdings.newest)
