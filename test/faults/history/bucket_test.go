@@ -95,7 +95,7 @@ func (w *world) depose(owner *rig.Node, how func(*world, *rig.Node) harm) harm {
 	return takeover(w, how(w, owner), owner)
 }
 
-// takeover lets engines refuse until every log has an owner again, which is none of the nodes that are gone.
+// takeover lets engines refuse all but graphs until every log has an owner again, which is none of the nodes that are gone.
 // Hosts of other logs must write meanwhile. The rest of the harm excuses nothing, and neither does their return.
 func takeover(w *world, h harm, gone ...*rig.Node) harm {
 	var over func()
@@ -103,7 +103,7 @@ func takeover(w *world, h harm, gone ...*rig.Node) harm {
 	begin, during, spared := h.begin, h.during, w.hostsSpared(gone)
 	h.begin = func() {
 		began = time.Now()
-		over = w.Begin(trial.Excuse{Fault: "the takeover", AllEnginesRefuse: true})
+		over = w.Begin(trial.Excuse{Fault: "the takeover", AllEnginesRefuse: true, GraphsGoOn: true})
 		begin()
 		if len(gone) > 0 {
 			w.writeAs(spared)
@@ -191,7 +191,7 @@ func (w *world) ownsNothing(nodes rig.Nodes) error {
 // together makes a second fault just after a first, and mends it first.
 func together(a, b harm) harm {
 	return harm{
-		down: slices.Concat(a.down, b.down), cut: slices.Concat(a.cut, b.cut),
+		down: slices.Concat(a.down, b.down), cut: slices.Concat(a.cut, b.cut), cutFromRaw: slices.Concat(a.cutFromRaw, b.cutFromRaw),
 		begin:  inOrder(a.begin, b.begin),
 		during: inOrder(b.during, a.during),
 		mend:   inOrder(b.mend, a.mend),
@@ -226,7 +226,7 @@ func bucketStalled(w *world) harm {
 	}})
 }
 
-// requestsMistreated loses, delays, repeats or cuts short one request in twenty. Queries may be refused, and writes must go on.
+// requestsMistreated loses, delays, repeats or cuts short one request in twenty. Writes and graphs must go on.
 func requestsMistreated(w *world) harm {
 	mistreat := func(percent int64) {
 		for _, front := range w.Fronts {
@@ -234,7 +234,7 @@ func requestsMistreated(w *world) harm {
 		}
 	}
 	return harm{
-		noRaw:  true,
+		noRaw: true, graphsGoOn: true,
 		begin:  func() { mistreat(5) },
 		during: func() { w.awaitWrites(w.faultBegan, everyHost) },
 		mend: func() {

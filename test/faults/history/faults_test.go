@@ -126,7 +126,7 @@ func diskFull(w *world, n *rig.Node) harm {
 
 // A partitioned node still hears from clients. An agent may fail their writes, and an engine may refuse their queries.
 func partitioned(w *world, n *rig.Node, cut func(these, others rig.Nodes) error) harm {
-	h := harm{cut: rig.Nodes{n}, begin: func() { w.Must(cut(rig.Nodes{n}, w.Nodes.Without(n))) }, mend: w.heal}
+	h := harm{cut: rig.Nodes{n}, cutFromRaw: rig.Nodes{n}, begin: func() { w.Must(cut(rig.Nodes{n}, w.Nodes.Without(n))) }, mend: w.heal}
 	if n.Role == "agent" {
 		h.down = h.cut
 	}
@@ -139,7 +139,7 @@ func muted(w *world, n *rig.Node) harm    { return partitioned(w, n, w.Network.D
 // deafened leaves a node able to call out, so that it still reports itself up.
 func deafened(w *world, n *rig.Node) harm {
 	h := partitioned(w, n, func(these, others rig.Nodes) error { return w.Network.Bar(others, these) })
-	h.down = nil
+	h.down, h.cutFromRaw = nil, nil
 	// Engines call each other only for the summaries that they lack, so no packet need be dropped.
 	h.mend = func() { w.Must(w.Network.Heal()) }
 	return h

@@ -84,9 +84,9 @@ func (w *world) endLoss() {
 	for _, gap := range gaps {
 		assert.GreaterOrEqual(w.T, gap.Written, w.faultBegan.UnixMilli(), "%+v is older than the loss", gap)
 	}
-	ctx, cancel := context.WithTimeout(w.T.Context(), cluster.Patience)
+	ctx, cancel := context.WithTimeout(w.T.Context(), mendWithin)
 	defer cancel()
-	_, err := rig.Command(ctx, w.Binary, "store", "clear-gap", "--all", "--no-wait", "--url", w.RawQuery)
+	_, err := rig.Command(ctx, w.Binary, "store", "clear-gap", "--all", "--url", w.RawQuery)
 	w.Must(err)
 	w.Settle()
 	w.Await("no engine warns or refuses", func() error {

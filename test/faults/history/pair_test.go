@@ -145,7 +145,7 @@ func (p *pair) judge() {
 			require.True(t, mayShow(p.sent[all], points, point), "%v has %v, which was never sent", want, point)
 			if j > 0 {
 				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
-				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
+				require.InDelta(t, interval, point.T-points[j-1].T, secondPhase, "%v lacks a scrape, or has one twice, before %d", want, point.T)
 			}
 		}
 		for _, sample := range p.acknowledged[all] {

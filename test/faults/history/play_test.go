@@ -29,6 +29,10 @@ type harm struct {
 	mend   func()
 	// down are the nodes that need not answer clients, and cut are those that need not take part in summaries.
 	down, cut rig.Nodes
+	// cutFromRaw are those of cut that cannot reach the store, and so may refuse queries.
+	cutFromRaw rig.Nodes
+	// graphsGoOn says that engines keep their summaries despite noRaw.
+	graphsGoOn bool
 	// noRaw, noWrites, noSummaries and noController name what the whole cluster is without.
 	noRaw, noWrites, noSummaries, noController bool
 	// keepsPlan says that the fault must make no generation.
@@ -79,7 +83,10 @@ func (w *world) play(e episode) {
 	began := time.Now()
 	w.faultBegan, w.down = began, h.down
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
-	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
+	over := w.Begin(trial.Excuse{
+		Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cutFromRaw.URLs(), CutOff: h.cut.URLs(),
+		AllEnginesRefuse: h.noRaw, GraphsGoOn: h.graphsGoOn,
+	})
 	h.begin()
 	if e.rollout && !installFirst {
 		install()

@@ -154,7 +154,10 @@ func (host *watchedHost) points(selector string) []check.Point {
 
 // judgePoints checks each recorded value against the writes, and that a move of the group cost at most one evaluation.
 func (host *watchedHost) judgePoints() {
+	const moves = 2 // Away, and back.
 	t, points := host.w.T, host.points(host.recorded())
+	due := (points[len(points)-1].T-points[0].T)/ruleInterval.Milliseconds() + 1
+	assert.LessOrEqual(t, int(due)-len(points), moves, "too many evaluations were lost")
 	for i, point := range points {
 		at := time.UnixMilli(point.T)
 		least, most := host.mayCount(at)
@@ -180,10 +183,16 @@ func (host *watchedHost) mayCount(at time.Time) (least, most float64) {
 	return least, most
 }
 
-// judgeAlert checks that no move of the group made the alert start again.
+// judgeAlert checks that no move of the group made the alert stop, or start again.
 func (host *watchedHost) judgeAlert() {
+	recorded := host.points(host.recorded())
+	recorded = recorded[:len(recorded)-1] // The newest evaluation may still be under way.
 	pending := host.points(fmt.Sprintf(`ALERTS{host=%q,alertstate="pending"}`, host.name))
 	firing := host.points(fmt.Sprintf(`ALERTS{host=%q,alertstate="firing"}`, host.name))
 	assert.Len(host.w.T, pending, 1, "the alert was pending for over one interval")
 	assert.Less(host.w.T, pending[0].T, firing[0].T)
+	for _, point := range recorded {
+		fired := slices.ContainsFunc(firing, func(p check.Point) bool { return p.T == point.T })
+		assert.True(host.w.T, fired || point.T < firing[0].T, "the alert did not fire at %s", time.UnixMilli(point.T).Format(time.TimeOnly))
+	}
 }

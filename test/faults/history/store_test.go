@@ -29,7 +29,8 @@ func storeFaults() []fault {
 
 // outage is a harm that stops all writes.
 func outage(w *world, h harm) harm {
-	h.noRaw, h.during = true, func() { w.awaitUnavailable(w.all("agent")...) }
+	h.noRaw, h.graphsGoOn = true, true
+	h.during = func() { w.awaitUnavailable(w.all("agent")...) }
 	return h
 }
 

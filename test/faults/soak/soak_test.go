@@ -37,7 +37,7 @@ const (
 )
 
 // budgets are small enough for the caches to fill in the first third of an hour.
-var budgets = []string{"--engine-memory=1GiB", "--aggregator-memory=256MiB", "--max-memory=raw=1GiB"}
+var budgets = []string{"--engine-memory=1GiB", "--aggregator-memory=256MiB"}
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 

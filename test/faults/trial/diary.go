@@ -36,16 +36,25 @@ type generation struct {
 	auto bool
 	// stagedUntil is a moment at which the controller still called the generation staged.
 	stagedUntil time.Time
+	// retiredBy is when a status first called the generation retired, or zero.
+	retiredBy time.Time
 }
 
 // Excuse is one fault, and the engines that may fail or refuse while it lasts.
 type Excuse struct {
 	Fault string
-	// Fail and Refuse are base URLs.
-	Fail, Refuse     []string
-	AllEnginesRefuse bool
+	// Fail, Refuse and CutOff are base URLs. Those in CutOff miss some peers, which is no reason to refuse.
+	Fail, Refuse, CutOff []string
+	AllEnginesRefuse     bool
+	// GraphsGoOn leaves planned graphs out of AllEnginesRefuse, since only the store is away.
+	GraphsGoOn bool
 
 	from, to time.Time
+}
+
+// harms reports whether the fault has the node with a base URL among its victims.
+func (x *Excuse) harms(url string) bool {
+	return slices.Contains(slices.Concat(x.Fail, x.Refuse, x.CutOff), url)
 }
 
 // Begin notes the start of a fault. Call mended once its victims are ready again.
@@ -145,6 +154,9 @@ func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 		if g.State == plan.Staged && asked.After(noted.stagedUntil) {
 			noted.stagedUntil = asked
 		}
+		if g.State == plan.Retired && !g.Outgoing && noted.retiredBy.IsZero() {
+			noted.retiredBy = time.Now()
+		}
 	}
 	for _, tier := range status.Tiers {
 		if tier.Budget > 0 && tier.Memory > tier.Budget {
@@ -168,6 +180,13 @@ func (tr *Trial) Watch(ctx context.Context) {
 		<-asking.Done()
 		cancel()
 	}
+}
+
+// mayHaveFailed reports whether a fault has let the node with a base URL fail at any moment since a time.
+func (d *Diary) mayHaveFailed(url string, since time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.during(since.UnixMicro(), time.Now().UnixMicro()), func(x *Excuse) bool { return slices.Contains(x.Fail, url) })
 }
 
 // during returns the faults that overlap a span of Unix microseconds.

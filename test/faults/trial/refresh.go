@@ -27,7 +27,7 @@ func (d *Diary) refreshesLocked(report *check.Report) (all []refresh) {
 		engines[r.Engine] = true
 	}
 	harmsEngine := func(x *Excuse) bool {
-		return slices.ContainsFunc(slices.Concat(x.Fail, x.Refuse), func(url string) bool { return engines[url] })
+		return slices.ContainsFunc(slices.Concat(x.Fail, x.Refuse, x.CutOff), func(url string) bool { return engines[url] })
 	}
 	// served has each engine's newest answer from summaries. A raw answer names no generation, and was under that one if the next is too.
 	served := map[string]*check.Result{}

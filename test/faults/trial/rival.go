@@ -20,10 +20,8 @@ import (
 // stays, in the raw store and in every summary, is judged with all the others.
 const (
 	// contested is a series that every scrape has and that panels read. It is never negative.
-	contested = "node_load1"
-	// settledAfter is the age from which a conflict is promised to be found, even between two agents.
-	settledAfter = 65 * time.Second
-	rivalPause   = 5 * time.Second
+	contested  = "node_load1"
+	rivalPause = 5 * time.Second
 )
 
 // rival contradicts a host at the agents that it writes to, until ctx ends. Half of its samples are from the last three minutes.
@@ -43,7 +41,7 @@ func (h *Host) rival(ctx context.Context) {
 // again, since it alone judges conflicts, and takes writes meanwhile.
 func (h *Host) Settled() (first, last int64) {
 	record := h.record()
-	return record.First, min(record.AckedBefore(h.trial.safeBefore().UnixMicro()), h.trial.Model.Clock(h.Number).Scrape(time.Now().Add(-settledAfter).UnixMilli()))
+	return record.First, record.AckedBefore(h.trial.safeBefore().UnixMicro())
 }
 
 // Contradict sends an agent another value for a settled scrape, and fails the test if it is taken. It returns an error if the agent did not decide.

@@ -28,10 +28,12 @@ func (r Reply) Undecided() bool { return r.Status == 0 || r.Status == http.Statu
 func (r Reply) String() string { return fmt.Sprintf("%d: %s", r.Status, r.Text) }
 
 // postGood sends good data, far within the raw store's limit on series. So a 503 is the only refusal that it may get,
-// and not one for lack of memory.
+// and not one for lack of memory. Only a node that is down may leave it unanswered.
 func (tr *Trial) postGood(agent *rig.Node, header http.Header, body []byte) Reply {
+	sent := time.Now()
 	reply := post(tr.T.Context(), agent, header, body)
-	if !reply.Taken() && !reply.Undecided() || shortOfMemory(reply.Text) {
+	hung := time.Since(sent) >= poster.Timeout && !tr.mayHaveFailed(agent.URL, sent)
+	if hung || !reply.Taken() && !reply.Undecided() || shortOfMemory(reply.Text) {
 		tr.refusal.CompareAndSwap(nil, new(fmt.Errorf("%s: %s answered a good write with %s", time.Now().Format(time.TimeOnly), agent.ID, reply)))
 	}
 	return reply
