@@ -28,8 +28,8 @@ type backlog struct {
 	heads storeapi.Cut
 	// moved are the logs whose heads are not their cursors.
 	moved []int
-	// written has the times that are still to be sent. No entry is empty.
-	written map[plan.Source]pane.Spans
+	// feeds has the sources that still have planned times.
+	feeds map[plan.Source]*feed
 }
 
 // readBacklog needs every log. If the others went ahead of one, the receiver might refuse its samples as too old.
@@ -38,7 +38,7 @@ func (e Export) readBacklog(ctx context.Context) (backlog, error) {
 	if err != nil {
 		return backlog{}, err
 	}
-	b := backlog{heads: storeapi.Cut{}, written: map[plan.Source]pane.Spans{}}
+	b := backlog{heads: storeapi.Cut{}, feeds: map[plan.Source]*feed{}}
 	for log, head := range heads {
 		b.heads[log] = head.Position
 		cursor, err := e.loadCursor(log, head.Position)
@@ -54,7 +54,7 @@ func (e Export) readBacklog(ctx context.Context) (backlog, error) {
 			if err != nil {
 				return backlog{}, err
 			}
-			b.add(headers)
+			b.add(e.Store, log, headers)
 		}
 	}
 	return b, nil
@@ -84,31 +84,37 @@ func shardGroups(head header.Head) [][]int {
 	return slices.Collect(slices.Chunk(ids, shardsAtOnce))
 }
 
-func (b backlog) add(headers []header.Header) {
+func (b backlog) add(store *storeapi.Client, log int, headers []header.Header) {
 	for _, h := range headers {
-		if times := h.Written.Times(); len(times) > 0 {
-			b.written[h.Source] = b.written[h.Source].Union(times)
+		times := h.Written.Times()
+		if len(times) == 0 {
+			continue
 		}
+		if b.feeds[h.Source] == nil {
+			b.feeds[h.Source] = &feed{store: store, source: h.Source, log: log, known: b.heads[log]}
+		}
+		f := b.feeds[h.Source]
+		f.planned = f.planned.Union(times)
 	}
 }
 
-// takeOldest removes and returns the stretch that begins at the oldest time.
-func (b backlog) takeOldest() map[plan.Source]pane.Spans {
+// takeOldest makes the stretch that begins at the oldest time due, and returns the feeds that have a part of it.
+func (b backlog) takeOldest() (stretch []*feed) {
 	from := int64(math.MaxInt64)
-	for _, spans := range b.written {
-		from = min(from, spans[0].From)
+	for _, f := range b.feeds {
+		from = min(from, f.planned[0].From)
 	}
 	length := stretchLength.Milliseconds()
 	times := pane.Spans{{From: from, To: min(from, math.MaxInt64-length) + length}}
-	stretch := map[plan.Source]pane.Spans{}
-	for source, spans := range b.written {
-		if !times.Has(spans[0].From) {
+	for source, f := range b.feeds {
+		if !times.Has(f.planned[0].From) {
 			continue
 		}
-		stretch[source] = spans.Intersect(times)
-		b.written[source] = spans.Subtract(times)
-		if len(b.written[source]) == 0 {
-			delete(b.written, source)
+		stretch = append(stretch, f)
+		f.due = f.planned.Intersect(times)
+		f.planned = f.planned.Subtract(times)
+		if len(f.planned) == 0 {
+			delete(b.feeds, source)
 		}
 	}
 	return stretch

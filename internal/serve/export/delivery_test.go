@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,9 @@ import (
 // bad, out of order, or an hour behind its newest. Like Cortex, it drops a request whose first series is of the replica "a".
 // Like VictoriaMetrics, it keeps repeats.
 type strict struct {
+	// delay is added to the time that each answer takes.
+	delay atomic.Int64
+
 	mu       sync.Mutex
 	maxBytes int
 	newest   int64
@@ -45,7 +49,7 @@ func (r *strict) RoundTrip(request *http.Request) (*http.Response, error) {
 	status, reason := r.take(body)
 	response := httptest.NewRecorder()
 	http.Error(response, reason, status)
-	time.Sleep(10 * time.Millisecond)
+	time.Sleep(10*time.Millisecond + time.Duration(r.delay.Load()))
 	return response.Result(), request.Context().Err()
 }
 
@@ -289,5 +293,28 @@ func TestNothingIsSentAgainToAReceiverThatKeptTheRest(t *testing.T) {
 		s := newSender(Export{URL: "http://receiver/write", HTTP: &http.Client{Transport: to}})
 		require.NoError(t, s.deliver(t.Context(), []series.Series{samplesOf(100, time.Minute)}, func([]series.Series) {}))
 		require.Equal(t, 1, to.requests, to.reason)
+	}
+}
+
+// Each series is written in order, by queues that fall behind and catch up while the export is sending.
+func TestQueuesThatCatchUpDuringASendLoseNothing(t *testing.T) {
+	for seed := range uint64(5) {
+		inScene(t, func(s *scene) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			s.to.delay.Store(int64(3 * time.Second))
+			began := time.Now().Add(-20 * time.Minute).UnixMilli()
+			var next [30][3]int64
+			for range 300 {
+				host, queue := random.IntN(len(next)), random.IntN(len(next[0]))
+				one := samplesOf(0, 0, "host", fmt.Sprint(host), "queue", fmt.Sprint(queue))
+				for range 1 + random.IntN(8) {
+					one.Samples = append(one.Samples, series.Sample{T: began + 15_000*next[host][queue]})
+					next[host][queue]++
+				}
+				s.write(one)
+				time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
+			}
+			s.check()
+		})
 	}
 }

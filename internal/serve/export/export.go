@@ -12,21 +12,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
-	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
@@ -97,8 +90,8 @@ func (e Export) advance(ctx context.Context, sent *ledger) error {
 	if err != nil {
 		return err
 	}
-	for len(pending.written) > 0 {
-		err = e.sendStretch(ctx, sent, pending.heads, pending.takeOldest())
+	for len(pending.feeds) > 0 {
+		err = e.sendStretch(ctx, sent, len(pending.heads), pending.takeOldest())
 		if err != nil {
 			return err
 		}
@@ -113,49 +106,15 @@ func (e Export) advance(ctx context.Context, sent *ledger) error {
 }
 
 // sendStretch returns nil once the receiver has answered for the samples of all the sources.
-func (e Export) sendStretch(ctx context.Context, sent *ledger, heads storeapi.Cut, stretch map[plan.Source]pane.Spans) error {
+func (e Export) sendStretch(ctx context.Context, sent *ledger, logs int, stretch []*feed) error {
 	to := newSender(e)
 	defer to.report()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readsAtOnce * len(heads))
-	for source, spans := range stretch {
-		options := storeapi.ReadOptions{Sources: []plan.Source{source}, AtLeast: heads}
+	group.SetLimit(readsAtOnce * logs)
+	for _, f := range stretch {
 		group.Go(func() error {
-			return e.persist(ctx, func() error { return e.sendSpans(ctx, options, spans, newBatcher(source, sent, to)) })
+			return e.persist(ctx, func() error { return f.sendDue(ctx, sent, to) })
 		})
 	}
 	return group.Wait()
-}
-
-func (e Export) sendSpans(ctx context.Context, options storeapi.ReadOptions, spans pane.Spans, batches *batcher) error {
-	defer batches.record()
-	for _, span := range spans {
-		err := e.readSpan(ctx, options, span, batches)
-		if err != nil {
-			return err
-		}
-	}
-	return batches.flush(ctx)
-}
-
-func (e Export) readSpan(ctx context.Context, options storeapi.ReadOptions, span pane.Span, into *batcher) error {
-	querier, err := replica.View(e.Store.Queryable(options)).Querier(span.From, span.To)
-	if err != nil {
-		return err
-	}
-	defer querier.Close()
-	// Which replica leads can change afterwards, so each one's own samples are sent.
-	set := querier.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchRegexp, replica.ShownLabel, ".*"))
-	for set.Next() {
-		samples, err := blocks.AppendSamples(nil, set.At().Iterator(nil))
-		if err != nil {
-			return err
-		}
-		samples = slices.DeleteFunc(samples, func(s series.Sample) bool { return !span.Has(s.T) })
-		err = into.add(ctx, set.At().Labels(), samples)
-		if err != nil {
-			return err
-		}
-	}
-	return set.Err()
 }
