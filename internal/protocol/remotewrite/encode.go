@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -82,6 +83,17 @@ func appendSeries(b []byte, s series.Series) []byte {
 		b = protowire.AppendVarint(protowire.AppendTag(b, 2, protowire.VarintType), uint64(sample.T))
 	}
 	return b
+}
+
+// TypeOf returns the type that Encode gives a sample.
+func TypeOf(sample series.Sample) chunkenc.ValueType {
+	switch {
+	case sample.H == nil:
+		return chunkenc.ValFloat
+	case asWhole(sample.H) != nil:
+		return chunkenc.ValHistogram
+	}
+	return chunkenc.ValFloatHistogram
 }
 
 // asWhole returns the integer form of h, or nil if it has none. That is the form that nearly

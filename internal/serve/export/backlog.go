@@ -54,7 +54,7 @@ func (e Export) readBacklog(ctx context.Context) (backlog, error) {
 			if err != nil {
 				return backlog{}, err
 			}
-			b.add(e.Store, log, headers)
+			b.add(feed{store: e.Store, log: log, cursor: cursor, known: head.Position}, headers)
 		}
 	}
 	return b, nil
@@ -84,14 +84,16 @@ func shardGroups(head header.Head) [][]int {
 	return slices.Collect(slices.Chunk(ids, shardsAtOnce))
 }
 
-func (b backlog) add(store *storeapi.Client, log int, headers []header.Header) {
+// add plans the times of some headers. A new source's feed is a copy of blank.
+func (b backlog) add(blank feed, headers []header.Header) {
 	for _, h := range headers {
 		times := h.Written.Times()
 		if len(times) == 0 {
 			continue
 		}
 		if b.feeds[h.Source] == nil {
-			b.feeds[h.Source] = &feed{store: store, source: h.Source, log: log, known: b.heads[log]}
+			blank.source = h.Source
+			b.feeds[h.Source] = new(blank)
 		}
 		f := b.feeds[h.Source]
 		f.planned = f.planned.Union(times)

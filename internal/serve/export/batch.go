@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -23,11 +24,9 @@ type batch struct {
 	samples, bytes int
 }
 
-// add begins a new entry where a series changes between floats and histograms.
-// A receiver appends an entry's floats before its histograms, and would find those out of order.
 func (b *batch) add(name labels.Labels, sample series.Sample) {
 	last := len(b.series) - 1
-	continues := last >= 0 && labels.Equal(b.series[last].Labels, name) && (b.series[last].Samples[0].H == nil) == (sample.H == nil)
+	continues := last >= 0 && labels.Equal(b.series[last].Labels, name)
 	if !continues {
 		b.series = append(b.series, series.Series{Labels: name})
 		b.bytes += int(name.ByteSize())
@@ -39,6 +38,38 @@ func (b *batch) add(name labels.Labels, sample series.Sample) {
 }
 
 func (b *batch) full() bool { return b.samples >= batchSamples || b.bytes >= batchBytes }
+
+// sequence is batches that are sent in order. Cortex appends a request's samples in the order of their types, and silently
+// drops those that are then out of order. So a series moves on to the next batch where its type goes back in that order.
+type sequence struct {
+	batches []batch
+	// places has the series that have had a histogram.
+	places map[seriesHash]place
+}
+
+// place is the batch that has a series' last sample, and that sample's type.
+type place struct {
+	index int
+	last  chunkenc.ValueType
+}
+
+// add reports whether the sample has filled a batch.
+func (s *sequence) add(name labels.Labels, hash seriesHash, sample series.Sample) (full bool) {
+	at := s.places[hash]
+	kind := remotewrite.TypeOf(sample)
+	if kind < at.last {
+		at.index++
+	}
+	at.last = kind
+	if at != (place{last: chunkenc.ValFloat}) {
+		s.places[hash] = at
+	}
+	if at.index == len(s.batches) {
+		s.batches = append(s.batches, batch{})
+	}
+	s.batches[at.index].add(name, sample)
+	return s.batches[at.index].full()
+}
 
 // origin is the replica of an HA pair that a series comes from, or zero. A batch has only one,
 // since Cortex and Mimir keep or drop a whole request by its first series.
@@ -53,29 +84,29 @@ func originOf(name labels.Labels) origin {
 
 // batcher sends those samples of one source that the ledger lacks.
 type batcher struct {
-	source plan.Source
-	sent   *ledger
-	to     *sender
-	open   map[origin]*batch
+	feed *feed
+	sent *ledger
+	to   *sender
+	open map[origin]*sequence
 	// answered has, by time, the series that the receiver has taken or refused for good.
 	answered map[int64][]seriesHash
 }
 
-func newBatcher(source plan.Source, sent *ledger, to *sender) *batcher {
-	return &batcher{source: source, sent: sent, to: to, open: map[origin]*batch{}, answered: map[int64][]seriesHash{}}
+func newBatcher(f *feed, sent *ledger, to *sender) *batcher {
+	return &batcher{feed: f, sent: sent, to: to, open: map[origin]*sequence{}, answered: map[int64][]seriesHash{}}
 }
 
 // add sends each batch that the samples fill.
 func (b *batcher) add(ctx context.Context, name labels.Labels, samples []series.Sample) error {
 	hash := labels.StableHash(name)
-	samples = slices.DeleteFunc(samples, func(s series.Sample) bool { return b.sent.has(momentOf(b.source, s.T), hash) })
+	samples = slices.DeleteFunc(samples, func(s series.Sample) bool { return b.sent.has(momentOf(b.feed.source, s.T), hash) })
 	from := originOf(name)
 	for _, sample := range samples {
 		if b.open[from] == nil {
-			b.open[from] = &batch{}
+			b.open[from] = &sequence{places: map[seriesHash]place{}}
 		}
-		b.open[from].add(name, sample)
-		if !b.open[from].full() {
+		full := b.open[from].add(name, hash, sample)
+		if !full {
 			continue
 		}
 		err := b.send(ctx, from)
@@ -98,9 +129,15 @@ func (b *batcher) flush(ctx context.Context) error {
 }
 
 func (b *batcher) send(ctx context.Context, from origin) error {
-	all := b.open[from].series
+	batches := b.open[from].batches
 	delete(b.open, from)
-	return b.to.deliver(ctx, all, b.noteAnswered)
+	for _, one := range batches {
+		err := b.to.deliver(ctx, one.series, b)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *batcher) noteAnswered(all []series.Series) {
@@ -115,6 +152,6 @@ func (b *batcher) noteAnswered(all []series.Series) {
 // record enters what was answered in the ledger. It must follow a failure too.
 func (b *batcher) record() {
 	for t, hashes := range b.answered {
-		b.sent.add(momentOf(b.source, t), hashes)
+		b.sent.add(momentOf(b.feed.source, t), hashes)
 	}
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ import (
 )
 
 // strict has the harshest habit of each real receiver. Like Prometheus, it stores nothing of a request with a sample that is
-// bad, out of order, or an hour behind its newest. Like Cortex, it drops a request whose first series is of the replica "a".
-// Like VictoriaMetrics, it keeps repeats.
+// bad, out of order, or an hour behind its newest. Like Cortex, it drops a request whose first series is of the replica "a",
+// and appends samples by their type, dropping those that are then out of order. Like VictoriaMetrics, it keeps repeats.
 type strict struct {
 	// delay is added to the time that each answer takes.
 	delay atomic.Int64
@@ -42,6 +43,13 @@ type strict struct {
 	last     map[string]int64
 	counts   map[string]int
 	requests int
+	// onlyReason, if set, is given for every sample that is refused.
+	onlyReason string
+}
+
+type stamp struct {
+	name labels.Labels
+	t    int64
 }
 
 func (r *strict) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -64,29 +72,35 @@ func (r *strict) take(body []byte) (status int, reason string) {
 	plain, _ := snappy.Decode(nil, body)
 	_ = write.Unmarshal(plain)
 	last, counts := map[string]int64{}, map[string]int{}
+	var floats, wholes, fractions []stamp
 	for i, one := range write.Timeseries {
 		name := one.ToLabels(&labels.ScratchBuilder{}, nil)
 		if i == 0 && name.Get(replica.ShownLabel) == "a" {
 			return http.StatusAccepted, "replicas did not match"
 		}
-		var times []int64
 		for _, s := range one.Samples {
-			times = append(times, s.Timestamp)
+			floats = append(floats, stamp{name, s.Timestamp})
 		}
 		for _, h := range one.Histograms {
-			times = append(times, h.Timestamp)
-		}
-		key := name.String()
-		for _, t := range times {
-			switch {
-			case t < r.newest-time.Hour.Milliseconds():
-				return http.StatusBadRequest, "out of bounds"
-			case name.Has("bad") || t < max(last[key], r.last[key]):
-				return http.StatusBadRequest, "out of order sample"
+			if h.IsFloatHistogram() {
+				fractions = append(fractions, stamp{name, h.Timestamp})
+			} else {
+				wholes = append(wholes, stamp{name, h.Timestamp})
 			}
-			last[key] = t
-			counts[key]++
 		}
+	}
+	for _, s := range slices.Concat(floats, wholes, fractions) {
+		key := s.name.String()
+		switch {
+		case s.t < r.newest-time.Hour.Milliseconds():
+			return http.StatusBadRequest, cmp.Or(r.onlyReason, "out of bounds")
+		case s.name.Has("bad") || s.t < r.last[key]:
+			return http.StatusBadRequest, cmp.Or(r.onlyReason, "out of order sample")
+		case s.t < last[key]:
+			continue
+		}
+		last[key] = s.t
+		counts[key]++
 	}
 	for key, t := range last {
 		r.last[key] = t
@@ -291,7 +305,7 @@ func TestNothingIsSentAgainToAReceiverThatKeptTheRest(t *testing.T) {
 		{status: http.StatusConflict, reason: "add 1 samples: out of order sample"},
 	} {
 		s := newSender(Export{URL: "http://receiver/write", HTTP: &http.Client{Transport: to}})
-		require.NoError(t, s.deliver(t.Context(), []series.Series{samplesOf(100, time.Minute)}, func([]series.Series) {}))
+		require.NoError(t, s.deliver(t.Context(), []series.Series{samplesOf(100, time.Minute)}, newBatcher(&feed{}, nil, s)))
 		require.Equal(t, 1, to.requests, to.reason)
 	}
 }
@@ -317,4 +331,51 @@ func TestQueuesThatCatchUpDuringASendLoseNothing(t *testing.T) {
 			s.check()
 		})
 	}
+}
+
+// With a window for samples out of order, Prometheus has the same words for one series' past and for its own.
+func TestAHoleThatIsFilledTooLateCostsNoOtherSeries(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.write(eachMinute(2*time.Hour, 119*time.Minute, "host", "0", "hole", "1"))
+		s.check()
+		s.stop()
+		s.to.onlyReason = "too old sample"
+		s.raw.Write(eachMinute(150*time.Minute, 135*time.Minute, "host", "0", "hole", "1"))
+		for host := range 50 {
+			s.write(eachMinute(150*time.Minute, 2*time.Hour, "host", fmt.Sprint(host)))
+		}
+		s.start()
+		s.check()
+	})
+}
+
+func TestABackfillThatIsTooOldIsGivenUpInFewRequests(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.write(eachMinute(time.Minute, 0, "host", "h"))
+		s.check()
+		s.stop()
+		s.to.onlyReason = "too old sample"
+		for n := range 100 {
+			s.raw.Write(eachMinute(3*time.Hour, 170*time.Minute, "host", "h", "n", fmt.Sprint(n)))
+		}
+		s.start()
+		require.Less(s, s.check(), 100)
+	})
+}
+
+func TestSamplesOfAnyTypesStayInOrder(t *testing.T) {
+	inScene(t, func(s *scene) {
+		random := rand.New(rand.NewPCG(1, 0))
+		for n := range 100 {
+			one := samplesOf(60, time.Minute, "host", "h", "n", fmt.Sprint(n))
+			for i := range one.Samples {
+				count := float64(random.IntN(3)) / 2
+				if count > 0 {
+					one.Samples[i].H = &histogram.FloatHistogram{Count: count, ZeroCount: count}
+				}
+			}
+			s.write(one)
+		}
+		require.Less(s, s.check(), 100)
+	})
 }

@@ -25,6 +25,8 @@ type feed struct {
 	store  *storeapi.Client
 	source plan.Source
 	log    int
+	// cursor is where the backlog begins.
+	cursor objectlog.Position
 	// known is the position up to which the times of the source's writes are known.
 	known objectlog.Position
 	// planned has the times of the backlog that no stretch has taken yet, and due those that are to be read now.
@@ -36,7 +38,7 @@ type feed struct {
 // sendDue can be called again after a failure.
 func (f *feed) sendDue(ctx context.Context, sent *ledger, to *sender) error {
 	for len(f.due) > 0 {
-		err := f.sendInOrder(ctx, newBatcher(f.source, sent, to))
+		err := f.sendInOrder(ctx, newBatcher(f, sent, to))
 		if err != nil {
 			return err
 		}
@@ -107,17 +109,36 @@ func (f *feed) read(ctx context.Context, span pane.Span, into *batcher) (older p
 // olderWrites returns the unplanned times before a span, if the writes up to a position have any inside it.
 func (f *feed) olderWrites(ctx context.Context, span pane.Span, newest objectlog.Position) (pane.Spans, error) {
 	if f.known.Seq < newest.Seq {
-		headers, err := f.store.Headers(ctx, f.log, storeapi.HeadersRequest{Sources: []plan.Source{f.source}, After: f.known, UpTo: newest})
+		times, err := f.written(ctx, f.known, newest)
 		if err != nil {
 			return nil, err
 		}
-		for _, h := range headers {
-			f.unplanned = f.unplanned.Union(h.Written.Times())
-		}
+		f.unplanned = f.unplanned.Union(times)
 		f.known = newest
 	}
 	if len(f.unplanned.Intersect(pane.Spans{span})) == 0 {
 		return nil, nil
 	}
 	return f.unplanned.Subtract(pane.Spans{{From: span.From, To: math.MaxInt64}}), nil
+}
+
+// newestBeforeBacklog returns the newest time that was written before the cursor, or math.MinInt64.
+func (f *feed) newestBeforeBacklog(ctx context.Context) (int64, error) {
+	if f.cursor.IsZero() {
+		return math.MinInt64, nil
+	}
+	times, err := f.written(ctx, objectlog.Position{}, f.cursor)
+	if len(times) == 0 {
+		return math.MinInt64, err
+	}
+	return times.Hull().To, nil
+}
+
+// written returns the times of the writes after one position, up to another.
+func (f *feed) written(ctx context.Context, after, upTo objectlog.Position) (times pane.Spans, err error) {
+	headers, err := f.store.Headers(ctx, f.log, storeapi.HeadersRequest{Sources: []plan.Source{f.source}, After: after, UpTo: upTo})
+	for _, h := range headers {
+		times = times.Union(h.Written.Times())
+	}
+	return times, err
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"context"
 	"net/http"
 	"regexp"
 	"slices"
@@ -29,9 +30,18 @@ func (r refusal) says(phrases ...string) bool {
 	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(r.reason, phrase) })
 }
 
-// isForAge reports whether the receiver takes no samples as old as a batch's oldest.
-func (r refusal) isForAge(oldest int64) bool {
-	return r.says("out of bounds", "too old") && time.Since(time.UnixMilli(oldest)) > leastRefusedAge
+// isForAge reports whether the receiver takes no sample of any series that is as old as a batch's oldest.
+func (r refusal) isForAge(ctx context.Context, oldest int64, from *feed) (bool, error) {
+	if time.Since(time.UnixMilli(oldest)) <= leastRefusedAge {
+		return false, nil
+	}
+	if !r.says("too old") {
+		return r.says("out of bounds"), nil
+	}
+	// A receiver counts ages from its newest sample, which is old too if the export has been away.
+	newest, err := from.newestBeforeBacklog(ctx)
+	mayBeOutOfOrder := oldest <= newest && newest-oldest <= leastRefusedAge.Milliseconds()
+	return !mayBeOutOfOrder, err
 }
 
 // partialRefusal matches the words in which receivers refuse some series of a request, and store the others.

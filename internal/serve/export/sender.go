@@ -39,11 +39,11 @@ type sender struct {
 
 func newSender(e Export) *sender { return &sender{Export: e, tooOld: math.MinInt64} }
 
-// deliver calls answered with each part of a batch that the receiver takes, or refuses for good.
+// deliver tells a batcher of each part of a batch that the receiver takes, or refuses for good.
 // Prometheus stores nothing of a request with one bad sample, so a refused batch is split until only the bad ones are left.
-func (s *sender) deliver(ctx context.Context, all []series.Series, answered func([]series.Series)) error {
+func (s *sender) deliver(ctx context.Context, all []series.Series, from *batcher) error {
 	if s.giveUpIfTooOld(all) {
-		answered(all)
+		from.noteAnswered(all)
 		return nil
 	}
 	refused, err := s.send(ctx, all)
@@ -51,26 +51,29 @@ func (s *sender) deliver(ctx context.Context, all []series.Series, answered func
 		return err
 	}
 	span := series.Hull(all)
-	forAge := refused.isForAge(span.From)
+	forAge, err := refused.isForAge(ctx, span.From, from.feed)
+	if err != nil {
+		return err
+	}
 	var first, second []series.Series
 	switch {
 	case refused == refusal{}:
-		answered(all)
+		from.noteAnswered(all)
 		return nil
 	case forAge && span.From < span.To:
 		first, second = halvesByTime(all)
 	case forAge || refused.keptTheRest() || countSamples(all) == 1:
-		s.giveUp(all, refused)
-		answered(all)
+		s.giveUp(all, refused, forAge)
+		from.noteAnswered(all)
 		return nil
 	default:
 		first, second = halves(all)
 	}
-	err = s.deliver(ctx, first, answered)
+	err = s.deliver(ctx, first, from)
 	if err != nil {
 		return err
 	}
-	return s.deliver(ctx, second, answered)
+	return s.deliver(ctx, second, from)
 }
 
 // giveUpIfTooOld spares each source the search that an earlier one has made.
@@ -85,13 +88,13 @@ func (s *sender) giveUpIfTooOld(all []series.Series) bool {
 	return true
 }
 
-func (s *sender) giveUp(all []series.Series, refused refusal) {
+func (s *sender) giveUp(all []series.Series, refused refusal, forAge bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.givenUp += countSamples(all)
 	s.last = refused
-	if oldest := series.Hull(all).From; refused.isForAge(oldest) {
-		s.tooOld = max(s.tooOld, oldest)
+	if forAge {
+		s.tooOld = max(s.tooOld, series.Hull(all).From)
 	}
 }
 

@@ -1,0 +1,13 @@
+# One series' "too old" made an export give up other hosts (18.3)
+
+A model testing the clients found it, with export-drops-other-hosts-for-one-old-series.py: 60 to 140 of 6,120 samples were never sent.
+
+**Cause.** After a refusal for age, the export gives up all samples that old without trying them. It believed that of any sample over an hour old
+by the clock. But Prometheus counts from its own newest sample, and says "too old" also of one that is merely out of order in its series.
+
+**Fix.** "Too old" counts for all series only if the sample is newer than all that its source had written before the backlog, or over an hour older.
+Never believing it would cost two requests for each sample of a backlog that is really too old.
+
+**Tests.** `TestAHoleThatIsFilledTooLateCostsNoOtherSeries`, seen to fail, and `TestABackfillThatIsTooOldIsGivenUpInFewRequests`. The script gets 6,120.
+
+**Assumes** that the receiver has a series' newer samples only from this export, and that it takes in-order samples for an hour, as by default.
