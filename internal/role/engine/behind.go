@@ -36,6 +36,7 @@ var _ query.Census = (*Engine)(nil)
 // Absent implements query.Census. Each engine whose panes were read counts for them, since only its own rounds
 // say what they lack. This engine's last round before theirs may be from the middle of an outage that they have seen the end of.
 func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64) (count census.Count) {
+	selectors = e.nameMetrics(ctx, selectors, asOf)
 	counted := map[string]bool{}
 	for _, view := range views {
 		switch remote, ok := view.(*remoteView); {
@@ -102,6 +103,7 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 
 // AbsentFromStore implements query.Census. The last round names the suspects, and the store says which of them have caught up since.
 func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64) census.Count {
+	selectors = e.nameMetrics(ctx, selectors, e.clock.now().Add(-rawCensusLife).UnixMilli())
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
 	round := e.censusAt(math.MaxInt64)

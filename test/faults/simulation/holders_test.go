@@ -404,3 +404,23 @@ func TestWithNoHolderARefusalIsQuickHoweverOftenTheQueryQueues(t *testing.T) {
 		})
 	}
 }
+
+func TestAPatternOnTheNameCountsOnlyTheHostsOfItsMetrics(t *testing.T) {
+	tell(t, func(s *story) {
+		engine, agent := s.all("engine")[0], s.all("agent")[0]
+		for scrape := range 16 {
+			time.Sleep(time.Until(time.Now().Truncate(interval * time.Millisecond).Add(interval * time.Millisecond)))
+			at := time.Now().UnixMilli()
+			for host := range 3 - 2*(scrape/8) {
+				s.writeOne(agent, sample{host, at})
+			}
+		}
+		for matcher, behind := range map[string]int{`=~"g.*"`: 2, `=~"disk_.*"`: 0, `!="g"`: 0, `!="disk"`: 2} {
+			now := time.Now().UnixMilli()
+			answer, err := engine.engine.Queries.Query(s.ctx, query.Request{Query: `sum({host!="", __name__` + matcher + `})`, Start: now, End: now})
+			require.NoError(s.t, err)
+			require.Equal(s.t, behind, answer.SourcesBehind, matcher)
+			answer.Close()
+		}
+	})
+}
