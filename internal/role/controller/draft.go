@@ -172,35 +172,9 @@ func (c *controller) agentBudget(measured int64) int64 {
 	return cmp.Or(least, c.measuredBudget.Load(), int64(c.options.AgentMemory))
 }
 
-// plan plans queries with two copies of each summary. If those do not fit for want of an engine that has left, it plans with one.
-func (g *planInputs) plan(queries []plan.Query) (report *planner.Report, oneCopy bool) {
-	measured := planner.NewMeasured(g.candidates, g.sizes).WithProfiles(g.profiles)
-	report = planner.Plan(queries, g.topology, measured, g.running)
-	if report.Fits || !g.lacksAnEngine() {
-		return report, false
-	}
-	topology := g.topology
-	topology.OneCopy = true
-	single := planner.Plan(queries, topology, measured, g.running)
-	if !single.Fits {
-		return report, false
-	}
-	return single, true
-}
-
-// lacksAnEngine reports whether the newest generation takes more than its share of the engines, because one has left.
-func (g *planInputs) lacksAnEngine() bool {
-	if g.newest == nil {
-		return false
-	}
-	beganWithOneCopy := len(g.newest.Engines) == 0
-	fewerEngines := len(g.topology.Engines) < len(g.newest.Engines)
-	return (beganWithOneCopy || fewerEngines) && !rules.Admissible(g.newest.Plan, g.catalog)
-}
-
 // draft makes a plan and lets the nodes veto it. It changes nothing.
 func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Intent) (draft, error) {
-	report, oneCopy := g.plan(effective(intent))
+	report, concession := g.plan(effective(intent))
 	engines, notes := rules.Engines(g.catalog), g.notes
 	reused := slices.IndexFunc(g.reusable, func(in *rules.Installed) bool { return report.Adopt(in.Plan) })
 	switch {
@@ -218,9 +192,9 @@ func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Inte
 		if veto != "" {
 			report.Fits, report.Reason = false, veto
 		}
-		if oneCopy {
+		if concession != "" {
 			engines = nil // The duty that moves copies then makes the second ones.
-			notes = append(notes, "the engines that are left have no room for two copies beside the running plan, so some summaries get their second once that has retired")
+			notes = append(notes, concession)
 		}
 	}
 	outcome, err := admin.PlannedOf(report)
