@@ -25,6 +25,9 @@ func (s Shortfall) IsLarge() bool { return s.Missing()*outageShare > s.Of }
 // IsOutage reports whether they are also enough to make one.
 func (s Shortfall) IsOutage() bool { return s.IsLarge() && s.Missing() >= leastOutage }
 
+// LeastOutage returns how many missing sources make one.
+func (s Shortfall) LeastOutage() int { return max(leastOutage, s.Of/outageShare+1) }
+
 // Shortfalls returns that of each region at t, for the series of a selector.
 func (c *Census) Shortfalls(t int64, selector pane.Selector) (all []Shortfall) {
 	found, metrics := c.behind(t, []pane.Selector{selector}), selector.Metrics()
@@ -71,23 +74,20 @@ func (c *Census) BehindIn(region string, t int64, selector pane.Selector) (names
 	return names
 }
 
-// LastStop returns a time by which all the sources of a region's outages had stopped, given its Shortfall at t.
-// There is none while those that have stopped lately are enough for an outage.
-func (c *Census) LastStop(s Shortfall, t int64, selector pane.Selector) (stopped int64, found bool) {
+// SilentIn returns about when each silent source of a region sent its last sample of a selector's metrics.
+func (c *Census) SilentIn(region string, selector pane.Selector) (stops []int64) {
 	metrics := selector.Metrics()
 	for _, r := range c.regions {
-		if r.name != s.Region {
-			continue
-		}
-		lately := Shortfall{Behind: s.Behind, Silent: r.silent(metrics, math.MaxInt64) - r.silent(metrics, t-together)}
-		lately.Of = r.Live + lately.Silent
-		if lately.IsOutage() {
-			return 0, false
-		}
-		for _, outage := range c.outagesOf(r, metrics) {
-			// A report that is short of room rounds its times down to a minute.
-			stopped, found = max(stopped, outage.Since.To-BehindFor+minute), true
+		for _, g := range r.Groups {
+			if r.name != region || !g.isFirstOf(metrics) {
+				continue
+			}
+			for _, stop := range g.Stops {
+				for range stop.Sources {
+					stops = append(stops, stop.Since-BehindFor)
+				}
+			}
 		}
 	}
-	return stopped, found
+	return stops
 }

@@ -32,6 +32,8 @@ import (
 const (
 	// sampledHosts is how many hosts stand for a large fleet.
 	sampledHosts = 512
+	// sampledPushers is how many stand for the sources with no `up`, of all kinds together.
+	sampledPushers = 4096
 	// An engine that has heard from no controller for staleRulesAfter may lack new rules, so it leaves the groups to any that has.
 	staleRulesAfter = 20 * time.Second
 )
@@ -217,8 +219,7 @@ func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Sourc
 		regions[shard.ID] = shard.Region
 	}
 	for _, row := range table.Sources {
-		isRecent := len(row.Spans) > 0 && row.Spans.Hull().To >= since
-		if host, isHost := hostOf(row, regions[row.Shard]); isRecent && isHost {
+		if host, isHost := hostOf(row, regions[row.Shard]); isHost && hasSampleSince(row, since) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -230,17 +231,48 @@ func hostOf(row header.Source, shardRegion string) (_ ruler.Host, isHost bool) {
 	return ruler.Host{Source: row.Source, Region: row.RegionIn(shardRegion), LacksUp: !hasUp}, row.Source != plan.Unlabelled && (hasUp || hasAgent)
 }
 
-func (f rulerFleet) ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, storage.Series) error) error {
+func (f rulerFleet) Pushers(ctx context.Context, since time.Time) (pushers []ruler.Pusher, _ error) {
+	layout, err := f.raw.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	alike := map[uint32]int{}
+	for _, log := range layout.SampleLogs() {
+		table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{})
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range table.Sources {
+			isUnlabelled := row.Source == plan.Unlabelled
+			if !hasSampleSince(row, since.UnixMilli()) || !isUnlabelled && row.Metrics.Meets(ruler.UpSeries.Metrics()) {
+				continue
+			}
+			kind := crc32.ChecksumIEEE(fmt.Append(nil, row.Metrics))
+			alike[kind]++
+			if isUnlabelled || alike[kind] <= sampledHosts && len(pushers) < sampledPushers {
+				pushers = append(pushers, ruler.Pusher{Source: row.Source, Metrics: row.Metrics})
+			}
+		}
+	}
+	return pushers, nil
+}
+
+func hasSampleSince(row header.Source, since int64) bool {
+	return len(row.Spans) > 0 && row.Spans.Hull().To >= since
+}
+
+func (f rulerFleet) Read(ctx context.Context, read ruler.Read, visit func(plan.Source, storage.Series) error) error {
 	layout, err := f.raw.Layout(ctx)
 	if err != nil {
 		return err
 	}
-	for sources := range slices.Chunk(hosts, storeapi.MaxListed) {
-		querier, err := f.querier(sources, from, to)
+	hints := storage.SelectHints{Start: read.From.UnixMilli(), End: read.To.UnixMilli(), Limit: read.Limit}
+	for sources := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(read.Sources))), storeapi.MaxListed) {
+		querier, err := f.querier(sources, read.From, read.To)
 		if err != nil {
 			return err
 		}
-		set := querier.Select(ctx, false, nil, ruler.UpSeries...)
+		set := querier.Select(ctx, false, new(hints), slices.Clone(read.Selector)...)
 		for err == nil && set.Next() {
 			err = visit(layout.SourceLabels.Of(set.At().Labels()), set.At())
 		}
@@ -250,10 +282,6 @@ func (f rulerFleet) ReadUp(ctx context.Context, hosts []plan.Source, from, to ti
 		}
 	}
 	return nil
-}
-
-func (f rulerFleet) QuerierOf(host plan.Source, from, to time.Time) (storage.Querier, error) {
-	return f.querier([]plan.Source{host}, from, to)
 }
 
 func (f rulerFleet) querier(sources []plan.Source, from, to time.Time) (storage.Querier, error) {

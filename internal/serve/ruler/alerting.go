@@ -43,7 +43,7 @@ type alerting struct {
 func (r *Ruler) newAlerting(s *spec) *alerting {
 	text := rules.NewAlertingRule(s.Alert, s.expr, time.Duration(s.For), time.Duration(s.KeepFiringFor),
 		s.labels, labels.FromMap(s.Annotations), labels.EmptyLabels(), "", true, r.env.Log)
-	return &alerting{text: text, id: s.id, ruler: r, tracker: &tracker{alerts: alertSet{}, share: share{room: &r.room}}}
+	return &alerting{text: text, id: s.id, ruler: r, tracker: &tracker{alerts: alertSet{}, delays: map[uint64]delay{}, share: share{room: &r.room}}}
 }
 
 func (a *alerting) periods() periods { return periods{a.text.HoldDuration(), a.text.KeepFiringFor()} }

@@ -52,21 +52,42 @@ func newBatch(r *Ruler, at time.Time) *batch {
 
 // add takes a rule's result, and ends the series that it no longer gives. The rule fails if it has a problem.
 func (b *batch) add(r *rule, samples promql.Vector, problem error) {
+	b.addSparing(r, samples, nil)
+	b.problems[r] = cmp.Or(problem, b.problems[r])
+}
+
+// addSparing leaves some series open though the rule does not give them.
+func (b *batch) addSparing(r *rule, samples promql.Vector, spared seriesSet) {
 	given := make(seriesSet, len(samples))
+	maps.Copy(given, spared)
 	for _, sample := range samples {
 		isKept := b.put(given.add(sample.Metric), sample)
-		if !isKept && problem == nil {
-			problem = clash(sample.Metric)
+		if !isKept && b.problems[r] == nil {
+			b.problems[r] = clash(sample.Metric)
 		}
 	}
-	b.problems[r] = problem
-	for key, old := range r.written {
-		if _, kept := given[key]; !kept {
+	b.endOthers(r.written, given)
+	maps.Copy(r.written, given) // A write that fails may have stored any of them.
+	b.given[r] = given
+}
+
+// note takes a rule's notes, and ends those that it no longer has. No rule fails if the store refuses them.
+func (b *batch) note(r *rule, notes promql.Vector) {
+	given := seriesSet{}
+	for _, note := range notes {
+		b.put(given.add(note.Metric), note)
+	}
+	b.endOthers(r.noted, given)
+	r.noted, r.notedAt = given, b.at
+}
+
+// endOthers ends those of some series that are not kept.
+func (b *batch) endOthers(all, kept seriesSet) {
+	for key, old := range all {
+		if _, isKept := kept[key]; !isKept {
 			b.put(key, promql.Sample{Metric: old, F: math.Float64frombits(value.StaleNaN)})
 		}
 	}
-	maps.Copy(r.written, given) // A write that fails may have stored any of them.
-	b.given[r] = given
 }
 
 // put keeps the first value of a series. A value replaces a staleness marker, since a series may pass from one rule to another.

@@ -3,9 +3,10 @@ package ruler
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
 // catchUpFor is the longest that rules wait for senders' backlogs once the store is back.
@@ -13,7 +14,7 @@ const catchUpFor = 2 * time.Minute
 
 var errWaiting = errors.New("rules wait for the raw store to answer, and then for senders to catch up")
 
-// catchUp has rules wait after a break, until the hosts that were sending before it have sent their backlogs.
+// catchUp has rules wait after a break, until the hosts that were sending `up` before it have sent their backlogs.
 // A break is an outage of the store, or any time in which this engine was not running, and so would not have seen one.
 type catchUp struct {
 	mu sync.Mutex
@@ -28,6 +29,8 @@ type catchUp struct {
 	// storeOutages counts those since rules last ran, and storeDown is set during one.
 	storeOutages int
 	storeDown    bool
+	// last is the last break that has been judged.
+	last aftermath
 }
 
 // noteBreak says that a break has lasted until now.
@@ -67,6 +70,12 @@ func (c *catchUp) isOver() bool {
 	return c.ended.IsZero()
 }
 
+func (c *catchUp) lastBreak() aftermath {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last
+}
+
 // wasLately reports whether rules have waited so lately that the last hosts may still be catching up.
 func (c *catchUp) wasLately() bool {
 	c.mu.Lock()
@@ -85,50 +94,70 @@ func (c *catchUp) storeFlaps() bool {
 func (r *Ruler) checkBacklogs(ctx context.Context) {
 	c := &r.catchUp
 	c.mu.Lock()
-	began, ended, wasLacking := c.began, c.ended, c.lacking
+	began, ended, wasJudged, wasLacking, after := c.began, c.ended, c.judged, c.lacking, c.last
 	c.mu.Unlock()
 	if ended.IsZero() {
 		return
 	}
-	lacking, unheard, err := r.judgeBacklogs(ctx, began, ended, wasLacking)
+	var lacking, unheard bool
+	var err error
+	other, isOtherCaughtUp := r.anotherCaughtUp()
+	switch {
+	case wasJudged:
+	case isOtherCaughtUp: // Rules ran meanwhile, so only the break that it knows of counts.
+		after, err = r.findSenders(ctx, timeOf(other.BreakBegan), timeOf(other.BreakEnded))
+	default:
+		after, err = r.findSenders(ctx, later(began, r.othersRanUntil()), r.env.Now().Add(-time.Since(ended)))
+	}
+	if err == nil && !isOtherCaughtUp {
+		lacking, unheard, err = r.judgeBacklogs(ctx, after, wasLacking)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil || !c.ended.Equal(ended) {
 		return
 	}
-	c.judged, c.lacking = true, lacking
+	c.judged, c.lacking, c.last = true, lacking, after
 	// After a short break no host is overdue yet, so rules run, but they stop again if many then fall overdue.
 	if !lacking && !unheard {
 		c.ended = time.Time{}
 	}
 }
 
+// findSenders finds those from before a break, unless that is long past.
+func (r *Ruler) findSenders(ctx context.Context, began, ended time.Time) (aftermath, error) {
+	after, now := aftermath{began: began, ended: ended}, r.env.Now()
+	if began.After(now.Add(time.Minute)) {
+		after.began = time.Time{}
+	}
+	if now.Sub(ended) >= catchUpFor {
+		return after, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	since := after.since().Add(-r.settings.QueryOffset)
+	call, err := callRoll(ctx, r.env.Fleet, since, r.sealed())
+	if err != nil {
+		return after, err
+	}
+	after.scraped = sourcesOf(call.hosts)
+	after.pushers, err = r.env.Fleet.Pushers(ctx, since.Add(-dialect.Lookback))
+	for _, host := range call.unscraped {
+		after.pushers = append(after.pushers, Pusher{Source: host.Source})
+	}
+	return after, err
+}
+
 // judgeBacklogs reports whether many of the hosts from before a break are missing, and whether many have not sent since it.
 // Once rules wait, they also wait for the last few hosts while those may still be trying.
-func (r *Ruler) judgeBacklogs(ctx context.Context, began, ended time.Time, wasLacking bool) (lacking, unheard bool, _ error) {
-	if r.anotherIsCaughtUp() {
-		return false, false, nil
-	}
+func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, wasLacking bool) (lacking, unheard bool, _ error) {
+	call, err := callRoll(ctx, r.env.Fleet, after.since().Add(-r.settings.QueryOffset), r.sealed())
 	now := r.env.Now()
-	began = later(began, r.othersRanUntil())
-	isBeganKnown := !began.IsZero() && !began.After(now.Add(time.Minute))
-	if !isBeganKnown {
-		began = now.Add(-restoreWithin)
-	}
-	call, err := callRoll(ctx, r.env.Fleet, r.readAnyPulses, began.Add(-r.settings.QueryOffset), r.sealed())
-	back := r.sealed().Add(-time.Since(ended))
-	isUnheard := func(p pulse) bool { return !p.ended && p.last.Before(back) }
-	// A sender with several queues may deliver new samples first. Its pauses double, so each queue tries again
-	// within about as long as the break lasted.
-	mayRetry := isBeganKnown && time.Since(ended) < now.Add(-time.Since(ended)).Sub(began)+overdueGrace
-	// Nothing marks the end of a host that pushes. Once it has had time to retry, and others get through, it may just have finished.
-	isAnyHeard := slices.ContainsFunc(call.hosts, func(h Host) bool { return !call.pulses[h.Source].last.Before(back) })
-	if !mayRetry && isAnyHeard {
-		call.hosts = slices.DeleteFunc(call.hosts, call.isPusher)
-	}
+	back, mayRetry := call.at.Add(after.ended.Sub(now)), after.mayRetry(now)
 	short := call.count(call.hosts, func(p pulse) bool {
-		return call.isMissing(p) || isUnheard(p) && call.isLate(p) || mayRetry && p.resumed.After(began)
+		// A sender with several queues may deliver new samples first.
+		return p.lacksBacklog(back, call.at) || mayRetry && p.resumed.After(after.began)
 	})
 	lacking = short.IsLarge() || wasLacking && mayRetry && short.Behind > 0
-	return lacking, call.count(call.hosts, isUnheard).IsLarge(), err
+	return lacking, call.count(call.hosts, func(p pulse) bool { return !p.ended && p.last.Before(back) }).IsLarge(), err
 }

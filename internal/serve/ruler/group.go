@@ -43,8 +43,9 @@ type group struct {
 	stop context.CancelFunc
 	// restored is set once its alerts have been read from the store.
 	restored atomic.Bool
-	// finished is that of its progress.
-	finished atomic.Int64
+	// These are the fields of its progress.
+	finished  atomic.Int64
+	postponed atomic.Pointer[map[string]int64]
 	agenda
 	// evaluated is the time of this engine's last evaluation of it. Only jobs use it.
 	evaluated time.Time
@@ -68,7 +69,7 @@ func (g *group) restoreState(ctx context.Context) bool {
 	for _, a := range alertingOf(g.rules) {
 		a.takeMirrored()
 	}
-	err := guard.Run(func() error { return g.ruler.restoreAlerts(ctx, g.definition, g.rules) })
+	err := guard.Run(func() error { return g.ruler.restoreRules(ctx, g.definition, g.rules) })
 	if err != nil {
 		g.fail(fmt.Errorf("%w: %w", errUnrestored, err))
 		return false
@@ -87,7 +88,7 @@ var errUnrestored = errors.New("reading the state of the group's alerts")
 
 // evaluate runs the rules in order for one time. Rules have been able to run on this engine since ableSince.
 func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
-	defer g.finished.Store(at.UnixMilli())
+	defer g.finish(at)
 	ctx = schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
 	if ableSince.After(g.began) {
 		g.took = 0
@@ -98,7 +99,7 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 		return
 	}
 	g.writesBefore = later(at.Add(g.settle), ableSince) // Summaries may not yet have the backlogs that rules waited for.
-	inGap := g.awaitWriters(ctx, at, ableSince)
+	writers := g.awaitWriters(ctx, at, ableSince)
 	results := g.ruler.env.Memory.Open(memory.Query, func(error) {})
 	defer results.Close()
 	ctx = memory.With(ctx, results)
@@ -106,7 +107,7 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 	out := newBatch(g.ruler, at)
 	for _, r := range g.rules {
 		began := g.ruler.env.Now()
-		err := guard.Run(func() error { return g.evaluateRule(ctx, r, out, inGap) })
+		err := guard.Run(func() error { return g.evaluateRule(ctx, r, out, writers) })
 		if ctx.Err() != nil {
 			return
 		}
@@ -114,11 +115,12 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 			err = fmt.Errorf("%w: %w", errGap, err)
 		}
 		if errors.Is(err, errGap) {
-			inGap = append(inGap, r.spec)
+			writers.inGap = append(writers.inGap, r.spec)
 		}
 		if err != nil {
 			g.ruler.setOutcome(r, err)
 		}
+		out.note(r, r.notes(at))
 		r.SetEvaluationTimestamp(began)
 		r.SetEvaluationDuration(g.ruler.env.Now().Sub(began))
 		g.ruler.metrics.evaluations.Inc()
@@ -147,8 +149,8 @@ func (r *Ruler) setOutcome(of *rule, err error) {
 	r.metrics.failures.Inc()
 }
 
-func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, inGap []*spec) error {
-	if slices.ContainsFunc(inGap, r.spec.mayRead) {
+func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, writers hindrances) error {
+	if slices.ContainsFunc(writers.inGap, r.spec.mayRead) {
 		return fmt.Errorf("%w, as does a rule that it reads", errGap)
 	}
 	if r.spec.chained {
@@ -157,27 +159,14 @@ func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, inGap []*
 			return fmt.Errorf("it reads the results of earlier rules: %w", out.err)
 		}
 	}
-	if r.alerting != nil {
-		return g.evaluateAlerts(ctx, r, out)
-	}
-	if !g.follows(out.at, r.inheritsAfter) {
+	if !g.follows(out.at, r.doneUntil) {
 		g.ruler.setOutcome(r, nil)
 		return nil
 	}
-	samples, err := r.Eval(ctx, 0, out.at, g.ruler.asker(g.definition, r.spec, g.writesBefore), nil, g.Limit)
-	if err != nil {
-		return err
+	if r.alerting != nil {
+		return g.evaluateAlerts(ctx, r, out)
 	}
-	if g.evaluated.IsZero() {
-		isRecorded := g.restoreWritten(ctx, r, out.at, samples)
-		if isRecorded {
-			g.ruler.setOutcome(r, nil)
-			return nil
-		}
-	}
-	g.ruler.inheritSeries(ctx, r)
-	out.add(r, samples, nil)
-	return nil
+	return g.evaluateRecording(ctx, r, out, writers)
 }
 
 func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
@@ -191,12 +180,13 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
 	if unwatched >= leastUnwatched && !a.tracked.IsZero() {
 		a.discount(unwatched)
 	}
-	v, err := g.judgeAlerts(ctx, r, at)
+	lagging := g.findLaggards(ctx, r, at)
+	v, err := g.judgeAlerts(ctx, r, at, lagging)
 	if err == nil && v.hostsReturn {
 		// The store has those hosts' samples by now, but the result may be from before they arrived.
 		first := v.delays
 		g.writesBefore = g.ruler.env.Now()
-		v, err = g.judgeAlerts(ctx, r, at)
+		v, err = g.judgeAlerts(ctx, r, at, lagging)
 		maps.Copy(first, v.delays)
 		v.delays = first
 	}
@@ -217,7 +207,7 @@ type verdict struct {
 	hostsReturn bool
 }
 
-func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time) (v verdict, err error) {
+func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time, lagging laggards) (v verdict, err error) {
 	ctx, release := g.ruler.charged(ctx)
 	defer release()
 	a, ask := r.alerting, g.ruler.asker(g.definition, r.spec, g.writesBefore)
@@ -230,9 +220,10 @@ func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time) (v verdi
 		return v, err
 	}
 	lack := g.ruler.missing()
-	lack.mayBegin = lack.mayBegin && g.interval <= time.Minute
+	lack.mayBegin = lack.mayBegin && g.interval <= quickInterval
+	lack.inputs, lack.lagging = g.inputs[r.spec.id], lagging
 	changes := a.changes(at, v.found, a.periods())
-	v.delays, v.hostsReturn, err = lack.delays(ctx, g.ruler.env.Fleet, at, changes, a.delays)
+	v.delays, v.hostsReturn, err = lack.delays(ctx, at, changes, a.delays)
 	for key, d := range v.delays {
 		d.owed = time.Time{}
 		if changes[key].to == rules.StateFiring && d.missing.IsZero() {

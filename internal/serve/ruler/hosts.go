@@ -14,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -48,10 +49,19 @@ type Fleet interface {
 	HostsOf(ctx context.Context, alerts []labels.Labels) ([]Host, error)
 	// SomeHosts returns a fair sample of some hundreds of those that may have samples since a time, or all if there are fewer.
 	SomeHosts(ctx context.Context, since time.Time) ([]Host, error)
-	// ReadUp calls visit with each `up` series of some hosts, until that fails.
-	ReadUp(ctx context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, storage.Series) error) error
-	// QuerierOf reads one host's series.
-	QuerierOf(host plan.Source, from, to time.Time) (storage.Querier, error)
+	// Pushers returns those that may have samples since a time. Of many with the same metrics, it returns some.
+	Pushers(ctx context.Context, since time.Time) ([]Pusher, error)
+	// Read calls visit with each series, until that fails.
+	Read(ctx context.Context, read Read, visit func(plan.Source, storage.Series) error) error
+}
+
+// Read asks for some series of some sources.
+type Read struct {
+	Sources  []plan.Source
+	Selector pane.Selector
+	From, To time.Time
+	// Limit is about how many series are enough, or 0 for all.
+	Limit int
 }
 
 // pulse is how a series or a host stood at some time. The zero value has no recent sample.
@@ -65,12 +75,15 @@ type pulse struct {
 	ended    bool
 	// timeout is the part of the time until due that allows for a scrape that times out.
 	timeout time.Duration
-	// pushed is set if a host was judged by other series than `up`.
-	pushed bool
 }
 
 func (p pulse) isOverdue(at time.Time, grace time.Duration) bool {
 	return !p.ended && at.Sub(p.due) >= grace
+}
+
+// lacksBacklog reports whether samples up to a time have yet to arrive, after a break that lasted until back.
+func (p pulse) lacksBacklog(back, at time.Time) bool {
+	return p.isOverdue(at, overdueGrace) || p.last.Before(back) && p.isOverdue(at, scrapeJitter)
 }
 
 // pulseOfSeries takes the shorter of the last two gaps for the interval, so that an outage does not pass for a slow scrape.
@@ -78,8 +91,13 @@ func pulseOfSeries(s storage.Series, from, to time.Time) (p pulse, _ error) {
 	samples, isUp := s.Iterator(nil), allowsMetric(UpSeries, s.Labels().Get(model.MetricNameLabel))
 	var times []int64
 	var failed bool
-	for kind := samples.Seek(from.UnixMilli()); kind == chunkenc.ValFloat && samples.AtT() <= to.UnixMilli(); kind = samples.Next() {
-		at, v := samples.At()
+	for kind := samples.Seek(from.UnixMilli()); kind != chunkenc.ValNone && samples.AtT() <= to.UnixMilli(); kind = samples.Next() {
+		at, v := samples.AtT(), 1.0
+		if kind == chunkenc.ValFloat {
+			_, v = samples.At()
+		} else if _, h := samples.AtFloatHistogram(nil); value.IsStaleNaN(h.Sum) {
+			v = h.Sum
+		}
 		if n := len(times); n > 1 && at-times[n-1] > (times[n-1]-times[n-2])*3/2 {
 			p.resumed = time.UnixMilli(at)
 		}
@@ -112,26 +130,28 @@ func pulseOfHost(series []pulse) pulse {
 
 // readPulses returns how some hosts stood at a time, going by their samples since another.
 func readPulses(ctx context.Context, fleet Fleet, hosts []Host, from, at time.Time) (map[plan.Source]pulse, error) {
-	series := map[plan.Source][]pulse{}
-	for _, host := range hosts {
-		if host != (Host{}) {
-			series[host.Source] = nil
-		}
-	}
-	err := fleet.ReadUp(ctx, slices.Sorted(maps.Keys(series)), from, at, func(host plan.Source, s storage.Series) error {
-		p, err := pulseOfSeries(s, from, at)
-		if !p.last.IsZero() {
-			series[host] = append(series[host], p)
-		}
-		return err
-	})
+	series, err := readSeries(ctx, fleet, Read{Sources: sourcesOf(hosts), Selector: UpSeries, From: from, To: at})
 	pulses := map[plan.Source]pulse{}
 	for host, some := range series {
-		if len(some) > 0 {
-			pulses[host] = pulseOfHost(some)
-		}
+		pulses[host] = pulseOfHost(some)
 	}
 	return pulses, err
+}
+
+// sourcesOf lists each once.
+func sourcesOf(hosts []Host) []plan.Source {
+	sources := map[plan.Source]bool{}
+	for _, host := range hosts {
+		if host != (Host{}) {
+			sources[host.Source] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(sources))
+}
+
+// hostsWhere returns those that pass a test.
+func hostsWhere(hosts []Host, test func(Host) bool) []Host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h == Host{} || !test(h) })
 }
 
 // rollCall is how a sample of the hosts stand that were sending at some earlier time.
@@ -139,13 +159,12 @@ type rollCall struct {
 	hosts  []Host
 	pulses map[plan.Source]pulse
 	at     time.Time
+	// unscraped are the other hosts of the sample, which once had an `up` and had none then.
+	unscraped []Host
 }
 
-// pulseReader is readPulses, or one like it.
-type pulseReader func(ctx context.Context, fleet Fleet, hosts []Host, from, at time.Time) (map[plan.Source]pulse, error)
-
 // callRoll needs only the store, and costs the same in any large fleet.
-func callRoll(ctx context.Context, fleet Fleet, read pulseReader, since, at time.Time) (rollCall, error) {
+func callRoll(ctx context.Context, fleet Fleet, since, at time.Time) (rollCall, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	hosts, err := fleet.SomeHosts(ctx, since.Add(-dialect.Lookback))
@@ -153,17 +172,18 @@ func callRoll(ctx context.Context, fleet Fleet, read pulseReader, since, at time
 		return rollCall{}, err
 	}
 	until := earlier(since.Add(restoreWithin), at)
-	pulses, err := read(ctx, fleet, hosts, since.Add(-dialect.Lookback), until)
+	pulses, err := readPulses(ctx, fleet, hosts, since.Add(-dialect.Lookback), until)
 	if err != nil {
 		return rollCall{}, err
 	}
+	unscraped := hostsWhere(hosts, func(h Host) bool { return !h.LacksUp && pulses[h.Source].last.IsZero() })
 	hosts = slices.DeleteFunc(hosts, func(h Host) bool {
 		return pulses[h.Source].ended || pulses[h.Source].isOverdue(since, 3*overdueGrace)
 	})
 	if until.Before(at) {
-		pulses, err = read(ctx, fleet, hosts, at.Add(-dialect.Lookback), at)
+		pulses, err = readPulses(ctx, fleet, hosts, at.Add(-dialect.Lookback), at)
 	}
-	return rollCall{hosts, pulses, at}, err
+	return rollCall{hosts, pulses, at, unscraped}, err
 }
 
 // count takes those of the hosts for behind that pass a test.
@@ -193,4 +213,20 @@ func (c rollCall) shortfalls(isBehind func(pulse) bool) (all []census.Shortfall)
 		all = append(all, s)
 	}
 	return all
+}
+
+// massStops returns those of a region, all of whose hosts were sending at some time.
+func (c rollCall) massStops(s census.Shortfall, since time.Time) pane.Spans {
+	var stops []int64
+	var older pane.Spans
+	for _, host := range c.hosts {
+		switch p := c.pulses[host.Source]; {
+		case host.Region != s.Region || !c.isMissing(p):
+		case p.last.IsZero():
+			older = pane.Spans{{From: since.UnixMilli() - stopSlack, To: c.at.Add(-dialect.Lookback).UnixMilli()}}
+		default:
+			stops = append(stops, p.last.UnixMilli())
+		}
+	}
+	return massStops(stops, s).Union(older)
 }

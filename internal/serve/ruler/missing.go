@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,8 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/rules"
 
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
 // This file keeps invariant 3 of the package.
@@ -31,32 +31,42 @@ const (
 
 // missing is the data that an evaluation cannot count on.
 type missing struct {
+	fleet      Fleet
+	sentSeries func() (pane.Selector, error)
 	// regions have an outage, or have just had one.
 	regions map[string]outage
 	// everywhere is set just after an outage of the store.
 	everywhere bool
+	// breakBegan is when that did.
+	breakBegan time.Time
 	// mayBegin is set if an outage may have begun that is yet to be counted, and the group can afford to wait for that.
 	mayBegin bool
+	// inputs are those of the rule, and lagging its laggards.
+	inputs  []pane.Selector
+	lagging laggards
 }
 
 // delay puts off the change of one alert.
 type delay struct {
+	alert labels.Labels
 	// since is the first evaluation that did so, and missing the last at which the alert's host was.
 	since, missing time.Time
 	// A host with a sample after heard is sending, however late.
 	heard time.Time
 	// owed is the last time at which the alert would have fired, unless its host has turned out to be part of an outage.
 	owed time.Time
+	// inOutage is set while its host is part of a region's outage.
+	inOutage bool
 }
 
 // delays returns the changes to put off, given those that the last evaluation did. It also reports whether it lets one
 // through for a host that may have been missing until a moment ago.
-func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes map[uint64]change, last map[uint64]delay) (_ map[uint64]delay, hostsReturn bool, _ error) {
-	delays, isKnown := map[uint64]delay{}, len(m.regions) > 0 || m.everywhere
-	if !isKnown { // Then only a change that notifies is worth a look at the store.
+func (m missing) delays(ctx context.Context, at time.Time, changes map[uint64]change, last map[uint64]delay) (_ map[uint64]delay, hostsReturn bool, _ error) {
+	delays := map[uint64]delay{}
+	if !m.isKnown() { // Then only a change that notifies is worth a look at the store.
 		maps.DeleteFunc(changes, func(_ uint64, c change) bool { return c.from != rules.StateFiring && c.to != rules.StateFiring })
 	}
-	if len(changes) == 0 || !isKnown && !m.mayBegin {
+	if len(changes) == 0 || !m.isKnown() && !m.mayBegin {
 		return delays, false, nil
 	}
 	keys := slices.Sorted(maps.Keys(changes))
@@ -64,34 +74,30 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 	for i, key := range keys {
 		alerts[i] = changes[key].labels
 	}
-	hosts, pulses, err := m.lookUp(ctx, fleet, at, alerts)
-	if err != nil && isKnown {
+	found, err := m.lookUp(ctx, at, alerts)
+	if err != nil && m.isKnown() {
 		return nil, false, fmt.Errorf("finding out which hosts are missing: %w", err)
 	}
 	regions := slices.Collect(maps.Keys(m.regions))
-	falteringRegions := sync.OnceValue(func() []string { return faltering(ctx, fleet, at) })
-	for i, host := range hosts {
+	falteringRegions := sync.OnceValue(func() []string { return faltering(ctx, m.fleet, at) })
+	for i, host := range found.hosts {
 		d, wasDelayed := last[keys[i]]
-		p, ends := pulses[host.Source], changes[keys[i]].from == rules.StateFiring
+		p, ends := found.pulses[host.Source], changes[keys[i]].from == rules.StateFiring
 		if !wasDelayed {
-			d.since, d.heard = at, p.last
+			d = delay{alert: alerts[i], since: at, heard: cmp.Or(p.last, at)}
 		}
+		isMissing := !p.last.IsZero() && p.isOverdue(at, overdueGrace)
+		d.inOutage = isMissing && m.includes(host, p, d.inOutage)
 		var waits bool
 		switch {
-		case host != Host{} && !host.LacksUp && m.includes(host, p, at):
+		case d.inOutage, isMissing && m.everywhere:
 			waits, d.missing, d.heard = true, at, at
-		case p.last.IsZero() && !ends: // With no `up` to go by, an alert can begin.
-		case p.last.IsZero() && (m.everywhere || host.mayBeIn(regions)):
+		case m.lagging.bearOn(host), ends && (m.everywhere || at.Sub(d.missing) < holdAfter):
 			waits = true
-		case p.last.IsZero():
-			waits = m.mayBegin && at.Sub(d.since) < assumedInterval+countedWithin && host.mayBeIn(falteringRegions())
-		case ends && (m.everywhere || at.Sub(d.missing) < holdAfter):
-			waits = true
-		default:
-			patience := p.interval + countedWithin
-			// Only the next sample tells a scrape that is timing out from one that is lost.
-			hasStopped := p.isOverdue(at.Add(p.timeout), scrapeJitter) && !p.last.After(d.heard)
-			waits = m.mayBegin && hasStopped && !p.isOverdue(at, patience) && at.Sub(d.since) < patience+p.timeout
+		case !p.last.IsZero():
+			waits = m.mayBegin && d.awaitsCount(p, found.torn[host.Source], at)
+		case ends && !found.pushing[host.Source]: // With no `up` to go by, an alert can always begin.
+			waits = host.mayBeIn(regions) || m.mayBegin && at.Sub(d.since) < assumedInterval+countedWithin && host.mayBeIn(falteringRegions())
 		}
 		if waits {
 			delays[keys[i]] = d
@@ -102,91 +108,21 @@ func (m missing) delays(ctx context.Context, fleet Fleet, at time.Time, changes 
 	return delays, hostsReturn, nil
 }
 
-// includes reports whether a host is missing as part of an outage. One that died by itself is not, and its alerts go their way.
-func (m missing) includes(host Host, p pulse, at time.Time) bool {
+func (m missing) isKnown() bool { return len(m.regions) > 0 || m.everywhere || len(m.lagging) > 0 }
+
+// includes reports whether a host that is missing is part of an outage. One that died by itself is not, and its alerts go their way.
+// One that was stays so while it sends its backlog.
+func (m missing) includes(host Host, p pulse, wasPart bool) bool {
 	o, hasOutage := m.regions[host.Region]
-	stoppedBefore := !o.whole.IsZero() && p.isOverdue(o.whole, p.interval+countedWithin)
-	stoppedWithIt := hasOutage && !stoppedBefore && (o.stopped.IsZero() || !p.last.After(o.stopped))
-	return p.isOverdue(at, overdueGrace) && (m.everywhere || stoppedWithIt)
+	return hasOutage && (o.took(p) || wasPart && len(o.stops) > 0 && p.last.UnixMilli() >= o.stops.Hull().From)
 }
 
-// lookUp returns the host of each alert, and how those stood at a time. If it fails, it returns none.
-func (m missing) lookUp(ctx context.Context, fleet Fleet, at time.Time, alerts []labels.Labels) ([]Host, map[plan.Source]pulse, error) {
-	timeout := storeTimeout
-	if len(m.regions) == 0 && !m.everywhere {
-		timeout = goneAfter
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	hosts, err := fleet.HostsOf(ctx, alerts)
-	if err != nil {
-		return nil, nil, err
-	}
-	pulses, err := readPulses(ctx, fleet, hosts, at.Add(-dialect.Lookback), at)
-	if err != nil {
-		return nil, nil, err
-	}
-	for region, o := range m.regions {
-		silent := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Region != region || h.LacksUp || !pulses[h.Source].last.IsZero() })
-		since, err := o.readSilent(ctx, fleet, silent, at)
-		if err != nil {
-			return nil, nil, err
-		}
-		maps.Copy(pulses, since)
-	}
-	return hosts, pulses, nil
-}
-
-// lastPulse is how a host stood when it was read.
-type lastPulse struct {
-	pulse
-	read time.Time
-}
-
-// readSilent returns the pulses of some hosts that have sent nothing for a lookback. It reads far enough back to tell
-// whether each stopped with the outage.
-func (o outage) readSilent(ctx context.Context, fleet Fleet, silent []Host, at time.Time) (map[plan.Source]pulse, error) {
-	pulses, from := map[plan.Source]pulse{}, o.stopped
-	if !o.whole.IsZero() {
-		from = o.whole.Add(-dialect.Lookback)
-	}
-	if from.IsZero() || from.After(at) {
-		return pulses, nil
-	}
-	var unread []Host
-	for _, host := range silent {
-		kept, _ := o.silent.Load(host.Source)
-		if last, _ := kept.(lastPulse); at.Sub(last.read) < dialect.Lookback {
-			pulses[host.Source] = last.pulse
-		} else {
-			unread = append(unread, host)
-		}
-	}
-	read, err := readPulses(ctx, fleet, unread, from, at)
-	if err != nil {
-		return nil, err
-	}
-	for _, host := range unread {
-		pulses[host.Source] = read[host.Source]
-		o.silent.Store(host.Source, lastPulse{read[host.Source], at})
-	}
-	return pulses, nil
-}
-
-// faltering returns the regions in which an outage may be beginning. If the store cannot tell, there are none.
-func faltering(ctx context.Context, fleet Fleet, at time.Time) (regions []string) {
-	ctx, cancel := context.WithTimeout(ctx, goneAfter)
-	defer cancel()
-	call, err := callRoll(ctx, fleet, readPulses, at.Add(-assumedInterval), at)
-	if err != nil {
-		return nil
-	}
-	for _, s := range call.shortfalls(call.isLate) {
-		if s.IsLarge() && canHaveOutage(s) {
-			regions = append(regions, s.Region)
-		}
-	}
-	return regions
+// awaitsCount reports whether a host has stopped so lately that it may be part of an outage which is yet to be counted.
+func (d delay) awaitsCount(p pulse, isTorn bool, at time.Time) bool {
+	patience := p.interval + countedWithin
+	// Only the next sample tells a scrape that is timing out from one that is lost.
+	hasStopped := (isTorn || p.isOverdue(at.Add(p.timeout), scrapeJitter)) && !p.last.After(d.heard)
+	return hasStopped && !p.isOverdue(at, patience)
 }
 
 // mayBeIn reports whether an alert about the host may depend on any of some regions.

@@ -13,7 +13,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const (
@@ -151,19 +150,6 @@ func TestNothingLastingComesFromAGap(t *testing.T) {
 	})
 }
 
-func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
-	xfail.Always(t, "recording rules go on during a region's outage, and their points are never repaired")
-	inWorld(t, 1, func(w *world) {
-		w.work(12)
-		w.install(time.Minute, groupOf("g", `{record: total, expr: "round(sum(rate(work[1m])))"}`))
-		w.set(faults{stalled: true})
-		time.Sleep(2 * time.Minute)
-		w.set(faults{})
-		time.Sleep(2 * time.Minute)
-		w.requireRecorded("total", time.Time{}, 12)
-	})
-}
-
 // scrapeLate has some hosts send `up` for the times that are 3 s before a multiple of an interval. Each sample arrives late.
 func (w *world) scrapeLate(hosts int, interval, late time.Duration, valueOf func(host int, at time.Time) float64) {
 	go func() {
@@ -282,7 +268,6 @@ func TestAnOutageDoesNotHoldAHostWithNoUpInAnotherRegion(t *testing.T) {
 }
 
 func TestAnOutageThatTearsAScrapeChangesNoAlert(t *testing.T) {
-	xfail.Always(t, "a host is judged by `up`, so it passes for whole if that is all that arrived of its last scrape")
 	inWorld(t, 1, func(w *world) {
 		w.scrape(12, "up", oneFor(3*time.Minute+scrapeInterval, math.NaN()))
 		arrives := oneFor(3*time.Minute, math.NaN())
@@ -316,7 +301,6 @@ func TestRulesWaitForABacklogThatNewSamplesOvertake(t *testing.T) {
 }
 
 func TestAPageThatIsPutOffOutlivesItsEngine(t *testing.T) {
-	xfail.Always(t, "only the engine's memory has a page that is put off")
 	inWorld(t, 1, func(w *world) {
 		dies := oneFor(2*time.Minute, math.NaN())
 		w.scrape(12, "up", func(host int) float64 { return []func(int) float64{dies, one}[min(host, 1)](host) })
@@ -329,7 +313,6 @@ func TestAPageThatIsPutOffOutlivesItsEngine(t *testing.T) {
 }
 
 func TestAnEngineThatStartsInAnOutagePagesForAHostThatDiedBefore(t *testing.T) {
-	xfail.Always(t, "only an engine that saw an outage begin knows when it did")
 	inWorld(t, 1, func(w *world) {
 		w.loseOneHostAndThenMany()
 		w.install(6*time.Minute, groupOf("g", fmt.Sprintf(deadAlert, "5m")))
@@ -341,7 +324,6 @@ func TestAnEngineThatStartsInAnOutagePagesForAHostThatDiedBefore(t *testing.T) {
 }
 
 func TestAnOutageDoesNotHoldASendingHostWithNoUpInItsRegion(t *testing.T) {
-	xfail.Always(t, "only `up` shows that a host is no part of its region's outage")
 	inWorld(t, 1, func(w *world) {
 		w.scrape(12, "up", oneFor(time.Minute, math.NaN()))
 		w.scrape(13, "broken", oneFor(4*time.Minute, 0))
@@ -389,5 +371,18 @@ func TestALostRegionResolvesNoAlertAboutATargetThatIsDown(t *testing.T) {
 		}
 		time.Sleep(5 * time.Minute)
 		w.requirePages("Down 0", "TerraceDataMissing")
+	})
+}
+
+func TestAHostWhoseUpHasEndedPagesInAnOutageAfterARestart(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.put(labels.FromStrings("__name__", "up", "host", "12"), time.Now().Add(-time.Hour).UnixMilli(), 1)
+		w.scrape(12, "up", oneFor(time.Minute, math.NaN()))
+		w.scrape(13, "sound", oneFor(4*time.Minute, 0))
+		w.install(3*time.Minute, groupOf("g", `{alert: Broken, expr: 'sound{host="12"} == 0'}`))
+		w.stop("0")
+		w.start("0")
+		time.Sleep(100 * time.Second)
+		w.requirePages("Broken 12", "TerraceDataMissing")
 	})
 }

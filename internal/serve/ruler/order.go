@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
@@ -30,6 +31,7 @@ func link(installed []*definition) []*definition {
 	outputs := outputs{}
 	for i, d := range installed {
 		all[i] = new(*d)
+		all[i].inputs, all[i].paging = map[string][]pane.Selector{}, map[string]bool{}
 		for _, s := range d.specs {
 			for _, metric := range s.metrics() {
 				outputs[metric] = append(outputs[metric], output{all[i], s})
@@ -38,6 +40,12 @@ func link(installed []*definition) []*definition {
 	}
 	for _, d := range all {
 		d.findWriters(outputs)
+		for _, s := range d.specs {
+			d.inputs[s.id] = outputs.inputsOf(s)
+			if s.Alert != "" {
+				outputs.markPaging(output{d, s})
+			}
+		}
 	}
 	breakCycles(all)
 	return all
@@ -116,10 +124,19 @@ func breakCycles(all []*definition) {
 var progressMethod = wire.Method[[]string, map[string]progress]{Name: "engine/ruler-progress"}
 
 type progress struct {
-	// Finished is the time, in Unix milliseconds, up to which the group will write nothing more.
+	// Finished is the time, in Unix milliseconds, up to which the group will write nothing more, but for what it has postponed.
 	Finished int64
 	// InGap has the ids of its rules that have no result because of a gap.
 	InGap []string
+	// Postponed has the first time that each of its rules has postponed, by id.
+	Postponed map[string]int64
+}
+
+// hindrances are what keeps the rules that a group reads from having results.
+type hindrances struct {
+	inGap []*spec
+	// postponed has the first time that each has yet to record.
+	postponed map[*spec]time.Time
 }
 
 func (r *Ruler) tellProgress(_ context.Context, keys []string) (map[string]progress, error) {
@@ -132,6 +149,9 @@ func (r *Ruler) tellProgress(_ context.Context, keys []string) (map[string]progr
 			continue
 		}
 		p := progress{Finished: g.finished.Load()}
+		if postponed := g.postponed.Load(); postponed != nil {
+			p.Postponed = *postponed
+		}
 		for _, rule := range g.rules {
 			if errors.Is(rule.LastError(), errGap) || r.gap != "" && rule.GetEvaluationTimestamp().IsZero() {
 				p.InGap = append(p.InGap, rule.spec.id)
@@ -143,8 +163,8 @@ func (r *Ruler) tellProgress(_ context.Context, keys []string) (map[string]progr
 }
 
 // awaitWriters waits until the groups that g reads have stored their results up to a time. As in Prometheus, it goes on
-// without one that is slow or fails. It returns their rules that have no result because of a gap.
-func (g *group) awaitWriters(ctx context.Context, at, ableSince time.Time) (inGap []*spec) {
+// without one that is slow or fails.
+func (g *group) awaitWriters(ctx context.Context, at, ableSince time.Time) hindrances {
 	awaited, lastBegins := map[*definition]time.Time{}, later(ableSince, g.ruler.env.Now().Add(-time.Since(g.adopted)))
 	for _, w := range g.writers {
 		// A writer with a longer query_offset is behind by design.
@@ -162,14 +182,30 @@ func (g *group) awaitWriters(ctx context.Context, at, ableSince time.Time) (inGa
 			break
 		}
 	}
+	found := hindrances{postponed: map[*spec]time.Time{}}
 	for _, w := range g.writers {
 		for _, s := range w.specs {
 			if slices.Contains(known[w.key].InGap, s.id) {
-				inGap = append(inGap, s)
+				found.inGap = append(found.inGap, s)
+			}
+			if first, isPostponed := known[w.key].Postponed[s.id]; isPostponed {
+				found.postponed[s] = time.UnixMilli(first)
 			}
 		}
 	}
-	return inGap
+	return found
+}
+
+// finish says that an evaluation is over.
+func (g *group) finish(at time.Time) {
+	postponed := map[string]int64{}
+	for _, r := range g.rules {
+		if len(r.postponed) > 0 {
+			postponed[r.spec.id] = r.postponed[0].UnixMilli()
+		}
+	}
+	g.postponed.Store(&postponed)
+	g.finished.Store(at.UnixMilli())
 }
 
 // askProgress leaves out the groups of an engine that does not answer.

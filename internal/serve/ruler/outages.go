@@ -29,10 +29,8 @@ var UpSeries = pane.Selector{labels.MustNewMatcher(labels.MatchEqual, model.Metr
 // outage is a region that lacks many hosts.
 type outage struct {
 	census.Shortfall
-	// stopped is when the last of them did, or zero if more may be stopping. A host that has sent since is not one of them.
-	stopped time.Time
-	// whole is the last time before it at which the region was counted, if this engine has done that.
-	whole time.Time
+	// stops has the times in which they stopped. Every engine finds the same, whenever it started.
+	stops pane.Spans
 	// seen is when the outage was last counted.
 	seen time.Time
 	// silent has a lastPulse for each host that has sent nothing for a lookback. Rules share it, as the read is long.
@@ -50,8 +48,6 @@ type outages struct {
 
 	// These belong to countHosts: the last census that it took in, and when it last read the store.
 	taken, read time.Time
-	// whole also does. It has the last time at which each region had no outage, nor a recent one.
-	whole map[string]time.Time
 }
 
 func (o *outages) current() map[string]outage {
@@ -69,8 +65,7 @@ func (r *Ruler) countHosts(ctx context.Context) {
 	}
 	open, possible := map[string]outage{}, false
 	at := last.Through.Add(-r.settings.QueryOffset)
-	shortfalls := last.Shortfalls(at.Add(-overdueGrace).UnixMilli(), UpSeries)
-	for _, s := range shortfalls {
+	for _, s := range last.Shortfalls(at.Add(-overdueGrace).UnixMilli(), UpSeries) {
 		possible = possible || canHaveOutage(s)
 		if !s.IsOutage() {
 			continue
@@ -89,23 +84,18 @@ func (r *Ruler) countHosts(ctx context.Context) {
 		if last.Taken.IsZero() {
 			at = r.env.Now().Add(-time.Since(r.started) - dialect.Lookback)
 		}
-		call, err := callRoll(ctx, r.env.Fleet, readPulses, at, r.sealed())
+		call, err := callRoll(ctx, r.env.Fleet, at, r.sealed())
 		if err != nil {
 			return
 		}
 		for _, s := range call.shortfalls(call.isMissing) {
 			if s.IsOutage() {
-				open[s.Region] = outage{Shortfall: s, seen: time.Now()}
+				open[s.Region] = outage{Shortfall: s, stops: call.massStops(s, at), seen: time.Now()}
 			}
 		}
 	}
 	o.taken = last.Taken
 	o.set(open, possible)
-	for _, s := range shortfalls {
-		if _, hasOutage := o.recent[s.Region]; !hasOutage && !s.IsLarge() && canHaveOutage(s) {
-			o.whole[s.Region] = at
-		}
-	}
 }
 
 func canHaveOutage(s census.Shortfall) bool {
@@ -125,23 +115,26 @@ func (r *Ruler) confirm(ctx context.Context, last Census, s census.Shortfall, at
 		behind = append(behind, Host{Source: plan.Source(name)})
 	}
 	pulses, err := readPulses(ctx, r.env.Fleet, behind, at.Add(-dialect.Lookback), at)
+	var unlisted pane.Spans
+	if s.Behind > len(behind) { // The census had no room to name them.
+		unlisted = pane.Spans{{From: at.Add(-dialect.Lookback).UnixMilli(), To: at.UnixMilli()}}
+	}
+	stops := last.SilentIn(s.Region, UpSeries)
 	for _, p := range pulses {
-		if !p.isOverdue(at, overdueGrace) {
+		if p.isOverdue(at, overdueGrace) {
+			stops = append(stops, p.last.UnixMilli())
+		} else {
 			s.Behind--
 		}
 	}
-	confirmed := outage{Shortfall: s, seen: time.Now()}
-	if stopped, isOver := last.LastStop(s, overdue, UpSeries); isOver {
-		confirmed.stopped = time.UnixMilli(stopped)
-	}
-	return confirmed, err
+	return outage{Shortfall: s, stops: massStops(stops, s).Union(unlisted), seen: time.Now()}, err
 }
 
 func (o *outages) set(open map[string]outage, possible bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for region, present := range open {
-		present.silent, present.whole = cmp.Or(o.recent[region].silent, new(sync.Map)), o.whole[region]
+		present.silent = cmp.Or(o.recent[region].silent, new(sync.Map))
 		open[region] = present
 	}
 	recent := maps.Clone(open)
@@ -158,5 +151,8 @@ func (r *Ruler) missing() missing {
 	o := &r.outages
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return missing{regions: o.recent, mayBegin: o.possible, everywhere: r.catchUp.wasLately()}
+	return missing{
+		fleet: r.env.Fleet, sentSeries: r.sentSeries, regions: o.recent, mayBegin: o.possible,
+		everywhere: r.catchUp.wasLately(), breakBegan: r.catchUp.lastBreak().since(),
+	}
 }

@@ -40,14 +40,19 @@ type health struct {
 	// These are Unix milliseconds. Installed is the time of the newest rules that it has. Up to RanUntil it has begun
 	// the evaluations that fell due, and has reached the store.
 	Installed, RanUntil int64
+	// These are the times of the last break that it knows of, likewise.
+	BreakBegan, BreakEnded int64
 	failures
 }
 
-func (h health) ranUntil() time.Time {
-	if h.RanUntil == 0 {
+func (h health) ranUntil() time.Time { return timeOf(h.RanUntil) }
+
+// timeOf takes Unix milliseconds, and returns the zero time unless they are positive.
+func timeOf(milliseconds int64) time.Time {
+	if milliseconds <= 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(h.RanUntil)
+	return time.UnixMilli(milliseconds)
 }
 
 // rank is higher for an engine that is better placed to run groups. One that is willing hears from a controller, and will
@@ -78,17 +83,17 @@ func (r *Ruler) othersRanUntil() (latest time.Time) {
 	return latest
 }
 
-// anotherIsCaughtUp reports whether an engine that is running rules knows of no break.
-func (r *Ruler) anotherIsCaughtUp() bool {
+// anotherCaughtUp returns the health of an engine that is running rules, and waits for no hosts.
+func (r *Ruler) anotherCaughtUp() (_ health, found bool) {
 	now := r.env.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, last := range r.heard {
 		if last.CaughtUp && now.Sub(last.ranUntil()) < goneAfter {
-			return true
+			return last.health, true
 		}
 	}
-	return false
+	return health{}, false
 }
 
 func (r *Ruler) unmendedGap() string {
@@ -175,6 +180,8 @@ func (r *Ruler) survey(now time.Time) view {
 	}
 	v := view{candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, waiting: r.catchUp.update(storeDown), gap: r.gap}
 	own.CaughtUp = r.catchUp.isOver()
+	lastBreak := r.catchUp.lastBreak()
+	own.BreakBegan, own.BreakEnded = lastBreak.began.UnixMilli(), lastBreak.ended.UnixMilli()
 	if own.ReachesStore && !v.waiting {
 		own.RanUntil = clock.Add(r.storeAnswered.Sub(now)).UnixMilli()
 	}

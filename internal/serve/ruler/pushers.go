@@ -2,80 +2,131 @@ package ruler
 
 import (
 	"context"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-
+	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// A host that pushes its samples, as over OTLP, has no `up`. After a break it is judged by series that no rule writes.
-// Each such host takes a read of its own, so a few hosts and series stand for the rest.
-const sampledPushers, sampledSeries = 16, 64
+// A source that pushes its samples, as over OTLP, has no `up`, and nothing marks its end. After a break, one that has
+// finished looks like one with a backlog. So no group waits for it. Each rule looks at the series that it reads, and
+// puts off only the results that those may bear on.
 
-// readAnyPulses is readPulses for hosts that may lack `up`.
-func (r *Ruler) readAnyPulses(ctx context.Context, fleet Fleet, hosts []Host, from, at time.Time) (map[plan.Source]pulse, error) {
-	pulses, err := readPulses(ctx, fleet, hosts, from, at)
-	if err != nil {
-		return nil, err
-	}
-	pushers := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !pulses[h.Source].last.IsZero() })
-	if len(pushers) == 0 {
-		return pulses, nil
-	}
-	sent, err := r.unwrittenMetrics()
-	if err != nil {
-		return nil, err
-	}
-	for _, host := range pushers[:min(len(pushers), sampledPushers)] {
-		series, err := readSomeSeries(ctx, fleet, host, sent, from, at)
-		if err != nil {
-			return nil, err
-		}
-		if len(series) > 0 {
-			p := pulseOfHost(series)
-			p.pushed = true
-			pulses[host.Source] = p
-		}
-	}
-	return pulses, nil
+// Pusher is a source with no `up`, or that of the series with no source label.
+type Pusher struct {
+	Source plan.Source
+	// Metrics are those that it may have.
+	Metrics pane.Metrics
 }
 
-func (c rollCall) isPusher(h Host) bool { return h.LacksUp || c.pulses[h.Source].pushed }
+// aftermath is the time just after a break. It is immutable.
+type aftermath struct {
+	// These are in the cluster's time. If began is zero, it is unknown.
+	began, ended time.Time
+	pushers      []Pusher
+	// scraped is a sample of the other hosts.
+	scraped []plan.Source
+}
 
-// unwrittenMetrics matches those that no rule writes.
-func (r *Ruler) unwrittenMetrics() (*labels.Matcher, error) {
-	var names []string
-	for _, d := range r.definitions() {
-		for _, s := range d.specs {
-			for _, metric := range s.metrics() {
-				names = append(names, regexp.QuoteMeta(metric))
+// mayRetry reports whether a sender may still be waiting to try again. Its pauses double, so each of its queues tries
+// within about as long as the break lasted.
+func (a aftermath) mayRetry(now time.Time) bool {
+	return !a.began.IsZero() && now.Sub(a.ended) < a.ended.Sub(a.began)+overdueGrace
+}
+
+// since returns the time at which the senders that are awaited were sending.
+func (a aftermath) since() time.Time {
+	if a.began.IsZero() {
+		return a.ended.Add(-restoreWithin)
+	}
+	return a.began
+}
+
+func (a aftermath) pushersOf(selector pane.Selector) (sources []plan.Source) {
+	metrics := selector.Metrics()
+	for _, p := range a.pushers {
+		if p.Metrics.Meets(metrics) {
+			sources = append(sources, p.Source)
+		}
+	}
+	return sources
+}
+
+// laggards are the sources whose backlogs a rule's result may lack.
+type laggards map[plan.Source]bool
+
+// bearOn reports whether they may change a result about a host, or about none.
+func (l laggards) bearOn(host Host) bool { return l[host.Source] || len(l) > 0 && host == Host{} }
+
+// findLaggards must precede the rule's query. If the store cannot tell, there are none.
+func (g *group) findLaggards(ctx context.Context, r *rule, at time.Time) laggards {
+	after, now := g.ruler.catchUp.lastBreak(), g.ruler.env.Now()
+	if now.Sub(after.ended) >= catchUpFor || r.caughtUp.Equal(after.ended) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, goneAfter)
+	defer cancel()
+	ctx, release := g.ruler.charged(ctx)
+	defer release()
+	found, isSettled := laggards{}, true
+	for _, selector := range g.inputs[r.spec.id] {
+		pushers := after.pushersOf(selector)
+		b, err := g.readBacklog(ctx, after, pushers, selector, at)
+		if err == nil && b.IsLarge() && len(after.scraped) > 0 {
+			b, err = g.readBacklog(ctx, after, slices.Concat(pushers, after.scraped), selector, at)
+		}
+		if b.Of > 0 { // Summaries may not yet have what the store has.
+			g.writesBefore = g.ruler.env.Now()
+		}
+		isSettled = isSettled && err == nil && b.Behind == 0 && b.heard == b.Of
+		// Once they have had time to retry, and others get through, no page waits for them.
+		isAwaited := !g.paging[r.spec.id] || after.mayRetry(now) || b.heard == 0
+		if err == nil && isAwaited && (b.IsLarge() || after.mayRetry(now) && r.lagged.Equal(after.ended)) {
+			for _, source := range b.sources {
+				found[source] = true
 			}
 		}
 	}
-	slices.Sort(names)
-	return labels.NewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, strings.Join(slices.Compact(names), "|"))
+	if len(found) > 0 {
+		r.lagged = after.ended
+	}
+	if isSettled {
+		r.caughtUp = after.ended
+	}
+	return found
 }
 
-func readSomeSeries(ctx context.Context, fleet Fleet, host Host, metrics *labels.Matcher, from, at time.Time) (series []pulse, _ error) {
-	querier, err := fleet.QuerierOf(host.Source, from, at)
-	if err != nil {
-		return nil, err
-	}
-	defer querier.Close()
-	set := querier.Select(ctx, false, nil, metrics)
-	for len(series) < sampledSeries && set.Next() {
-		p, err := pulseOfSeries(set.At(), from, at)
-		if err != nil {
-			return nil, err
+// backlog counts the series that were being sent before a break, and those of them that lack samples.
+type backlog struct {
+	census.Shortfall
+	// heard counts those with a sample from after the break.
+	heard int
+	// sources are those of the ones that lack samples.
+	sources []plan.Source
+}
+
+func (g *group) readBacklog(ctx context.Context, after aftermath, sources []plan.Source, selector pane.Selector, at time.Time) (b backlog, _ error) {
+	since, back := earlier(after.since(), at), after.ended.Add(-g.ruler.env.SealDelay)
+	read := Read{Sources: sources, Selector: selector, From: since.Add(-dialect.Lookback), To: at, Limit: sampledSeries}
+	byHost, err := readSeries(ctx, g.ruler.env.Fleet, read)
+	mayRetry := after.mayRetry(g.ruler.env.Now())
+	for source, series := range byHost {
+		for _, p := range series {
+			if p.ended || p.isOverdue(since, 3*overdueGrace) {
+				continue
+			}
+			b.Of++
+			if !p.last.Before(back) {
+				b.heard++
+			}
+			if p.lacksBacklog(back, at) || mayRetry && p.resumed.After(since) {
+				b.Behind++
+				b.sources = append(b.sources, source)
+			}
 		}
-		if !p.last.IsZero() {
-			series = append(series, p)
-		}
 	}
-	return series, set.Err()
+	return b, err
 }

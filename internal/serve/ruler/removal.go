@@ -24,6 +24,8 @@ type removal struct {
 	// heir is the id of the recording rule that takes its place, if any. That one ends its series with its own first
 	// evaluation, so that a reader sees neither a hole nor both.
 	heir string
+	// namesakes are the ids of the alerting rules of its name that have been added since.
+	namesakes []string
 	// written has its series, if this engine ran it.
 	written seriesSet
 	// due is when to end a rule with no heir, or zero once that has begun.
@@ -48,15 +50,23 @@ func (r *Ruler) noteRemovals(owner string, before, after []*definition) {
 		}
 	}
 	var added []output
+	addedAlerts := map[string][]string{}
 	for _, d := range after {
 		for _, s := range d.specs {
-			if !had[s.id] && s.Record != "" {
+			switch {
+			case had[s.id]:
+			case s.Record != "":
 				added = append(added, output{d, s})
+			default:
+				addedAlerts[s.Alert] = append(addedAlerts[s.Alert], s.id)
 			}
 		}
 	}
 	var heirless []*removal
 	for _, gone := range r.removals {
+		if gone.group.owner == owner {
+			gone.namesakes = append(gone.namesakes, addedAlerts[gone.spec.Alert]...)
+		}
 		if gone.group.owner == owner && gone.spec.Record != "" && !has[gone.heir] {
 			gone.heir = ""
 			heirless = append(heirless, gone)
@@ -95,7 +105,7 @@ func chooseHeirs(removed []*removal, added []output) {
 	}
 }
 
-// holdBackHeirs keeps a group's rules from the times that other groups may have recorded for the rules that they replace.
+// holdBackHeirs keeps a group's rules from the times that other groups may have evaluated for the rules that they replace.
 func (r *Ruler) holdBackHeirs(g *group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -103,7 +113,10 @@ func (r *Ruler) holdBackHeirs(g *group) {
 		for _, heir := range g.rules {
 			if gone.group.key != g.key && heir.spec.id == gone.heir {
 				last := gone.group.due(gone.noticed.Add(2 * tick)) // Its engine may hear of the install later.
-				heir.inheritsAfter = later(heir.inheritsAfter, last)
+				heir.doneUntil = later(heir.doneUntil, last)
+			}
+			if slices.Contains(gone.namesakes, heir.spec.id) {
+				heir.doneUntil = later(heir.doneUntil, gone.group.due(gone.noticed))
 			}
 		}
 	}
@@ -216,7 +229,7 @@ func (r *Ruler) end(ctx context.Context, d *definition, removed []*rule, end tim
 		a.takeMirrored()
 		a.resolveAll()
 	}
-	err := r.restoreAlerts(ctx, d, removed)
+	err := r.restoreRules(ctx, d, removed)
 	if err != nil {
 		return err
 	}
@@ -232,6 +245,7 @@ func (r *Ruler) end(ctx context.Context, d *definition, removed []*rule, end tim
 			rule.written = r.seriesLeft(ctx, gone, "")
 		}
 		out.add(rule, nil, nil)
+		out.note(rule, nil)
 	}
 	out.flush(ctx)
 	return out.err

@@ -22,31 +22,37 @@ import (
 // restoreWithin is how old the state of an alert may be, and still be restored. It is Prometheus's default.
 const restoreWithin = time.Hour
 
-// storedAlert is the last sample of a series of stateMetric.
-type storedAlert struct {
-	series         labels.Labels
-	activeAt, seen time.Time
-	ended          bool
+// storedState is the last sample of a series of stateMetric or noteMetric.
+type storedState struct {
+	series labels.Labels
+	seen   time.Time
+	value  float64
+	ended  bool
 	// current is set if it is surely the last word on the alert, and Alertmanager may still have that.
 	current bool
 }
 
-// restoreAlerts brings some rules of a group to the state in which other engines have left them.
-func (r *Ruler) restoreAlerts(ctx context.Context, d *definition, all []*rule) error {
+// restoreRules brings some rules of a group to the state in which other engines have left them.
+func (r *Ruler) restoreRules(ctx context.Context, d *definition, all []*rule) error {
 	byID, known := map[string]*rule{}, map[string]time.Time{}
 	needed := map[string]int64{}
 	for _, rule := range all {
+		byID[rule.spec.id] = rule
 		if a := rule.alerting; a != nil {
 			a.mu.Lock()
-			byID[a.id], known[a.id], needed[a.id] = rule, a.tracked, a.alerts.bytes()
+			known[a.id], needed[a.id] = a.tracked, a.alerts.bytes()
 			a.mu.Unlock()
 		}
 	}
 	if len(byID) == 0 {
 		return nil
 	}
+	err := r.readStates(ctx, d, noteMetric, slices.Sorted(maps.Keys(byID)), func(s storedState) { byID[s.series.Get(ruleLabel)].takeNote(s, d.interval) })
+	if err != nil || len(known) == 0 {
+		return err
+	}
 	newest := maps.Clone(known)
-	err := r.readStates(ctx, d, slices.Sorted(maps.Keys(byID)), func(s storedAlert) {
+	err = r.readStates(ctx, d, stateMetric, slices.Sorted(maps.Keys(known)), func(s storedState) {
 		id := s.series.Get(ruleLabel)
 		rule, isNews := byID[id], s.seen.After(known[id])
 		if s.ended {
@@ -72,14 +78,14 @@ func (r *Ruler) restoreAlerts(ctx context.Context, d *definition, all []*rule) e
 	if err != nil {
 		return err
 	}
-	for id, rule := range byID {
-		rule.alerting.tracked = newest[id]
+	for id, seen := range newest {
+		byID[id].alerting.tracked = seen
 	}
 	return nil
 }
 
-// readStates calls visit for each alert that the store has of some rules of a group.
-func (r *Ruler) readStates(ctx context.Context, d *definition, ids []string, visit func(storedAlert)) error {
+// readStates calls visit for each series of a metric that the store has of some rules of a group.
+func (r *Ruler) readStates(ctx context.Context, d *definition, metric string, ids []string, visit func(storedState)) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	ctx, release := r.charged(ctx)
@@ -91,37 +97,38 @@ func (r *Ruler) readStates(ctx context.Context, d *definition, ids []string, vis
 	}
 	defer querier.Close()
 	set := querier.Select(ctx, false, nil,
-		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, stateMetric),
+		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric),
 		labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(ids, "|")))
 	isWhole := r.unmendedGap() == ""
 	for set.Next() {
 		var seen int64
-		var activeAt float64
+		var last float64
 		samples := set.At().Iterator(nil)
 		for samples.Next() == chunkenc.ValFloat && samples.AtT() <= now.UnixMilli() {
-			seen, activeAt = samples.At()
+			seen, last = samples.At()
 		}
 		if samples.Err() != nil {
 			return samples.Err()
 		}
 		if seen != 0 {
-			visit(storedAlert{
-				series: set.At().Labels().Copy(), activeAt: time.Unix(int64(activeAt), 0).UTC(), seen: time.UnixMilli(seen).UTC(),
-				ended: value.IsStaleNaN(activeAt), current: isWhole && seen >= d.due(now.Add(-validFor)).UnixMilli(),
+			visit(storedState{
+				series: set.At().Labels().Copy(), value: last, seen: time.UnixMilli(seen).UTC(),
+				ended: value.IsStaleNaN(last), current: isWhole && seen >= d.due(now.Add(-validFor)).UnixMilli(),
 			})
 		}
 	}
 	return set.Err()
 }
 
-func (s storedAlert) labels() labels.Labels {
+func (s storedState) labels() labels.Labels {
 	return labels.NewBuilder(s.series).Del(model.MetricNameLabel, ruleLabel).Labels()
 }
 
-func (a *alerting) alertOf(s storedAlert) *alert {
-	restored := &alert{Alert: rules.Alert{State: rules.StatePending, Labels: s.labels(), ActiveAt: s.activeAt, Value: math.NaN()}, doubtful: !s.current}
-	if s.seen.Sub(s.activeAt) >= a.text.HoldDuration() {
-		restored.State, restored.FiredAt = rules.StateFiring, s.activeAt.Add(a.text.HoldDuration())
+func (a *alerting) alertOf(s storedState) *alert {
+	activeAt := time.Unix(int64(s.value), 0).UTC()
+	restored := &alert{Alert: rules.Alert{State: rules.StatePending, Labels: s.labels(), ActiveAt: activeAt, Value: math.NaN()}, doubtful: !s.current}
+	if s.seen.Sub(activeAt) >= a.text.HoldDuration() {
+		restored.State, restored.FiredAt = rules.StateFiring, activeAt.Add(a.text.HoldDuration())
 	}
 	return restored
 }
@@ -160,7 +167,7 @@ func (t *tracker) add(restored *alert) {
 }
 
 // takeEnd ends an alert that another engine has.
-func (t *tracker) takeEnd(s storedAlert) {
+func (t *tracker) takeEnd(s storedState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	key := s.labels().Hash()

@@ -116,14 +116,29 @@ type rule struct {
 	alerting *alerting
 	// written has the series that it must end when it no longer gives them.
 	written seriesSet
-	// inheritsAfter is the last time that is left to the rules which it replaces.
-	inheritsAfter time.Time
+	course
 	// clashes counts the evaluations in a row of which the store already had other values.
 	clashes int
 }
 
+// course is how far a rule has come. It outlasts edits, and only jobs use it.
+type course struct {
+	// doneUntil is a time up to which it is not to be evaluated, as when that is left to the rules which it replaces.
+	doneUntil time.Time
+	// postponed has the times that it has yet to record, in order. It postpones none while it is impatient.
+	postponed []time.Time
+	impatient bool
+	// takenOver is set until it has found what other engines have recorded.
+	takenOver bool
+	// These are the ends of the last breaks after which it had laggards, and after which it found all its inputs whole.
+	lagged, caughtUp time.Time
+	// noted has the notes that it must end when it no longer has them. This engine last wrote them for notedAt.
+	noted   seriesSet
+	notedAt time.Time
+}
+
 func (r *Ruler) newRule(s *spec) *rule {
-	made := &rule{spec: s, written: seriesSet{}}
+	made := &rule{spec: s, written: seriesSet{}, course: course{noted: seriesSet{}}}
 	if s.Alert == "" {
 		made.Rule = rules.NewRecordingRule(s.Record, s.expr, s.labels)
 	} else {

@@ -6,8 +6,9 @@
 //     what it replaces ends just then (removal.go). A group sees all that those which it reads record up to its time (order.go).
 //  2. A rule's id follows from its owner, its group's id, its name, its labels and its order among namesakes (rule.go).
 //  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
-//     from the store (missing.go). After a break, no rule runs until senders have caught up (catchup.go).
-//  4. An alert outlives its engine (restore.go, mirror.go), and belongs to an installed rule or is resolved (removal.go).
+//     from the store (missing.go). After a break, rules wait for senders to catch up (catchup.go, pushers.go).
+//     A point that no page depends on waits for hosts that are behind (recording.go).
+//  4. An alert outlives its engine (restore.go, notes.go, mirror.go), and belongs to an installed rule or is resolved (removal.go).
 //  5. If rules cannot run, something pages (builtin.go), or all alerts expire within validFor.
 //  6. Alerts take a fixed part of the engine's memory (room.go).
 package ruler
@@ -122,7 +123,6 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 		env: env, settings: settings, notifier: notifier, builtIn: builtIn(), listing: await.NewGate(1),
 		started: time.Now(), health: health{Mute: true, Started: time.Now().UnixNano()}, ranUntil: map[string]time.Time{},
 		mirror:  mirror{limit: partOf(env.Memory, mirrorShare), lastSent: map[uint64]time.Time{}, byRule: map[string]map[uint64]*mirrored{}, untold: map[*mirrored]bool{}},
-		outages: outages{whole: map[string]time.Time{}},
 		room:    room{limit: partOf(env.Memory, roomShare)},
 		byOwner: map[string][]*definition{}, running: map[string]*group{}, heard: map[string]heard{},
 		metrics: metrics{
@@ -306,6 +306,9 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 	switch {
 	case old == nil:
 		g.rules = r.newRules(d)
+		for _, rule := range g.rules {
+			rule.takenOver = true
+		}
 		g.resend = time.Now().Add(resendEvery)
 		for _, a := range alertingOf(g.rules) {
 			if a.takeMirrored().Sub(now) < 2*resendEvery {
@@ -325,7 +328,7 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 		}
 	}
 	r.holdBackHeirs(g)
-	g.finished.Store(g.begun.UnixMilli())
+	g.finish(g.begun)
 	r.replace(d.key, g)
 	return g
 }
@@ -365,7 +368,7 @@ func (g *group) inherit(old *group) (removed []*rule) {
 
 func (r *rule) continueFrom(before *rule) {
 	maps.Copy(r.written, before.written)
-	r.inheritsAfter = before.inheritsAfter
+	r.course = before.course
 	r.SetHealth(before.Health())
 	r.SetLastError(before.LastError())
 	r.SetEvaluationTimestamp(before.GetEvaluationTimestamp())

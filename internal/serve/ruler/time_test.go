@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // eachSeed runs a script in worlds of one to three engines.
@@ -162,10 +161,26 @@ func TestAnEngineWithNoDiskAddsNothingToARecordedTime(t *testing.T) {
 }
 
 func TestAnEngineWithNoDiskAddsNothingToAnEmptyResult(t *testing.T) {
-	xfail.Always(t, "an empty result leaves no trace in the store")
 	w, at, g := newWorld(t), time.Now(), groupOf("g", `{record: copy, expr: late}`)
 	w.takeOver(time.Now, g).evaluate(t.Context(), at, at)
 	w.put(labels.FromStrings("__name__", "late"), at.UnixMilli(), 1)
 	w.takeOver(time.Now, g).evaluate(t.Context(), at, at)
 	require.NotContains(t, w.samples(), `{__name__="copy"}`)
+}
+
+func TestAnAlertThatMovesToALateGroupDoesNotPageAgainForThePast(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			const rules = `{record: copy, expr: broken}, {alert: Broken, expr: copy == 1}`
+			w.scrape(1, "broken", oneFor(time.Minute, 0))
+			w.install(2*time.Minute, groupOf("prompt", rules))
+			w.install(time.Minute, groupOf("late, query_offset: 10m", rules))
+			if restarts {
+				w.stop("0").disk = nil
+				w.start("0")
+			}
+			time.Sleep(11 * time.Minute)
+			w.requirePages("Broken 0 resolved")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -213,39 +214,39 @@ func (w *world) eachSeries(from, to int64, m *labels.Matcher, visit func(storage
 	}
 }
 
-func (w *world) ReadUp(_ context.Context, hosts []plan.Source, from, to time.Time, visit func(plan.Source, storage.Series) error) error {
-	if w.wrong().storeDown {
-		return errDown
+func (w *world) Read(ctx context.Context, read Read, visit func(plan.Source, storage.Series) error) error {
+	querier, err := w.Querier(read.From.UnixMilli(), read.To.UnixMilli())
+	if err != nil {
+		return err
 	}
-	w.eachSeries(from.UnixMilli(), to.UnixMilli(), UpSeries[0], func(s storage.Series) {
-		if host := plan.Source(s.Labels().Get("host")); slices.Contains(hosts, host) {
-			_ = visit(host, s)
+	for set := querier.Select(ctx, false, nil, read.Selector...); set.Next(); {
+		if host := cmp.Or(plan.Source(set.At().Labels().Get("host")), plan.Unlabelled); slices.Contains(read.Sources, host) {
+			_ = visit(host, set.At())
 		}
-	})
+	}
 	return nil
 }
 
+func (w *world) Pushers(ctx context.Context, since time.Time) ([]Pusher, error) {
+	pushers := []Pusher{{Source: plan.Unlabelled}}
+	hosts, _ := w.SomeHosts(ctx, since)
+	for _, host := range hostsWhere(hosts, func(h Host) bool { return h.LacksUp }) {
+		pushers = append(pushers, Pusher{Source: host.Source})
+	}
+	return pushers, nil
+}
+
 func (w *world) SomeHosts(context.Context, time.Time) (hosts []Host, _ error) {
-	w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, "up|work"), func(s storage.Series) {
-		if host := (Host{Source: plan.Source(s.Labels().Get("host")), Region: "eu"}); !slices.Contains(hosts, host) {
-			hosts = append(hosts, host)
-		}
-	})
+	seen := map[string]bool{"": true}
+	for _, metric := range []string{"up", "work"} {
+		w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric), func(s storage.Series) {
+			if name := s.Labels().Get("host"); !seen[name] {
+				seen[name] = true
+				hosts = append(hosts, Host{Source: plan.Source(name), Region: "eu", LacksUp: metric != "up"})
+			}
+		})
+	}
 	return hosts, nil
-}
-
-func (w *world) QuerierOf(host plan.Source, from, to time.Time) (storage.Querier, error) {
-	querier, err := w.Querier(from.UnixMilli(), to.UnixMilli())
-	return hostQuerier{querier, labels.MustNewMatcher(labels.MatchEqual, "host", string(host))}, err
-}
-
-type hostQuerier struct {
-	storage.Querier
-	host *labels.Matcher
-}
-
-func (q hostQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	return q.Querier.Select(ctx, sorted, hints, append(matchers, q.host)...)
 }
 
 // pusher is the only host outside the region.
@@ -263,7 +264,7 @@ func (w *world) HostsOf(_ context.Context, alerts []labels.Labels) ([]Host, erro
 	return hosts, nil
 }
 
-// Census counts a host as behind if any of its `up` series is, as aggregators do.
+// Census counts a host as behind if any of its `up` series is, as aggregators do. It takes `work` to be as late.
 func (w *world) Census() Census {
 	if last := w.wrong().lastCensus; last != nil {
 		return *last
@@ -281,7 +282,7 @@ func (w *world) Census() Census {
 	var behind []pane.Progress
 	var sources []census.Source
 	for host, spans := range overdue {
-		behind = append(behind, pane.Progress{Source: host, Lags: []pane.Lag{{Spans: spans, Metrics: UpSeries.Metrics()}}})
+		behind = append(behind, pane.Progress{Source: host, Lags: []pane.Lag{{Spans: spans, Metrics: pane.MetricsOf("up", "work")}}})
 		source := census.Source{Name: host, Live: spans.Hull().To > through.UnixMilli()}
 		if !source.Live {
 			source.Silent = map[pane.Metric]int64{pane.MetricOf("up"): spans.Hull().To + 1}
@@ -474,10 +475,10 @@ func (w *world) requirePages(want ...string) {
 	require.ElementsMatch(w.t, want, got)
 }
 
-// samples returns all that is stored, as text.
+// samples returns all that is stored but notes, as text.
 func (w *world) samples() map[string]string {
 	all := map[string]string{}
-	w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""), func(s storage.Series) {
+	w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, "|"+noteMetric), func(s storage.Series) {
 		name := labels.NewBuilder(s.Labels()).Del(ruleLabel).Labels().String()
 		for samples := s.Iterator(nil); samples.Next() != chunkenc.ValNone; {
 			all[name] += fmt.Sprintln(samples.At())

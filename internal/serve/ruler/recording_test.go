@@ -1,0 +1,53 @@
+package ruler
+
+import (
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", `{record: total, expr: "round(sum(rate(work[1m])))"}`))
+		w.set(faults{stalled: true})
+		time.Sleep(2 * time.Minute)
+		w.set(faults{})
+		time.Sleep(2 * time.Minute)
+		w.requireRecorded("total", time.Time{}, 12)
+	})
+}
+
+func TestPostponedPointsAreRecordedInOrderByAnyEngine(t *testing.T) {
+	eachSeed(t, 8, func(w *world, random *rand.Rand) {
+		w.work(12)
+		w.install(time.Minute+upTo(random, time.Minute),
+			groupOf("hosts", `{record: pace, expr: "round(rate(work[1m]), 0.01)"}`), groupOf("fleet", `{record: total, expr: sum(pace)}`, `{record: copy, expr: total}`))
+		w.set(faults{stalled: true})
+		time.Sleep(time.Minute + upTo(random, time.Minute))
+		runner := w.status([]string{"hosts", "fleet"}[random.IntN(2)]).Engine
+		w.stop(runner).disk = nil
+		w.start(runner)
+		time.Sleep(upTo(random, 30*time.Second))
+		w.set(faults{})
+		time.Sleep(3 * time.Minute)
+		w.requireRecorded("copy", time.Time{}, 12)
+		require.InDelta(w.t, int(time.Since(w.installed)/scrapeInterval), strings.Count(w.samples()[`{__name__="copy"}`], "\n"), 2)
+	})
+}
+
+func TestHostsThatNeverReturnCostNoPointAndDelayNoPage(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		retired := oneFor(2*time.Minute, math.NaN())
+		w.scrape(30, "up", func(host int) float64 { return []func(int) float64{retired, one}[host%2](host) })
+		const count = `expr: "count(count_over_time(up[30s]))"}`
+		w.install(3*time.Minute, groupOf("g", `{record: drawn, `+count, `{record: watched, `+count, `{alert: Few, expr: watched < 20}`))
+		w.requirePages("Few")
+		time.Sleep(3 * time.Minute)
+		require.Equal(w.t, w.samples()[`{__name__="watched"}`], w.samples()[`{__name__="drawn"}`])
+	})
+}

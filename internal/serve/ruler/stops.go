@@ -1,0 +1,39 @@
+package ruler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// stopSlack is how far a census may be off about when a host stopped, in milliseconds.
+const stopSlack = int64(time.Minute / time.Millisecond)
+
+// massStops returns the times in which hosts stopped together, given when each missing host of a region sent its last sample.
+// Those are the runs of an outage's worth of stops that are nearly as short as the shortest.
+func massStops(stops []int64, s census.Shortfall) pane.Spans {
+	slices.Sort(stops)
+	size := min(s.LeastOutage(), len(stops))
+	if size == 0 {
+		return nil
+	}
+	shortest := stops[len(stops)-1] - stops[0]
+	for first, last := range stops[size-1:] {
+		shortest = min(shortest, last-stops[first])
+	}
+	var runs []pane.Span
+	for first, last := range stops[size-1:] {
+		if last-stops[first] <= shortest+stopSlack {
+			runs = append(runs, pane.Span{From: stops[first] - stopSlack, To: last + stopSlack})
+		}
+	}
+	return pane.Set(runs...)
+}
+
+// took reports whether a host stopped with the outage, which it did between its last sample and the next that was due.
+func (o outage) took(p pulse) bool {
+	stop := pane.Span{From: p.last.UnixMilli(), To: p.last.Add(p.interval).UnixMilli()}
+	return len(o.stops.Intersect(pane.Spans{stop})) > 0
+}
