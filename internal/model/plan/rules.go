@@ -10,6 +10,9 @@ type RuleGroup struct {
 	Text string `json:"text"`
 	// ID is set by the controller. Installs of 0.4.0 have none.
 	ID RuleGroupID `json:"id,omitzero"`
+	// RuleNumbers is set by the controller too. It has the number of each rule among those with its name and labels,
+	// unless that is their order.
+	RuleNumbers []int `json:"rule_numbers,omitempty"`
 }
 
 // RuleGroupID tells apart an owner's groups of one name. A group gets it at its first install, and keeps it.

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -20,7 +18,7 @@ import (
 func Identify(groups, before []plan.RuleGroup) []plan.RuleGroup {
 	groups = slices.Clone(groups)
 	for i := range groups {
-		groups[i].ID = plan.RuleGroupID{}
+		groups[i].ID, groups[i].RuleNumbers = plan.RuleGroupID{}, nil
 	}
 	present, earlier := locate(groups), locate(WithIDs(before))
 	namesakes := byTitle(earlier)
@@ -28,6 +26,12 @@ func Identify(groups, before []plan.RuleGroup) []plan.RuleGroup {
 		inherit(some, namesakes[title])
 	}
 	number(present, earlier)
+	was := byIdentity(earlier)
+	for _, group := range present {
+		if old, isKept := was[group.identity()]; isKept {
+			group.RuleNumbers = inheritNumbers(*group.RuleGroup, *old.RuleGroup)
+		}
+	}
 	return groups
 }
 
@@ -56,18 +60,25 @@ func locate(groups []plan.RuleGroup) []located {
 		file := lineSuffix.ReplaceAllString(group.File, "")
 		folders := strings.Split(path.Dir(file), "/")
 		slices.Reverse(folders)
-		all[i] = located{&groups[i], title{path.Base(file), nameOf(group)}, folders}
+		all[i] = located{&groups[i], title{path.Base(file), outlineOf(group).Name}, folders}
 	}
 	return all
 }
 
-func nameOf(group plan.RuleGroup) string {
-	var file struct{ Groups []struct{ Name string } }
-	err := yaml.Unmarshal([]byte(group.Text), &file)
-	if err != nil || len(file.Groups) == 0 {
-		return ""
+// identity tells a group from all others of its owner.
+type identity struct {
+	id   plan.RuleGroupID
+	name string
+}
+
+func (g located) identity() identity { return identity{g.ID, g.title.group} }
+
+func byIdentity(groups []located) map[identity]located {
+	index := map[identity]located{}
+	for _, group := range groups {
+		index[group.identity()] = group
 	}
-	return file.Groups[0].Name
+	return index
 }
 
 func byTitle(groups []located) map[title][]located {
@@ -114,22 +125,18 @@ func pair(groups, earlier []located, like func(located) likeness) []located {
 
 // number gives each group that lacks an id the first that no group of its name has, or has just had.
 func number(groups, earlier []located) {
-	type key struct {
-		id   plan.RuleGroupID
-		name string
-	}
-	taken := map[key]bool{}
+	taken := map[identity]bool{}
 	for _, group := range slices.Concat(groups, earlier) {
-		taken[key{group.ID, group.title.group}] = true
+		taken[group.identity()] = true
 	}
 	for _, group := range groups {
 		if group.ID.Number != 0 {
 			continue
 		}
 		group.ID = plan.RuleGroupID{File: path.Base(group.File), Number: 1}
-		for taken[key{group.ID, group.title.group}] {
+		for taken[group.identity()] {
 			group.ID.Number++
 		}
-		taken[key{group.ID, group.title.group}] = true
+		taken[group.identity()] = true
 	}
 }

@@ -50,3 +50,11 @@ func TestAGroupOfAnInstallWithNoIDsKeepsTheOneThatItsAlertsHave(t *testing.T) {
 	require.Equal(t, plan.RuleGroupID{File: "all.yaml", Number: 2}, groups[1].ID)
 	require.Equal(t, plan.RuleGroupID{File: "all.yaml", Number: 1}, groups[2].ID)
 }
+
+func TestAFileWithRunningRulesMayNotBeSkipped(t *testing.T) {
+	db, web := plan.RuleGroup{File: "/1/rules/db.yaml", Text: "groups: [{name: g}]"}, plan.RuleGroup{File: "/1/rules/web.yaml", Text: "groups: [{name: g}]"}
+	for skipped, want := range map[string]bool{"/2/rules/db.yaml": true, "db.yaml": true, "/1/rules/tests/db.yaml": false, "/1/rules/other.yaml": false, "web.yaml": false} {
+		_, found := SkippedFileOf([]plan.RuleGroup{web}, []plan.RuleGroup{db, web}, []string{skipped})
+		require.Equal(t, want, found, skipped)
+	}
+}

@@ -34,6 +34,8 @@ type Result struct {
 	Groups []plan.RuleGroup
 	// Notes say what was passed over, and why.
 	Notes []string
+	// Skipped has the files that were passed over though they are not empty, if Options.Evaluate is set.
+	Skipped []string
 
 	// panels has, by name, what Requests needs of each query of a dashboard.
 	panels map[string]asking
@@ -45,8 +47,11 @@ var errUnrelated = errors.New(`not a query file (which starts with "queries:"), 
 // exprKey matches the text of a file that may hold queries, even if it cannot be parsed.
 var exprKey = regexp.MustCompile(`\bexpr["']?\s*:|PrometheusTimeSeriesQuery`)
 
-// groupsStart matches the start of a rule file, which may be broken before its first expr.
-var groupsStart = regexp.MustCompile(`(?m)^groups:\s+(#.*\s+)*-\s+name\b|\brules:\s+(#.*\s+)*-\s+(alert|record)\b`)
+// groupsStart matches the start of a rule file, which may be broken before its first expr. Its keys may be quoted, and in any order.
+var groupsStart = regexp.MustCompile(`(?ms)^[\s{]*["']?groups\b.*\brules\b.*\b(alert|record|expr)\b|^["']?groups["']?:\s+(#[^\n]*\s+)*-\s+["']?(name|interval)\b|\brules["']?:\s+(#[^\n]*\s+)*-\s+["']?(alert|record)\b`)
+
+// contentLine matches a line that is more than a comment or a mark between documents.
+var contentLine = regexp.MustCompile(`(?m)^[^#\n]*\w`)
 
 // Options are what files may leave unsaid.
 type Options struct {
@@ -173,7 +178,11 @@ func (r *reader) readContents(name string, contents io.Reader) error {
 	// A broken file that may hold queries must not be dropped from a plan with only a note.
 	// UTF-16 with no byte order mark has a zero beside each letter.
 	letters := strings.ReplaceAll(text, "\x00", "")
-	if _, broken := errors.AsType[syntaxError](err); broken && !exprKey.MatchString(letters) && !groupsStart.MatchString(letters) {
+	mayHoldQueries := r.options.Evaluate || exprKey.MatchString(letters) || groupsStart.MatchString(letters)
+	if r.options.Evaluate && errors.Is(err, errUnrelated) && contentLine.MatchString(text) {
+		r.Skipped = append(r.Skipped, name)
+	}
+	if _, broken := errors.AsType[syntaxError](err); broken && !mayHoldQueries {
 		return fmt.Errorf("%w: %w", errUnrelated, err)
 	}
 	if len(r.Queries) > maxQueries {

@@ -64,9 +64,21 @@ func readInFolder(t *testing.T, text string) (Result, error) {
 }
 
 func TestAMistypedRuleFileIsRefusedWithItsLine(t *testing.T) {
+	const quoted = `"groups":
+- "interval": "15s"
+  "name": "g"
+  "rules":
+  - "for": "1m"
+    "alert": "A"
+    "expr" "up"
+`
 	const good, mistyped = "groups:\n" + groupList, "Groups:\n" + groupList
 	for text, want := range map[string]string{
-		groupList: "line 3",
+		groupList:                            "line 3",
+		quoted:                               "",
+		configMap + indented("    ", quoted): "the text that starts at line 4",
+		`{"groups": [{"rules": [{"expr" "up", "alert": "A"}], "name": "g"}]}`:   "",
+		"groups:\n- interval: 1m\n  rul":                                        "",
 		strings.Replace(good, "expr:", "expr", 1):                               "",
 		good[:strings.Index(good, "xpr")]:                                       "",
 		"groups:\n- name: g\n  rul":                                             "",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
@@ -21,6 +22,10 @@ func checkGroups(s *rules.State, name string, r admin.PlanRequest) error {
 	if len(runningGroups(s, name)) > 0 && len(r.Groups) == 0 && !r.StopRules {
 		return wire.Errorf(wire.Invalid,
 			"the engines evaluate rules of the owner %q, and this install would end them; give --evaluate with its rule files, or --no-evaluate", name)
+	}
+	file, wasRuleFile := rulegroup.SkippedFileOf(r.Groups, runningGroups(s, name), r.SkippedFiles)
+	if wasRuleFile {
+		return wire.Errorf(wire.Invalid, "%.200q is no longer a rule file, so this install would end its rules; mend it, or else empty or remove it", file)
 	}
 	for _, group := range r.Groups {
 		err := importer.CheckGroup(group)

@@ -216,7 +216,7 @@ func (a *alerting) send(wanted func(*alert) bool) {
 	resolves := false
 	for i, alert := range due {
 		resolves = resolves || alert.State == rules.StateInactive && alert.LastSentAt.IsZero()
-		alert.LastSentAt, alert.ValidUntil = now, now.Add(validFor)
+		alert.LastSentAt, alert.ValidUntil = a.ruler.mirror.stamp(alert.Labels.Hash(), now), now.Add(validFor)
 		if alert.State == rules.StateInactive {
 			alert.ValidUntil = alert.ResolvedAt
 		}
@@ -229,6 +229,9 @@ func (a *alerting) send(wanted func(*alert) bool) {
 	}
 	if resolves { // After a crash, the engine would take the alert from its disk and page again.
 		a.ruler.saves.await()
+	}
+	if !a.evaluated {
+		a.ruler.notifier.Inherit(notices...)
 	}
 	a.ruler.notifier.Send(notices...)
 }

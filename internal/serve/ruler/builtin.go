@@ -36,7 +36,7 @@ func builtIn() *definition {
 		alert(dataMissingAlert, 45*time.Second, "critical"),
 		failing,
 	}}
-	return &definition{RuleGroup: group, installed: plan.RuleGroup{File: builtInKey}, key: builtInKey, interval: 5 * time.Second, specs: specsOf(builtInKey, group)}
+	return &definition{RuleGroup: group, installed: plan.RuleGroup{File: builtInKey}, key: builtInKey, interval: 5 * time.Second, specs: specsOf(builtInKey, group, nil)}
 }
 
 // finding is an alert of the built-in group. An urgent one does not wait for its `for`.

@@ -63,7 +63,7 @@ func define(owner string, groups []plan.RuleGroup, since time.Time, settings Set
 		file := fmt.Sprintf("%q %q", owner, installed.ID.File)
 		for _, group := range parsed.Groups {
 			key := fmt.Sprintf("%s %q%d", file, group.Name, installed.ID.Number)
-			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: key, specs: specsOf(key, group), since: since}
+			d := &definition{RuleGroup: group, installed: installed, owner: owner, key: key, specs: specsOf(key, group, installed.RuleNumbers), since: since}
 			d.interval = cmp.Or(time.Duration(group.Interval), settings.Interval)
 			d.settle = sealDelay + settings.QueryOffset
 			if group.QueryOffset != nil {

@@ -29,9 +29,11 @@ type Delivery struct {
 // courier is Prometheus's notifier, and what its requests have shown.
 type courier struct {
 	*notifier.Manager
+	isolation
 	mu sync.Mutex
-	// last has the last attempt for each Alertmanager's URL.
-	last map[string]attempt
+	// These are by each Alertmanager's URL.
+	last    map[string]attempt
+	ledgers map[string]*ledger
 }
 
 type attempt struct {
@@ -44,7 +46,7 @@ type attempt struct {
 
 func (c *courier) do(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
 	began, address := time.Now(), request.URL.String()
-	response, err := client.Do(request.WithContext(ctx))
+	response, err := c.ledgerOf(address).post(ctx, client, request, &c.isolation)
 	outcome := attempt{client: client, header: request.Header.Clone(), took: time.Since(began)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -58,6 +60,15 @@ func (c *courier) do(ctx context.Context, client *http.Client, request *http.Req
 	return response, err
 }
 
+func (c *courier) ledgerOf(address string) *ledger {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ledgers[address] == nil {
+		c.ledgers[address] = &ledger{receipts: map[uint64]receipt{}}
+	}
+	return c.ledgers[address]
+}
+
 // attempts has an entry for each Alertmanager, and forgets those that are no longer found.
 func (c *courier) attempts() map[string]attempt {
 	addresses := c.Alertmanagers()
@@ -68,6 +79,11 @@ func (c *courier) attempts() map[string]attempt {
 		current[address.String()] = c.last[address.String()]
 	}
 	c.last = maps.Clone(current)
+	for address := range c.ledgers {
+		if _, isFound := current[address]; !isFound {
+			delete(c.ledgers, address)
+		}
+	}
 	return current
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const watchdog = `{alert: Watchdog, expr: vector(1)}`
@@ -105,13 +104,43 @@ func TestTheListOfAlertsIsWholeOrRefused(t *testing.T) {
 }
 
 func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
-	xfail.Always(t, "an engine that reaches only Alertmanager cannot tell that from the loss of the store and all its peers")
 	inWorld(t, 2, func(w *world) {
 		w.scrape(1, "broken", oneFor(90*time.Second, 0))
 		w.install(time.Minute, groupOf("g", `{alert: Broken, expr: broken == 1}`))
 		w.engines[w.status("g").Engine].alone.Store(true)
-		time.Sleep(3 * time.Minute)
-		w.requirePages("Broken 0 resolved")
+		time.Sleep(10 * time.Minute)
+		// It cannot tell that the store is up, and would be the last to say so if it were not.
+		w.requirePages("Broken 0 resolved", "TerraceRawStoreDown")
+		for _, e := range w.engines {
+			e.alone.Store(false)
+		}
+		time.Sleep(5 * time.Minute)
+		w.requirePages("Broken 0 resolved", "TerraceRawStoreDown resolved")
+	})
+}
+
+func TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.scrape(1, "broken", oneFor(2*time.Minute, 0))
+		w.install(135*time.Second, groupOf("g", `{alert: Broken, expr: broken == 1}`))
+		w.engines[map[string]string{"0": "1", "1": "0"}[w.status("g").Engine]].alone.Store(true)
+		time.Sleep(2 * time.Minute)
+		w.requirePages("Broken 0 resolved", "TerraceRawStoreDown")
+	})
+}
+
+func TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.install(time.Minute, groupOf("g", watchdog))
+		w.set(faults{storeDown: true})
+		w.stop("0")
+		time.Sleep(5 * time.Minute)
+		w.mu.Lock()
+		clear(w.pages)
+		w.alertmanagerStarted = time.Now()
+		w.mu.Unlock()
+		time.Sleep(35 * time.Second)
+		w.requirePages("Watchdog", "TerraceRawStoreDown")
 	})
 }
 

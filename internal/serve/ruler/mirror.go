@@ -119,6 +119,14 @@ func (m *mirror) add(sent *mirrored) (added bool) {
 	return true
 }
 
+// stamp returns the time at which an alert counts as sent now. It is after that of any earlier notice, even if the
+// clock has not moved or is behind another engine's.
+func (m *mirror) stamp(key uint64, now time.Time) time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return later(now, m.lastSent[key].Add(time.Nanosecond))
+}
+
 func (m *mirror) noteSent(rule string, alert rules.Alert) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

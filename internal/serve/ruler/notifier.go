@@ -46,6 +46,10 @@ type Notifier interface {
 	Alertmanagers() []*url.URL
 	DroppedAlertmanagers() []*url.URL
 	Delivery() Delivery
+	// SetCutOff says whether another engine may be resolving alerts without this one's knowing.
+	SetCutOff(bool)
+	// Inherit says that some alerts which are about to be sent only repeat another engine's.
+	Inherit(...*notifier.Alert)
 }
 
 // Check fails if the flags, or the file that they name, are invalid.
@@ -103,7 +107,7 @@ func (c Config) StartNotifier(ctx context.Context, metrics prometheus.Registerer
 	if err != nil {
 		return nil, settings, nil, err
 	}
-	manager := &courier{last: map[string]attempt{}}
+	manager := &courier{last: map[string]attempt{}, ledgers: map[string]*ledger{}}
 	manager.Manager = notifier.NewManager(&notifier.Options{QueueCapacity: queueCapacity, Do: manager.do, Registerer: metrics}, model.UTF8Validation, log)
 	err = manager.ApplyConfig(loaded)
 	if err != nil {

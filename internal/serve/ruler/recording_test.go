@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
@@ -49,5 +51,18 @@ func TestHostsThatNeverReturnCostNoPointAndDelayNoPage(t *testing.T) {
 		w.requirePages("Few")
 		time.Sleep(3 * time.Minute)
 		require.Equal(w.t, w.samples()[`{__name__="watched"}`], w.samples()[`{__name__="drawn"}`])
+	})
+}
+
+func TestNoSumThatAnAlertReadsIsRecordedWithoutALostRegion(t *testing.T) {
+	xfail.Always(t, "the hosts may have died, so the point cannot wait, and the store cannot replace it")
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", `{record: total, expr: "round(sum(rate(work[1m])))"}`, `{alert: Low, expr: total < 6}`))
+		w.set(faults{stalled: true})
+		time.Sleep(2 * time.Minute)
+		w.set(faults{})
+		time.Sleep(2 * time.Minute)
+		w.requireRecorded("total", time.Time{}, 12)
 	})
 }

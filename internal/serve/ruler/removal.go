@@ -34,7 +34,7 @@ type removal struct {
 
 // noteRemovals compares an owner's groups with those before. The caller holds the lock.
 func (r *Ruler) noteRemovals(owner string, before, after []*definition) {
-	had, has, next := map[string]bool{}, map[string]bool{}, successors(specsIn(before), specsIn(after))
+	had, has := map[string]bool{}, map[string]bool{}
 	for _, d := range after {
 		for _, s := range d.specs {
 			has[s.id] = true
@@ -44,7 +44,7 @@ func (r *Ruler) noteRemovals(owner string, before, after []*definition) {
 	for _, d := range before {
 		for _, s := range d.specs {
 			had[s.id] = true
-			if !has[s.id] && next[s.id] == "" {
+			if !has[s.id] {
 				r.removals = append(r.removals, &removal{group: d, spec: s, noticed: r.env.Now(), due: time.Now().Add(2 * tick)})
 			}
 		}

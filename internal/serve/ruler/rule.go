@@ -19,9 +19,7 @@ import (
 type spec struct {
 	rulefmt.Rule
 	// id is the same on every engine, and across edits that keep the rule's name and labels.
-	id string
-	// name is what the id follows from. Namesakes differ by their order, so an edit may exchange their ids.
-	name      string
+	id        string
 	expr      parser.Expr
 	selectors [][]*labels.Matcher
 	// labels are its own and its group's.
@@ -30,48 +28,24 @@ type spec struct {
 	chained bool
 }
 
-// specsOf takes a valid group.
-func specsOf(key string, group rulefmt.RuleGroup) (all []*spec) {
+// specsOf takes a valid group, and the number of each rule among its namesakes. Without those it goes by their order.
+func specsOf(key string, group rulefmt.RuleGroup, numbers []int) (all []*spec) {
 	seen := map[string]int{}
-	for _, text := range group.Rules {
+	for i, text := range group.Rules {
 		s := &spec{Rule: text, labels: rules.FromMaps(group.Labels, text.Labels)}
 		s.expr, _ = dialect.Parser().ParseExpr(text.Expr)
 		s.selectors = parser.ExtractSelectors(s.expr)
 		s.chained = slices.ContainsFunc(all, s.mayRead)
-		s.name = fmt.Sprintf("%s %q %q %v", key, text.Record, text.Alert, s.labels)
-		seen[s.name]++
-		s.id = fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(s.name, seen[s.name])))
+		name := fmt.Sprintf("%s %q %q %v", key, text.Record, text.Alert, s.labels)
+		seen[name]++
+		number := seen[name]
+		if len(numbers) == len(group.Rules) {
+			number = numbers[i]
+		}
+		s.id = fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(name, number)))
 		all = append(all, s)
 	}
 	return all
-}
-
-// successors returns the id that each of some rules has after an edit, if it is kept. Of namesake alerting rules,
-// those with the same expression pair off first.
-func successors(before, after []*spec) map[string]string {
-	next, taken := map[string]string{}, map[string]bool{}
-	for _, likeness := range []func(*spec) string{(*spec).nameAndCondition, func(s *spec) string { return s.name }} {
-		alike := map[string][]string{}
-		for _, s := range after {
-			if !taken[s.id] {
-				alike[likeness(s)] = append(alike[likeness(s)], s.id)
-			}
-		}
-		for _, s := range before {
-			if ids := alike[likeness(s)]; next[s.id] == "" && len(ids) > 0 {
-				next[s.id], taken[ids[0]] = ids[0], true
-				alike[likeness(s)] = ids[1:]
-			}
-		}
-	}
-	return next
-}
-
-func (s *spec) nameAndCondition() string {
-	if s.Alert == "" {
-		return s.name
-	}
-	return s.name + s.Expr
 }
 
 // metrics returns those that the rule writes.

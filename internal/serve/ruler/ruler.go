@@ -4,7 +4,7 @@
 //
 //  1. A group's time only moves forward, across edits, restarts and takeovers. A new group begins after its install, and
 //     what it replaces ends just then (removal.go). A group sees all that those which it reads record up to its time (order.go).
-//  2. A rule's id follows from its owner, its group's id, its name, its labels and its order among namesakes (rule.go).
+//  2. A rule's id follows from its owner, its group's id, its name, its labels and its number among namesakes (rule.go).
 //  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
 //     from the store (missing.go). After a break, rules wait for senders to catch up (catchup.go, pushers.go).
 //     A point that no page depends on waits for hosts that are behind (recording.go).
@@ -88,6 +88,8 @@ type Ruler struct {
 	// run a group. ableSince is when rules last ceased to wait.
 	ranUntil  map[string]time.Time
 	ableSince time.Time
+	// cutOffAt also belongs to Run. It is when the engine was last cut off, or waited after that.
+	cutOffAt time.Time
 
 	mu sync.Mutex
 	// byOwner has the installed groups. defined has them all in order and linked, with the built-in one. It is replaced
@@ -244,6 +246,7 @@ func (r *Ruler) step(ctx context.Context, now time.Time) {
 	if v.waiting || last == nil || last.waiting {
 		r.ableSince = r.env.Now()
 	}
+	r.notifier.SetCutOff(r.isCutOff(now, v))
 	removed, ranUntil := maps.Clone(r.running), make(map[string]time.Time, len(defined))
 	for _, d := range defined {
 		delete(removed, d.key)
@@ -316,7 +319,7 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 			}
 		}
 		g.begun = d.due(earlier(later(ranUntil, d.since), now))
-	case old.installed == d.installed:
+	case old.installed.Text == d.installed.Text && slices.Equal(old.installed.RuleNumbers, d.installed.RuleNumbers):
 		g.continueFrom(old)
 		g.rules = old.rules
 	default:
@@ -341,25 +344,14 @@ func (g *group) continueFrom(old *group) {
 
 // inherit takes over the state of the rules that an edit has kept, and returns the others that are still to be ended.
 func (g *group) inherit(old *group) (removed []*rule) {
-	byID, next := map[string]*rule{}, successors(old.specs, g.specs)
+	byID := map[string]*rule{}
 	for _, r := range g.rules {
 		byID[r.spec.id] = r
 	}
 	for _, before := range old.rules {
-		if r := byID[before.spec.id]; r != nil && next[before.spec.id] != r.spec.id {
-			// What the store and the mirror have under its id is a namesake's.
-			r.alerting.evaluated, r.alerting.tracked = true, before.alerting.tracked
-		}
-	}
-	for _, before := range old.rules {
-		switch r, namesake := byID[next[before.spec.id]], byID[before.spec.id]; {
-		case r != nil:
+		if r := byID[before.spec.id]; r != nil {
 			r.continueFrom(before)
-		case namesake != nil:
-			before.alerting.resolveAll()
-			before.alerting.share.close()
-			maps.Copy(namesake.written, before.written)
-		default:
+		} else {
 			removed = append(removed, before)
 		}
 	}

@@ -24,7 +24,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // appender lets Prometheus's own group write to a world.
@@ -262,8 +261,31 @@ func TestAnEditOfItsNamesakesLeavesAnAlertAlone(t *testing.T) {
 	})
 }
 
+func TestARestartJustAfterAnEditOfItsNamesakesLeavesAnAlertAlone(t *testing.T) {
+	eachSeed(t, 8, func(w *world, random *rand.Rand) {
+		w.hasController.Store(random.IntN(2) == 0)
+		w.scrape(2, "x", func(host int) float64 { return float64(1 - host) })
+		for _, step := range [][]string{{web, db}, {db}, {web, db}, {db, web}, {db}} {
+			w.install(upTo(random, 20*time.Second), groupOf("g", step...))
+			w.restartAfter(fmt.Sprint(random.IntN(len(w.engines))), upTo(random, 20*time.Second))
+			time.Sleep(time.Minute)
+		}
+		time.Sleep(validFor)
+		w.requirePages("Full 0", "Full 1 resolved", "Full 1 resolved")
+	})
+}
+
+func TestOfTwoNoticesAtOneMomentTheLastCounts(t *testing.T) {
+	w, at := newWorld(t), time.Now()
+	g := w.takeOver(func() time.Time { return at }, groupOf("g", `{alert: A, expr: vector(1)}`, `{alert: A, expr: vector(2)}`))
+	g.evaluate(t.Context(), at, at)
+	for key, first := range g.ruler.mirror.of(g.specs[0].id) {
+		require.True(t, g.ruler.mirror.sentSince(first.LastSentAt, key))
+	}
+	require.Len(t, w.pages, 1)
+}
+
 func TestAnEditOfItsNamesakesDuringATakeoverLeavesAnAlertAlone(t *testing.T) {
-	xfail.Always(t, "the store has the state of namesakes by their order")
 	inWorld(t, 2, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(2*time.Minute, groupOf("g", db, web))

@@ -29,6 +29,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -69,6 +70,7 @@ type world struct {
 	installed time.Time
 	// With no controller, the engine with the newest rules runs all groups, so they may move for a moment at an install.
 	hasController atomic.Bool
+	sending       sync.Mutex
 
 	mu      sync.Mutex
 	faults  faults
@@ -78,7 +80,8 @@ type world struct {
 	stall   pane.Span
 	backlog []series.Series
 	// pages has each time that an alert has fired, by its labels.
-	pages map[string][]*notifier.Alert
+	pages               map[string][]*notifier.Alert
+	alertmanagerStarted time.Time
 }
 
 func newWorld(t *testing.T) *world {
@@ -299,6 +302,8 @@ type engine struct {
 	disk       *Disk
 	handlers   map[string]wire.Handler
 	mute, down atomic.Bool
+	isolation
+	ledger ledger
 	// alone is set while it reaches only Alertmanager.
 	alone atomic.Bool
 	stop  func()
@@ -330,8 +335,8 @@ func (e *engine) Delivery() Delivery                        { return Delivery{Mu
 func (*engine) Alertmanagers() []*url.URL                   { return nil }
 func (*engine) DroppedAlertmanagers() []*url.URL            { return nil }
 
-// Send keeps the later end of an alert that goes on firing, as Alertmanager does.
-func (e *engine) Send(alerts ...*notifier.Alert) {
+// take keeps the later end of an alert that goes on firing, as Alertmanager does.
+func (e *engine) take(alerts ...*notifier.Alert) {
 	e.w.mu.Lock()
 	defer e.w.mu.Unlock()
 	for _, alert := range alerts {
@@ -366,6 +371,13 @@ func (w reach) Check(ctx context.Context) (string, error) {
 	return w.world.Check(ctx)
 }
 
+func (w reach) Querier(from, to int64) (storage.Querier, error) {
+	if w.from.alone.Load() {
+		return nil, errDown
+	}
+	return w.world.Querier(from, to)
+}
+
 func (w reach) RoundTrip(ctx context.Context, to wire.Peer, method string, body []byte) ([]byte, error) {
 	w.mu.Lock()
 	e := w.engines[to.ID]
@@ -378,6 +390,7 @@ func (w reach) RoundTrip(ctx context.Context, to wire.Peer, method string, body 
 
 func (w *world) newEngine(id string, now func() time.Time) *engine {
 	e := &engine{w: w, handlers: map[string]wire.Handler{}, disk: &Disk{&kept[[]SentAlert]{}, &kept[int64]{}}}
+	e.ledger.receipts = map[uint64]receipt{}
 	env := Env{ID: id, Query: w.query, Store: reach{w, e}, Fleet: w, Now: now, SealDelay: 5 * time.Second, Log: discard, Server: e, Transport: reach{w, e}}
 	env.Ready = w.hasController.Load
 	env.Peers = func() (peers []wire.Peer) {
@@ -431,9 +444,9 @@ func groupOf(name string, rules ...string) plan.RuleGroup {
 
 // install replaces the groups, and lets some time pass.
 func (w *world) install(wait time.Duration, groups ...plan.RuleGroup) {
-	w.groups, w.installed = groups, time.Now()
+	w.groups, w.installed = rulegroup.Identify(groups, w.groups), time.Now()
 	for _, e := range w.engines {
-		e.Install("default", groups, w.installed)
+		e.Install("default", w.groups, w.installed)
 	}
 	time.Sleep(wait)
 }

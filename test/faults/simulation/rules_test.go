@@ -67,6 +67,8 @@ func (a *alertmanager) Send(alerts ...*notifier.Alert) {
 }
 
 func (*alertmanager) Delivery() ruler.Delivery         { return ruler.Delivery{} }
+func (*alertmanager) Inherit(...*notifier.Alert)       {}
+func (*alertmanager) SetCutOff(bool)                   {}
 func (*alertmanager) Alertmanagers() []*url.URL        { return nil }
 func (*alertmanager) DroppedAlertmanagers() []*url.URL { return nil }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -86,6 +88,9 @@ groups:
 	await(t, "their return", paged)
 	_, err := c.Terrace("plan", "install", "--owner", "a", rules)
 	require.ErrorContains(t, err, "--no-evaluate", "a forgotten flag must not end an owner's alerts")
+	require.NoError(t, os.WriteFile(rules, []byte("404: Not Found"), 0o600))
+	_, err = c.Terrace("plan", "install", "--owner", "a", "--evaluate", filepath.Dir(rules), cluster.File(t, "other.yaml", "groups: [{name: g, rules: [{alert: A, expr: up}]}]"))
+	require.ErrorContains(t, err, "no longer a rule file", "nor must a failed download")
 
 	// Only the other engine can resolve the alert, and only if it has read the alert's state. It would expire too late for the test.
 	c.Pause(data[groups](t, c.Query[0], "rules", nil).Groups[0].Engine)

@@ -1,0 +1,218 @@
+package ruler
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/notifier"
+
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+)
+
+// An engine that is cut off from the store and from another engine cannot tell whether that one is running its groups.
+// It must repeat its alerts in case none is, and must not reopen one that the other has resolved. Only Alertmanager
+// hears from both, so the engine asks it: an alert that is gone before its end, with no restart, has been resolved.
+
+// Alertmanager's list of alerts is used for listReuse times as long as it took to read. One round of repeats may take many requests.
+const listReuse = 4
+
+// isCutOff goes on reporting true until the engine's rules have had time to run again.
+func (r *Ruler) isCutOff(now time.Time, v view) bool {
+	const silence = goneAfter - 2*tick // The others may have missed it first.
+	peers := r.env.Peers()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lacksPeer := slices.ContainsFunc(peers, func(peer wire.Peer) bool { return now.Sub(r.heard[peer.ID].at) >= silence })
+	if lacksPeer && now.Sub(r.storeAnswered) >= silence || v.waiting && now.Sub(r.cutOffAt) < resendEvery {
+		r.cutOffAt = now
+	}
+	return now.Sub(r.cutOffAt) < resendEvery
+}
+
+// isolation is what ledgers must know of their engine.
+type isolation struct {
+	cutOff atomic.Bool
+	mu     sync.Mutex
+	// inherited has when the engine last repeated what another had sent.
+	inherited map[origin]time.Time
+	swept     time.Time
+}
+
+// origin is a rule's link, and when some of its alerts began, in Unix milliseconds. Relabelling changes neither.
+type origin struct {
+	link   string
+	starts int64
+}
+
+func (i *isolation) SetCutOff(isCutOff bool) { i.cutOff.Store(isCutOff) }
+
+func (i *isolation) Inherit(alerts ...*notifier.Alert) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	now := time.Now()
+	if i.inherited == nil {
+		i.inherited = map[origin]time.Time{}
+	}
+	if now.Sub(i.swept) >= resendEvery {
+		i.swept = now
+		maps.DeleteFunc(i.inherited, func(_ origin, at time.Time) bool { return now.Sub(at) >= validFor })
+	}
+	for _, alert := range alerts {
+		i.inherited[origin{alert.GeneratorURL, alert.StartsAt.UnixMilli()}] = now
+	}
+}
+
+func (i *isolation) isInherited(n notice) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return time.Since(i.inherited[origin{n.GeneratorURL, n.StartsAt.UnixMilli()}]) < validFor
+}
+
+// notice is an alert in Alertmanager's API, after external labels and relabelling.
+type notice struct {
+	Labels           labels.Labels
+	StartsAt, EndsAt time.Time
+	GeneratorURL     string
+}
+
+// receipt is a firing alert that an Alertmanager has taken. Its times are Unix milliseconds.
+type receipt struct{ starts, ends, taken int64 }
+
+// ledger is what one Alertmanager should have of this engine's alerts.
+type ledger struct {
+	mu sync.Mutex
+	// These are by the hash of the labels. active is its last list, or nil if it gave none.
+	receipts map[uint64]receipt
+	active   map[uint64]bool
+	// The last list holds until listedUntil. With it, the Alertmanager said when it had started.
+	listedUntil, started time.Time
+	// swept is when the receipts that had expired were last dropped.
+	swept time.Time
+}
+
+// post sends a request's alerts, less those that another engine has resolved if this one is cut off.
+func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Request, engine *isolation) (*http.Response, error) {
+	var texts []json.RawMessage
+	err := json.NewDecoder(request.Body).Decode(&texts)
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sweep()
+	isCutOff := engine.cutOff.Load()
+	if isCutOff && len(texts) > 0 && time.Now().After(l.listedUntil) {
+		l.relist(ctx, client, request)
+	}
+	var sent []notice
+	var kept [][]byte
+	for _, text := range texts {
+		var n notice
+		err = json.Unmarshal(text, &n)
+		if err != nil {
+			return nil, err
+		}
+		if isCutOff && l.wasResolved(n, engine) {
+			l.note(n)
+		} else {
+			sent, kept = append(sent, n), append(kept, text)
+		}
+	}
+	body := fmt.Appendf(nil, "[%s]", bytes.Join(kept, []byte(",")))
+	response, err := callLike(ctx, client, request, http.MethodPost, "alerts", body)
+	if err == nil && response.StatusCode/100 == 2 {
+		for _, n := range sent {
+			l.note(n)
+			if l.active != nil {
+				l.active[n.Labels.Hash()] = true
+			}
+		}
+	}
+	return response, err
+}
+
+func (l *ledger) wasResolved(n notice, engine *isolation) bool {
+	key, now := n.Labels.Hash(), time.Now()
+	r := l.receipts[key]
+	shouldHave := r.starts == n.StartsAt.UnixMilli() && r.ends > now.UnixMilli()
+	taken := time.UnixMilli(r.taken)
+	if !shouldHave { // Another engine may have been repeating it until a moment ago.
+		shouldHave, taken = engine.isInherited(n), later(n.StartsAt, now.Add(-3*resendEvery))
+	}
+	return shouldHave && l.started.Before(taken) && n.EndsAt.After(now) && l.active != nil && !l.active[key]
+}
+
+func (l *ledger) note(n notice) {
+	l.receipts[n.Labels.Hash()] = receipt{n.StartsAt.UnixMilli(), n.EndsAt.UnixMilli(), time.Now().UnixMilli()}
+}
+
+func (l *ledger) sweep() {
+	now := time.Now()
+	if now.Sub(l.swept) >= resendEvery {
+		l.swept = now
+		maps.DeleteFunc(l.receipts, func(_ uint64, r receipt) bool { return r.ends <= now.UnixMilli() })
+	}
+}
+
+// relist leaves most of a request's time to its alerts. If it fails, all are sent: a page too many is better than one too few.
+func (l *ledger) relist(ctx context.Context, client *http.Client, like *http.Request) {
+	began, patience := time.Now(), goneAfter
+	if deadline, isSet := ctx.Deadline(); isSet {
+		patience = time.Until(deadline) / 3
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	active := map[uint64]bool{}
+	err := fetch(ctx, client, like, "alerts", func(body *json.Decoder) error {
+		_, err := body.Token()
+		for err == nil && body.More() {
+			var n notice
+			err = body.Decode(&n)
+			active[n.Labels.Hash()] = true
+		}
+		if err == nil {
+			_, err = body.Token()
+		}
+		return err
+	})
+	var status struct{ Uptime time.Time }
+	if err == nil {
+		err = fetch(ctx, client, like, "status", func(body *json.Decoder) error { return body.Decode(&status) })
+	}
+	if err != nil {
+		l.active, l.listedUntil = nil, time.Now().Add(resendEvery/2)
+		return
+	}
+	l.active, l.listedUntil, l.started = active, time.Now().Add(listReuse*time.Since(began)), status.Uptime
+}
+
+func fetch(ctx context.Context, client *http.Client, like *http.Request, endpoint string, read func(*json.Decoder) error) error {
+	response, err := callLike(ctx, client, like, http.MethodGet, endpoint, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", endpoint, response.Status)
+	}
+	return read(json.NewDecoder(response.Body))
+}
+
+// callLike calls an endpoint of the API that a request is for, with its headers.
+func callLike(ctx context.Context, client *http.Client, like *http.Request, method, endpoint string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, like.URL.JoinPath("..", endpoint).String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = like.Header.Clone()
+	return client.Do(request)
+}

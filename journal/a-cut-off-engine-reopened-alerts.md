@@ -1,0 +1,20 @@
+# A cut-off engine reopened resolved alerts (the rest of 4.11)
+
+**Found by** a model testing rules.
+
+**How it showed.** An engine that reached only Alertmanager paged every 30 s for an alert that another had resolved.
+
+**Cause.** It cannot tell a cut from the death of the store and all other engines, in which case it must repeat its alerts.
+
+**Fix.** Alertmanager hears from both sides. While an engine lacks the store and a peer, it lists that Alertmanager's alerts before it sends. It leaves out
+any that is gone before its end, unless Alertmanager has restarted since it took it.
+
+**Tried or set aside.** The first version knew only the engine's own deliveries. The test beside Prometheus failed 2 of 60 seeds, since the engine also takes over the others' groups.
+A list that was reused for 2 s failed 1 of 100.
+
+**Test.** `TestACutOffEngineDoesNotReopenAnAlert`, `TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver`. `TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted` guards the other side.
+
+**Cost.** Each request to Alertmanager is parsed once more, and a small receipt is kept for each firing alert.
+
+**Left.** The engine sends `TerraceRawStoreDown` though the store is up: were it down, nobody else would say so. A resolve that arrives between the list and the send is undone once,
+as is one before a restart of Alertmanager.
