@@ -10,7 +10,7 @@
 any that is gone before its end, unless Alertmanager has restarted since it took it.
 
 **Tried or set aside.** The first version knew only the engine's own deliveries. The test beside Prometheus failed 2 of 60 seeds, since the engine also takes over the others' groups.
-A list that was reused for 2 s failed 1 of 100.
+The second failed 1 of 100. The guess that its list was too old was wrong: after a cut of just one interval, the engine did not read what the other had stored. It now does after any wait.
 
 **Test.** `TestACutOffEngineDoesNotReopenAnAlert`, `TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver`. `TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted` guards the other side.
 

@@ -47,7 +47,7 @@ type group struct {
 	finished  atomic.Int64
 	postponed atomic.Pointer[map[string]int64]
 	agenda
-	// evaluated is the time of this engine's last evaluation of it. Only jobs use it.
+	// evaluated is the time of this engine's last evaluation of it, unless rules have had to wait since. Only jobs use it.
 	evaluated time.Time
 	// took is how long that evaluation did, unless rules have had to wait since it began. Only jobs use these.
 	began time.Time
@@ -91,7 +91,7 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 	defer g.finish(at)
 	ctx = schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
 	if ableSince.After(g.began) {
-		g.took = 0
+		g.took, g.evaluated = 0, time.Time{}
 	}
 	g.began = g.ruler.env.Now()
 	// Another engine may have run the group meanwhile.

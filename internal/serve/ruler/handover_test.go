@@ -129,6 +129,20 @@ func TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver(t *testing.T) {
 	})
 }
 
+func TestAnEngineThatWasCutOffForOneEvaluationLearnsOfItsResolves(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.install(time.Second, groupOf("g, interval: 1m", watchdog))
+		ends := w.engines["0"].definitions()[0].due(time.Now()).Add(3 * time.Minute)
+		w.install(time.Until(ends)-15*time.Second, groupOf("g, interval: 1m", fmt.Sprintf(`{alert: A, expr: vector(time()) < %d}`, ends.Unix())))
+		runner := w.engines[w.status("g").Engine]
+		runner.alone.Store(true)
+		time.Sleep(45 * time.Second)
+		runner.alone.Store(false)
+		time.Sleep(5 * time.Minute)
+		w.requirePages("A resolved")
+	})
+}
+
 func TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.install(time.Minute, groupOf("g", watchdog))
