@@ -26,3 +26,5 @@ The script of 2.1 waited for an answer that is now refused. A copy that asks for
 **Cost.** One dead agent keeps its logs' gaps unmended until an admin gives it up. A gap ends 10 minutes after the restore, so without an admin a rule with a window of 5 minutes waits for 15. That is computed, not measured. An agent that runs, but no longer holds any source of a log, does not call that log, and must be given up too. A takeover before the gap is mended starts the 2 minutes again.
 
 **What is left.** The store cannot wait for an agent that first wrote after the backup and is down. Answers then only warn.
+
+Later, [the roster was stored](restart-forgot-an-owing-agent.md) after all, and [logs came to wait for each other's agents](one-log-mended-without-a-known-agent.md).

@@ -64,7 +64,7 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	defer to.Close()
 
 	info, err := objectlog.Restore(ctx, from, to, objectlog.RestoreOptions{
-		Drill: c.Drill, Replace: c.Replace, Inherit: samplelog.KeepSettings, Progress: copyProgress(),
+		Drill: c.Drill, Replace: c.Replace, Inherit: samplelog.KeepSettings, FindWriters: samplelog.FindAgents, Progress: copyProgress(),
 	})
 	if errors.Is(err, objectlog.ErrStoreExists) {
 		return fmt.Errorf("%w: give --replace to put the backup in its place", err)

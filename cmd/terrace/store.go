@@ -112,6 +112,9 @@ func printLogs(logs []storeapi.LogStatus, url string) error {
 			if mending, unmended := l.Mending[gap.ID]; unmended {
 				fmt.Printf("It waits for %s.\n", storeapi.DescribeMending(mending))
 			}
+			if gap.PausesRetention() {
+				fmt.Println("Retention deletes nothing of the log until the gap is cleared.")
+			}
 			fmt.Printf("To end its warnings: terrace store clear-gap %s --url %s\n", gap.ID, url)
 		}
 	}

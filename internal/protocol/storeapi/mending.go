@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -18,12 +19,17 @@ const (
 	namedAgents = 10
 )
 
+// SampleLogsStatus is Status without the catalog's log.
+func (c *Client) SampleLogsStatus(ctx context.Context) ([]*LogStatus, error) {
+	return askSampleLogs(ctx, c, Status, wire.Empty{})
+}
+
 // MendingOf returns all that some gaps wait for.
 func MendingOf(logs []LogStatus, gaps ...objectlog.Gap) (all header.Mending) {
 	for _, log := range logs {
 		for _, gap := range gaps {
 			mending := log.Mending[gap.ID]
-			all.Agents = append(all.Agents, mending.Agents...)
+			all.Agents = append(all.Agents, mending.Awaited()...)
 			all.Listening = all.Listening || mending.Listening
 		}
 	}
@@ -34,12 +40,13 @@ func MendingOf(logs []LogStatus, gaps ...objectlog.Gap) (all header.Mending) {
 
 // DescribeMending words what gaps wait for, to follow "waits for".
 func DescribeMending(m header.Mending) string {
-	if len(m.Agents) == 0 {
+	agents := m.Awaited()
+	if len(agents) == 0 {
 		return fmt.Sprintf("any agents that it has no record of, for up to %v", header.CallWithin)
 	}
-	text := "the agents " + strings.Join(m.Agents[:min(len(m.Agents), namedAgents)], ", ")
-	if len(m.Agents) > namedAgents {
-		text += fmt.Sprintf(" and %d more", len(m.Agents)-namedAgents)
+	text := "the agents " + strings.Join(agents[:min(len(agents), namedAgents)], ", ")
+	if len(agents) > namedAgents {
+		text += fmt.Sprintf(" and %d more", len(agents)-namedAgents)
 	}
 	return text
 }

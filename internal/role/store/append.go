@@ -27,7 +27,10 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 	reply.Newest = verdicts[0]
 	lacking := reply.Newest == objectlog.Lacking
 	if lacking && request.Writer.ID != "" {
-		log.NoteDebt(header.Debt{Agent: request.Writer.ID, Owes: true})
+		err := log.NoteDebt(ctx, header.Debt{Agent: request.Writer.ID, Owes: true})
+		if err != nil {
+			return reply, err
+		}
 	}
 	owes := log.IsOwedBy(request.Writer.ID)
 	if reply.Newest == objectlog.OtherStore || reply.Newest == objectlog.Invalid || lacking && request.UnlessLacking {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -144,9 +145,10 @@ func takeDebt(ctx context.Context, log *samplelog.Log, newest objectlog.Position
 	err = log.Objects().Contains(ctx, newest)
 	switch {
 	case err == nil:
-		log.NoteDebt(debt)
+		return log.NoteDebt(ctx, debt)
 	case errors.Is(err, objectlog.ErrLacking):
-		log.NoteDebt(header.Debt{Agent: debt.Agent, Owes: true})
+		unsaved := log.NoteDebt(ctx, header.Debt{Agent: debt.Agent, Owes: true})
+		return cmp.Or(unsaved, err)
 	}
 	return err
 }

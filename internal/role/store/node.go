@@ -111,6 +111,7 @@ func Start(env Env, config Config) (*Node, error) {
 	n.shareResources()
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.running.Go(n.run)
+	n.running.Go(n.shareRosters)
 	n.running.Go(n.shareTeams)
 	return n, nil
 }

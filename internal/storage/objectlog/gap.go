@@ -49,7 +49,7 @@ type Gap struct {
 	WholeAt int64 `cbor:",omitempty"`
 	// BackedUp is when the backup began, if the cause is Restored.
 	BackedUp int64 `cbor:",omitempty"`
-	// Mended says that every known agent has sent back what it has. See SetMended.
+	// Mended says that every known agent has sent back what it has. See SetRoster.
 	Mended bool `cbor:",omitempty"`
 }
 
@@ -62,6 +62,12 @@ func (g Gap) Times() string {
 	return "from " + format(g.From) + " to " + format(g.To)
 }
 
+// PausesRetention reports whether a log of samples deletes none for their age while the gap is open.
+// The log has gone back to an earlier state, so its retention may be one that an admin has since lengthened.
+func (g Gap) PausesRetention() bool {
+	return g.Log != Catalog && (g.Cause == Restored || g.Cause == LostEpoch)
+}
+
 // storedGap is a gap as records and manifests hold it.
 type storedGap struct {
 	Gap
@@ -71,6 +77,7 @@ type storedGap struct {
 	Stranded []segmentRange `cbor:",omitempty"`
 	// ClearedAt is the Seq of the record that cleared the gap, or 0.
 	ClearedAt uint64 `cbor:",omitempty"`
+	Roster    Roster `cbor:",omitzero"`
 }
 
 // queuedGap is a gap whose record is not durable yet. Heads show it already, in case the disk is full.
@@ -140,6 +147,13 @@ func (l *Log) openGaps() []Gap {
 		open = append(open, g.Gap)
 	}
 	return open
+}
+
+// OpenGaps returns the gaps that Applied would.
+func (l *Log) OpenGaps() []Gap {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.openGaps()
 }
 
 // AllGaps returns the durable gaps, cleared or not.
@@ -305,20 +319,8 @@ func (l *Log) applyClear(id RecordID, gapID string) {
 	if index := gapIndex(l.gaps, gapID); index >= 0 {
 		l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
 		l.gaps[index].ClearedAt = id.Seq
+		l.gaps[index].Roster = Roster{}
 	}
-}
-
-// SetMended changes a gap's Mended at once. A manifest soon has the change, but a crash before that undoes it.
-func (l *Log) SetMended(gapID string, mended bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	index := gapIndex(l.gaps, gapID)
-	if index < 0 || l.gaps[index].Mended == mended {
-		return
-	}
-	l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
-	l.gaps[index].Mended = mended
-	l.sweepWanted.Send()
 }
 
 // dropClearedGaps drops the oldest cleared gaps, if there are many, and no replay can meet their records again. It must be

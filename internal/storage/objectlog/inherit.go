@@ -2,20 +2,41 @@ package objectlog
 
 import (
 	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
+// parallelLogs is how many logs of a replaced store are read at once.
+const parallelLogs = 4
+
 // Inherit returns the State that a restored log of samples begins with, given the backup's and that of the log that it replaces.
 type Inherit func(restored, replaced []byte) ([]byte, error)
 
-// inheritFrom changes the states of a backup's logs, if the store that it was made of is in a bucket.
+// FindWriters returns a WriterFinder for a log that a backup is to replace. backedUp is when the backup began.
+type FindWriters func(backedUp int64) WriterFinder
+
+// WriterFinder is a Machine that gets whatever can be read of a replaced log.
+type WriterFinder interface {
+	Machine
+	// Writers returns those that may have records which the backup lacks.
+	Writers() []string
+}
+
+// replacedIn returns the stores in a bucket that the backup was made of, or that were restored from those.
+func (m *backupMark) replacedIn(ctx context.Context, b bucket.Bucket) []*Store {
+	return slices.DeleteFunc(replacedStores(ctx, b), func(s *Store) bool { return s.ID() != m.Store.ID })
+}
+
+// inheritFrom changes the states of a backup's logs.
 // It reports whether it changed all. A store is restored because it is broken, so what cannot be read is passed over.
-func (m *backupMark) inheritFrom(ctx context.Context, b bucket.Bucket, inherit Inherit) (all bool) {
-	for _, replaced := range replacedStores(ctx, b) {
-		if replaced.ID() == m.Store.ID && m.inheritFromStore(ctx, replaced, inherit) {
-			all = true
-		}
+func (m *backupMark) inheritFrom(ctx context.Context, replaced []*Store, inherit Inherit) (all bool) {
+	for _, store := range replaced {
+		changedAll := m.inheritFromStore(ctx, store, inherit)
+		all = all || changedAll
 	}
 	return all
 }
@@ -54,4 +75,48 @@ func (m *backupMark) inheritFromStore(ctx context.Context, replaced *Store, inhe
 		saved.Manifest.State = state
 	}
 	return all
+}
+
+// writersOf returns, by log, the sorted writers of the replaced stores. Those stores must have stopped acknowledging.
+func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options RestoreOptions) map[int][]string {
+	if options.FindWriters == nil || options.Drill {
+		return nil
+	}
+	found := make([][]string, m.Store.Settings.Logs)
+	var readers errgroup.Group
+	readers.SetLimit(parallelLogs)
+	for log := range found {
+		readers.Go(func() error {
+			var all []string
+			for _, store := range replaced {
+				all = append(all, readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began))...)
+			}
+			slices.Sort(all)
+			found[log] = slices.Compact(all)
+			return nil
+		})
+	}
+	_ = readers.Wait() // None fails.
+	return maps.Collect(slices.All(found))
+}
+
+// readWriters returns the writers that a log's readable objects name, and those that its gaps still wait for.
+func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder) []string {
+	m, err := newestManifest(ctx, objects, nil)
+	if err != nil {
+		m = new(manifest)
+	}
+	_ = finder.Load(ctx, m.checkpoint(), bucket.WithPrefix(objects, dataDir))
+	segments, _ := listSegmentsOnce(ctx, objects)
+	for next := range fetchSegments(ctx, objects, segments) {
+		if next.err != nil {
+			continue
+		}
+		for index, e := range next.segment.entries {
+			if e.kind == dataEntry {
+				_ = finder.Apply(Record{ID: next.segment.id(index), Data: e.data})
+			}
+		}
+	}
+	return append(m.awaited(), finder.Writers()...)
 }

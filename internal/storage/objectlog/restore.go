@@ -20,9 +20,10 @@ type RestoreOptions struct {
 	Drill bool
 	// Replace lets the backup take the place of a store. Any owners of that stop, and its objects are left as they are.
 	Replace bool
-	// Inherit may be nil.
-	Inherit  Inherit
-	Progress Progress
+	// Inherit and FindWriters may be nil.
+	Inherit     Inherit
+	FindWriters FindWriters
+	Progress    Progress
 }
 
 // RestoreInfo describes a restore.
@@ -75,13 +76,14 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 	if err != nil {
 		return RestoreInfo{}, fmt.Errorf("%w; what was copied stays under %s for a second try", err, d.Prefix)
 	}
-	inherited := options.Inherit != nil && mark.inheritFrom(ctx, to, options.Inherit)
+	replaced := mark.replacedIn(ctx, to)
+	inherited := options.Inherit != nil && mark.inheritFrom(ctx, replaced, options.Inherit)
 	// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
 	placeholder, err := withdrawStore(ctx, to, restoreMark{Backup: mark.Nonce, Prefix: d.Prefix}, options)
 	if err != nil {
 		return RestoreInfo{}, err
 	}
-	err = store.beginRestoredLogs(ctx, mark)
+	err = store.beginRestoredLogs(ctx, mark, mark.writersOf(ctx, replaced, options))
 	if err != nil {
 		return RestoreInfo{}, err
 	}
@@ -238,12 +240,14 @@ func (s *Store) copyFrom(ctx context.Context, backup bucket.Bucket, mark *backup
 	return nil
 }
 
-func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark) error {
+// beginRestoredLogs gives each log a gap, which waits for some writers besides those that the backup knows.
+func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark, writers map[int][]string) error {
 	detail := "restored from the backup of " + time.UnixMilli(mark.Began).UTC().Format(time.RFC3339)
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.Head.Time)
 		gap.BackedUp = mark.Began
+		gap.Roster.Silent = writers[log]
 		gap.WholeAt = m.wholeAt(min(mark.Began, m.Head.Time))
 		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
 		if err != nil {

@@ -154,12 +154,12 @@ func (l *Log) stableLiveSet(ctx context.Context) (liveSet, error) {
 	return current, nil
 }
 
-// hasUnsavedGap reports whether a gap was written, mended or cleared since the last manifest.
+// hasUnsavedGap reports whether a gap was written, changed or cleared since the last manifest.
 func (l *Log) hasUnsavedGap() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return !slices.EqualFunc(l.gaps, l.manifest.Gaps, func(a, b storedGap) bool {
-		return a.ID == b.ID && a.ClearedAt == b.ClearedAt && a.Mended == b.Mended
+		return a.ID == b.ID && a.ClearedAt == b.ClearedAt && a.Mended == b.Mended && a.Roster.equal(b.Roster)
 	})
 }
 

@@ -1,8 +1,8 @@
 package samplelog
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -14,32 +14,20 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// A gap is mended once each agent on its roster has said that it owes nothing, and others have had time to join that.
-// Only the outcome is stored. A new owner makes the rosters again, and agents repeat their word each minute.
+// A gap is mended once all of these hold:
+//
+//  1. Each agent on its roster has said that it owes nothing.
+//  2. Other agents have had time to join the roster.
+//  3. If the loss may be of the whole store, no other log waits for an agent. That agent may have written here too.
 
-const (
-	// rosterReach is how long before a loss an agent may have last written, and still be awaited. Agents keep samples for as long.
-	rosterReach = 50 * time.Hour
-	// reviewEvery is how often the gaps are reviewed while nobody calls.
-	reviewEvery = 5 * time.Second
-)
+// reviewEvery is how often the gaps are reviewed while nobody calls.
+const reviewEvery = 5 * time.Second
 
 // rosters has one for each open gap, by its id. Its mutex is taken before the Log's.
 type rosters struct {
 	mu    sync.Mutex
 	byGap map[string]*roster
 }
-
-// roster is the agents that one gap waits for.
-type roster struct {
-	// agents is true for those that have said that they owe, and false for those that have said nothing.
-	agents map[string]bool
-	// listenUntil is when every running agent has had time to call.
-	listenUntil time.Time
-}
-
-func (r *roster) isListening() bool { return time.Now().Before(r.listenUntil) }
-func (r *roster) isDone() bool      { return len(r.agents) == 0 && !r.isListening() }
 
 // LostTimes returns the times of the log's gaps. The cleared ones count too, for agents that come back late.
 func (l *Log) LostTimes() (times pane.Spans) {
@@ -49,78 +37,76 @@ func (l *Log) LostTimes() (times pane.Spans) {
 	return times
 }
 
-// NoteDebt takes an agent's word. The caller has passed the fence, and found that the log contains the agent's newest position.
-func (l *Log) NoteDebt(debt header.Debt) {
-	l.reviewGaps(func(gapID string, r *roster) {
-		switch {
-		case slices.Contains(debt.Settled, gapID):
-			delete(r.agents, debt.Agent)
-		case debt.Owes:
-			r.agents[debt.Agent] = true
-		}
-	})
+// NoteDebt takes an agent's word. If the agent owes samples, that is durable when it returns.
+// For a word that settles a gap, the caller has passed the fence, and found that the log contains the agent's newest position.
+func (l *Log) NoteDebt(ctx context.Context, debt header.Debt) error {
+	if len(debt.Agent) > maxNameBytes {
+		return fmt.Errorf("%w: an agent's id may have at most %d bytes", ErrInvalid, maxNameBytes)
+	}
+	l.reviewGaps(func(r *roster) { r.note(debt) })
+	return l.objects.SaveDebt(ctx, debt.Agent)
 }
 
 // IsOwedBy reports whether an agent has said that it owes samples, and has yet to say that it has sent them.
-func (l *Log) IsOwedBy(agent string) bool {
-	l.rosters.mu.Lock()
-	defer l.rosters.mu.Unlock()
-	for _, r := range l.rosters.byGap {
-		if r.agents[agent] {
-			return true
-		}
-	}
-	return false
+func (l *Log) IsOwedBy(agent string) (owes bool) {
+	l.reviewGaps(func(r *roster) { owes = owes || r.agents[agent].owes })
+	return owes
 }
 
 // Mending returns what each unmended gap waits for, by its id.
 func (l *Log) Mending() map[string]header.Mending {
 	unmended := map[string]header.Mending{}
-	l.reviewGaps(func(gapID string, r *roster) {
+	l.reviewGaps(func(r *roster) {
 		if !r.isDone() {
-			unmended[gapID] = header.Mending{Agents: slices.Sorted(maps.Keys(r.agents)), Listening: r.isListening()}
+			unmended[r.gap.ID] = header.Mending{Agents: slices.Sorted(maps.Keys(r.agents)), Elsewhere: r.elsewhere, Listening: r.isListening()}
 		}
 	})
 	return unmended
 }
 
-// reviewGaps calls visit with each open gap's roster, and then marks the gap as mended or not.
-func (l *Log) reviewGaps(visit func(gapID string, r *roster)) {
+// SharedGaps returns the open gaps whose losses other logs may have had too.
+func (l *Log) SharedGaps() []objectlog.Gap {
+	return slices.DeleteFunc(l.objects.OpenGaps(), func(gap objectlog.Gap) bool { return !l.isShared(gap) })
+}
+
+func (l *Log) isShared(gap objectlog.Gap) bool { return l.logs > 1 && gap.Cause != objectlog.Damaged }
+
+// SetAwaitedElsewhere tells one of SharedGaps the agents that all other logs wait for. It is not mended before the first call.
+func (l *Log) SetAwaitedElsewhere(gapID string, agents []string) {
+	l.reviewGaps(func(r *roster) {
+		if r.gap.ID == gapID {
+			r.elsewhere, r.awaitsOtherLogs = agents, false
+		}
+	})
+}
+
+// reviewGaps calls visit with each open gap's roster, and then gives the object log any change.
+func (l *Log) reviewGaps(visit func(*roster)) {
 	l.rosters.mu.Lock()
 	defer l.rosters.mu.Unlock()
+	gaps := l.objects.OpenGaps()
+	if len(gaps) == 0 {
+		l.rosters.byGap = nil
+		return
+	}
 	open := map[string]*roster{}
-	for _, gap := range l.objects.Applied().Gaps {
+	for _, gap := range gaps {
 		r := l.rosters.byGap[gap.ID]
 		if r == nil {
-			r = l.newRoster(gap)
+			r = l.loadRoster(gap)
 		}
 		open[gap.ID] = r
-		visit(gap.ID, r)
-		l.objects.SetMended(gap.ID, r.isDone())
+		visit(r)
+		if !r.isStored || gap.Mended != r.isDone() {
+			r.isStored = l.objects.SetRoster(gap.ID, r.asStored(), r.isDone())
+		}
 	}
 	l.rosters.byGap = open
 }
 
-func (l *Log) newRoster(gap objectlog.Gap) *roster {
-	r := &roster{agents: map[string]bool{}}
-	if gap.Mended {
-		return r
-	}
-	r.listenUntil = time.Now().Add(header.CallWithin)
-	lostAt := cmp.Or(gap.BackedUp, gap.Written)
-	for _, src := range l.current().sources.all() {
-		for _, w := range src.writers {
-			if w.Address != "" && w.wrote >= lostAt-rosterReach.Milliseconds() {
-				r.agents[w.ID] = false
-			}
-		}
-	}
-	return r
-}
-
 func (l *Log) mendingLoop(ctx context.Context) {
 	for ctx.Err() == nil {
-		l.reviewGaps(func(string, *roster) {})
+		l.reviewGaps(func(*roster) {})
 		await.Sleep(ctx, reviewEvery)
 	}
 }

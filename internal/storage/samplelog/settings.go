@@ -58,12 +58,9 @@ func (a *archive) coveredTime() (covered int64) {
 	return covered
 }
 
-// hasGoneBack reports whether an open gap says that the log went back to an earlier state. The retention may then be
-// one that an admin has since lengthened.
+// hasGoneBack reports whether an open gap says that the log went back to an earlier state.
 func (l *Log) hasGoneBack() bool {
-	return slices.ContainsFunc(l.objects.Applied().Gaps, func(gap objectlog.Gap) bool {
-		return gap.Cause == objectlog.Restored || gap.Cause == objectlog.LostEpoch
-	})
+	return slices.ContainsFunc(l.objects.OpenGaps(), objectlog.Gap.PausesRetention)
 }
 
 // KeepSettings is the objectlog.RestoreOptions.Inherit of a log of samples. The limits are those that were set last.

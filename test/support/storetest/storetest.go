@@ -22,6 +22,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 // Host is the raw node's name on the network, and URL its address.
@@ -156,8 +157,15 @@ func (s *Store) readAll() error {
 	return set.Err()
 }
 
-// Backup is `terrace backup`. Its result is `terrace restore`, which writes a gap in each log.
-func (s *Store) Backup() (restore func()) {
+// Backup is `terrace backup`. Its result is `terrace restore` onto an empty disk, which writes a gap in each log.
+func (s *Store) Backup() (restore func()) { return s.backUp(objectlog.RestoreOptions{Replace: true}) }
+
+// BackupToReplace is Backup, but the restore can read who wrote to the store that it replaces.
+func (s *Store) BackupToReplace() (restore func()) {
+	return s.backUp(objectlog.RestoreOptions{Replace: true, FindWriters: samplelog.FindAgents})
+}
+
+func (s *Store) backUp(options objectlog.RestoreOptions) (restore func()) {
 	opened, err := objectlog.Open(s.t.Context(), s.Bucket)
 	require.NoError(s.t, err)
 	backup := buckettest.NewMemory()
@@ -165,7 +173,7 @@ func (s *Store) Backup() (restore func()) {
 	require.NoError(s.t, err)
 	return func() {
 		s.Down()
-		_, err := objectlog.Restore(s.t.Context(), backup, s.Bucket, objectlog.RestoreOptions{Replace: true})
+		_, err := objectlog.Restore(s.t.Context(), backup, s.Bucket, options)
 		require.NoError(s.t, err)
 		s.Up()
 	}

@@ -1,6 +1,9 @@
 package header
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// CheckInterval is how often an agent asks each of its logs what that has lost, even if it writes nothing.
@@ -22,6 +25,15 @@ type Debt struct {
 type Mending struct {
 	// Agents are the sorted ids of those that have yet to say that they owe nothing.
 	Agents []string `json:"agents"`
-	// Listening says that the owner has served the gap for less than CallWithin.
+	// Elsewhere are the sorted ids of those that other logs wait for after the same loss.
+	Elsewhere []string `json:"elsewhere,omitempty"`
+	// Listening says that the owner has served the gap for less than CallWithin, or has yet to hear from the other logs.
 	Listening bool `json:"listening"`
+}
+
+// Awaited returns Agents and Elsewhere together, sorted.
+func (m Mending) Awaited() []string {
+	all := slices.Concat(m.Agents, m.Elsewhere)
+	slices.Sort(all)
+	return slices.Compact(all)
 }

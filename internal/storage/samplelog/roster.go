@@ -1,0 +1,102 @@
+package samplelog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// rosterReach is how long before a loss an agent may have last written, and still be awaited. Agents keep samples for as long.
+const rosterReach = 50 * time.Hour
+
+// roster is what one gap waits for.
+type roster struct {
+	gap    objectlog.Gap
+	agents map[string]debtor
+	// listenUntil is when every running agent has had time to call.
+	listenUntil time.Time
+	// elsewhere is the agents that other logs wait for. awaitsOtherLogs is set until those logs have said.
+	elsewhere       []string
+	awaitsOtherLogs bool
+	// isStored says that the object log has the present agents.
+	isStored bool
+}
+
+// debtor is an agent on a roster.
+type debtor struct {
+	// owes is false until it has said so.
+	owes bool
+}
+
+// mayOwe reports whether a writer that last wrote at some time is to be awaited after a loss.
+func mayOwe(writer header.Writer, wrote, lostAt int64) bool {
+	return writer.Address != "" && wrote >= lostAt-rosterReach.Milliseconds()
+}
+
+// loadRoster returns a gap's roster as the last owner left it. The first owner adds the agents that the log knows.
+func (l *Log) loadRoster(gap objectlog.Gap) *roster {
+	r := &roster{gap: gap, agents: map[string]debtor{}}
+	if gap.Mended {
+		return r
+	}
+	r.listenUntil = time.Now().Add(header.CallWithin)
+	r.awaitsOtherLogs = l.isShared(gap)
+	stored := l.objects.Roster(gap.ID)
+	silent := stored.Silent
+	if !stored.Begun {
+		silent = slices.Concat(silent, l.knownAgents(cmp.Or(gap.BackedUp, gap.Written)))
+	}
+	for _, agent := range silent {
+		r.agents[agent] = debtor{}
+	}
+	for _, agent := range stored.Owing {
+		r.agents[agent] = debtor{owes: true}
+	}
+	return r
+}
+
+// knownAgents returns those in the table of sources that may owe samples after a loss. Some may be listed twice.
+func (l *Log) knownAgents(lostAt int64) (agents []string) {
+	for _, src := range l.current().sources.all() {
+		for _, w := range src.writers {
+			if mayOwe(w.Writer, w.wrote, lostAt) {
+				agents = append(agents, w.ID)
+			}
+		}
+	}
+	return agents
+}
+
+func (r *roster) isListening() bool { return r.awaitsOtherLogs || time.Now().Before(r.listenUntil) }
+
+func (r *roster) isDone() bool {
+	return len(r.agents) == 0 && len(r.elsewhere) == 0 && !r.isListening()
+}
+
+func (r *roster) note(debt header.Debt) {
+	before, listed := r.agents[debt.Agent]
+	switch {
+	case slices.Contains(debt.Settled, r.gap.ID):
+		delete(r.agents, debt.Agent)
+		r.isStored = r.isStored && !listed
+	case debt.Owes:
+		r.agents[debt.Agent] = debtor{owes: true}
+		r.isStored = r.isStored && before.owes
+	}
+}
+
+func (r *roster) asStored() objectlog.Roster {
+	stored := objectlog.Roster{Begun: true}
+	for _, agent := range slices.Sorted(maps.Keys(r.agents)) {
+		if r.agents[agent].owes {
+			stored.Owing = append(stored.Owing, agent)
+		} else {
+			stored.Silent = append(stored.Silent, agent)
+		}
+	}
+	return stored
+}
