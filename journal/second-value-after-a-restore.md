@@ -10,8 +10,22 @@ A model testing the operator's tools found it. After a restore, a rival sender's
 
 **Cost.** An agent's first write after a loss is sent twice. Each write is scanned once more for its times, which was not measured.
 
-**Still open, through another agent.** That is the case that was found. `TestALostValueKeepsItsPlaceAtAnotherAgent` shows it, and is marked as expected to fail.
+**Fix, for any other writer.** The log reserves the times that an awaited agent may owe, and answers 503 to another writer's new sample at those times. Repeats pass.
 
-**What failed.** The owner answered 503 to a new sample from before the gap, while another agent of that source was on the gap's roster. It did so for 2 minutes, and then for as long as that agent kept saying that it owed. The script passed. But the store cannot tell a second value from a backlog, so a host that had moved to another agent could not write meanwhile. That breaks the promise that writes go on. `TestAnAgentMendsWhatOnlyItHas` and `TestABeatThatTheStoreWillNeverHaveIsInNoPane` failed for it, and the change was undone. An idle agent calls only once a minute, so no shorter wait would do. Letting the resend replace the second value would break that one's acknowledgement instead.
+- Until the agent has said which times it owes, they are all before the gap. It then says so after each hour that it resends, newest first.
+- A source is exempt if the log knows the writer as one of its own, and not that agent.
+- An agent that has written to this owner, and was told of no loss, gets no reservation.
+- A reservation ends once its agent has been silent for 2 minutes.
 
-**Left to try.** The owner could call the awaited agent, and ask for the times that it owes. That would not help while the agent is down.
+**Tests.** `TestALostValueKeepsItsPlaceAtAnotherAgent` and `TestALostValueOfANewSourceKeepsItsPlaceDuringASlowResend`.
+`TestADeadAgentHoldsUpOnlyABacklogOfItsSourcesAndNotForLong` bounds the cost.
+`TestRandomFaults` required the store to take at once a direct write that could replace a lost value. It now repeats the write after that one error.
+
+**Cost.** After a loss, the backlog of a host that is new, or has changed agents, can wait for 2 minutes. A sample at a time that is owed waits for that hour's resend.
+
+**What failed.** A first attempt reserved all times before the gap for the whole resend, and for every agent on the roster.
+A host that had moved could then not write, and two tests failed though their agents owed nothing. It was undone.
+
+**What no fix can do.** While the agent with the only copy is down, a second value and a backlog look alike. The store must take both, or hold every backlog until an admin acts.
+It takes them after 2 minutes, and at once if their times are after the gap was found. Letting the resend replace the second value would break that one's acknowledgement instead.
+`TestALostValueKeepsItsPlaceWhileItsAgentIsDown` shows this, and is marked as expected to fail.

@@ -179,7 +179,18 @@ func (h *holdings) owes(log int) bool {
 }
 
 func (h *holdings) debtTo(log int, agent string) header.Debt {
-	return header.Debt{Agent: agent, Owes: h.owes(log), Settled: h.settled[log]}
+	debt := header.Debt{Agent: agent, Owes: h.owes(log), Settled: h.settled[log]}
+	if !debt.Owes {
+		return debt
+	}
+	var times []pane.Span
+	for _, held := range h.Sources {
+		if held.log == log {
+			times = append(times, held.inDoubt()...)
+		}
+	}
+	debt.Times = coarsen(pane.Set(times...), header.MaxOwedSpans)
+	return debt
 }
 
 // count returns how many holdings pass a test.

@@ -44,9 +44,62 @@ func requirePlaceKept(t *testing.T, through string) {
 
 func TestALostValueKeepsItsPlaceAtItsOwnAgent(t *testing.T) { requirePlaceKept(t, "first") }
 
-func TestALostValueKeepsItsPlaceAtAnotherAgent(t *testing.T) {
-	xfail.Always(t, "after a restore, a second value through another agent takes a lost one's place")
-	requirePlaceKept(t, "second")
+func TestALostValueKeepsItsPlaceAtAnotherAgent(t *testing.T) { requirePlaceKept(t, "second") }
+
+func TestALostValueOfANewSourceKeepsItsPlaceDuringASlowResend(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		first, second := w.machine("first"), w.machine("second")
+		restore := w.store.BackupToReplace()
+		at := ago(20 * time.Hour)
+		first.write(run("one", at, ago(time.Hour)), point("d", "one", at, 1))
+		want := w.stored("one")
+		first.setIntercept(slowAppends)
+		restore()
+
+		for range 6 {
+			_, err := second.agent.Write(t.Context(), []series.Series{point("d", "one", at, 2)})
+			require.ErrorContains(t, err, "waits for the agent first")
+			pass(40 * time.Second)
+		}
+		second.write(point("d", "two", ago(30*time.Minute), 2)) // The first agent has said that it owes nothing of that time.
+		require.Len(t, second.verdict(point("d", "one", at, 2)), 1)
+		require.Equal(t, want, w.stored("one"))
+	})
+}
+
+// loseValueOfDeadAgent has the store lose a value of the source "one", whose agent is down. It returns another agent.
+func loseValueOfDeadAgent(w *world, at int64) *machine {
+	dead, live := w.machine("dead"), w.machine("live")
+	dead.write(point("c", "one", at-1, 1))
+	live.write(point("c", "own", at-1, 1))
+	restore := w.store.Backup()
+	dead.write(point("c", "one", at, 1))
+	dead.stop()
+	restore()
+	pass(time.Second)
+	return live
+}
+
+func TestADeadAgentHoldsUpOnlyABacklogOfItsSourcesAndNotForLong(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		at := ago(time.Minute)
+		live := loseValueOfDeadAgent(w, at)
+		live.write(point("c", "own", at, 1), point("c", "one", now(), 1))
+		live.write(point("c", "one", at-1, 1))
+		pass(header.CallWithin)
+		live.write(point("c", "one", at+1, 1))
+	})
+}
+
+func TestALostValueKeepsItsPlaceWhileItsAgentIsDown(t *testing.T) {
+	xfail.Always(t, "a second value looks like a backlog, and a backlog does not wait for a dead agent")
+	simulate(t, func(t *testing.T, w *world) {
+		at := ago(time.Minute)
+		live := loseValueOfDeadAgent(w, at)
+		pass(header.CallWithin)
+		_, err := live.agent.Write(t.Context(), []series.Series{point("c", "one", at, 2)})
+		require.Error(t, err)
+	})
 }
 
 func TestLostSeriesKeepTheirRoomInAQuota(t *testing.T) {

@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 var seeds = flag.Int("seeds", 40, "how many stories TestRandomFaults runs")
@@ -83,7 +85,7 @@ func (s *story) step() {
 	case 7:
 		pass(time.Duration(s.rng.IntN(400)) * time.Second)
 	case 8:
-		s.store.Write(point("c", storyHosts[s.rng.IntN(2)], s.someTime(), 5, "n", "direct"))
+		s.writeDirectly(point("c", storyHosts[s.rng.IntN(2)], s.someTime(), 5, "n", "direct"))
 	case 9:
 		s.failSometimes(m)
 	case 10, 11:
@@ -91,6 +93,19 @@ func (s *story) step() {
 		m.setDiskFault(nil)
 	default:
 		s.writeMany(m, func() {})
+	}
+}
+
+// writeDirectly repeats a write while its time is reserved for an agent's resend, as a sender does. The store must then take it.
+func (s *story) writeDirectly(sent series.Series) {
+	for giveUp := time.Now().Add(5 * time.Minute); ; pass(time.Second) {
+		appended, err := s.store.Admin().Append(s.t.Context(), storeapi.Write{Series: []series.Series{sent}})
+		if err == nil {
+			require.Empty(s.t, appended.Refusals)
+			return
+		}
+		require.ErrorContains(s.t, err, samplelog.ErrReserved.Error())
+		require.True(s.t, time.Now().Before(giveUp), err)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
@@ -234,8 +235,11 @@ func TestAValueThatTookALostOnesPlaceReplacesItInTheCopy(t *testing.T) {
 		m.steady("one", time.Minute)
 		goBack := save()
 		m.write(point("c", "one", at, 1), point("other", "one", at, 1))
+		m.setIntercept(func(string, func() error) error { return errLost })
 		goBack()
+		pass(header.CallWithin) // The place is reserved until then.
 		w.store.Write(point("c", "one", at, 2))
+		m.setIntercept(nil)
 		pass(idleCall)
 		require.Contains(t, strings.Join(w.stored("one"), ""), "other")
 		m.requireLevel("one")

@@ -88,12 +88,13 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	}
 
 	p := &Pending{log: l, needsLook: true, Refs: make([]uint32, len(w.Series))}
+	l.notePresent(w.Writer.ID)
 	r := l.rulesFor(w)
 	var short error
 	for _, g := range groups {
 		err := p.appendSource(ctx, &w, r, g)
-		if errors.Is(err, memory.ErrShort) {
-			// A source whose new series find no room must not keep the write's other sources out.
+		if errors.Is(err, memory.ErrShort) || errors.Is(err, ErrReserved) {
+			// A source that has to wait must not keep the write's other sources out.
 			short = err
 		} else if err != nil {
 			return nil, err
@@ -258,6 +259,9 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 	if errors.Is(err, errStale) {
 		p.Outcomes = append(p.Outcomes, Outcome{Source: g.source, Stale: true})
 		return v, true, nil
+	}
+	if err == nil && e.suffices() {
+		err = t.checkReservations(w.Writer.ID)
 	}
 	mustSweep := t.atLimit && !e.swept && distance(r.now, a.sweptAt) >= sweepEvery.Milliseconds()
 	if err == nil && e.suffices() && !mustSweep {

@@ -27,6 +27,8 @@ const reviewEvery = 5 * time.Second
 type rosters struct {
 	mu    sync.Mutex
 	byGap map[string]*roster
+	// present has when each agent last wrote to this owner.
+	present map[string]time.Time
 }
 
 // LostTimes returns the times of the log's gaps. The cleared ones count too, for agents that come back late.
@@ -40,8 +42,8 @@ func (l *Log) LostTimes() (times pane.Spans) {
 // NoteDebt takes an agent's word. If the agent owes samples, that is durable when it returns.
 // For a word that settles a gap, the caller has passed the fence, and found that the log contains the agent's newest position.
 func (l *Log) NoteDebt(ctx context.Context, debt header.Debt) error {
-	if len(debt.Agent) > maxNameBytes {
-		return fmt.Errorf("%w: an agent's id may have at most %d bytes", ErrInvalid, maxNameBytes)
+	if len(debt.Agent) > maxNameBytes || len(debt.Times) > header.MaxOwedSpans {
+		return fmt.Errorf("%w: a debt may have an id of at most %d bytes, and %d spans", ErrInvalid, maxNameBytes, header.MaxOwedSpans)
 	}
 	l.reviewGaps(func(r *roster) { r.note(debt) })
 	return l.objects.SaveDebt(ctx, debt.Agent)

@@ -143,7 +143,8 @@ func TestALogThatLosesAnyPieceOpensAndIsMendedByResending(t *testing.T) {
 
 				for _, write := range s.writes {
 					if w.objects.Contains(w.ctx, write.Position) != nil {
-						w.put("resender", write.sent...)
+						reply := w.send(Write{Writer: agent("resender"), Series: write.sent, Mending: true})
+						require.Empty(w.t, reply.Refusals)
 					}
 				}
 				w.inEveryForm(func() { w.requireStored(slices.Collect(maps.Values(s.all))...) })

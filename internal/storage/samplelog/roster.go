@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -30,6 +31,9 @@ type roster struct {
 type debtor struct {
 	// owes is false until it has said so.
 	owes bool
+	// spoke is when it last said so to this owner. times covers the samples, or is empty if it did not know them then.
+	spoke time.Time
+	times pane.Spans
 }
 
 // mayOwe reports whether a writer that last wrote at some time is to be awaited after a loss.
@@ -84,9 +88,14 @@ func (r *roster) note(debt header.Debt) {
 		delete(r.agents, debt.Agent)
 		r.isStored = r.isStored && !listed
 	case debt.Owes:
-		r.agents[debt.Agent] = debtor{owes: true}
+		r.agents[debt.Agent] = debtor{owes: true, spoke: time.Now(), times: r.within(debt.Times)}
 		r.isStored = r.isStored && before.owes
 	}
+}
+
+// within returns those of some times that the gap covers. They may be in any order.
+func (r *roster) within(times pane.Spans) pane.Spans {
+	return pane.Set(times...).Intersect(pane.Set(storableTimes.Intersect(pane.Span{From: r.gap.From, To: r.gap.To})))
 }
 
 func (r *roster) asStored() objectlog.Roster {

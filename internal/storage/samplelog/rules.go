@@ -19,7 +19,8 @@ type rules struct {
 	sourceLabels plan.SourceLabels
 	mending      bool
 	// lost is the times at which no limit applies.
-	lost pane.Spans
+	lost         pane.Spans
+	reservations []reservation
 	// lackOfRoom returns why the writer may not add a source, or nil.
 	lackOfRoom func(plan.Source) *limitViolation
 	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
@@ -40,6 +41,7 @@ func (l *Log) rulesFor(w Write) *rules {
 		r.now -= r.clockLead
 	}
 	r.lost = w.Lost.Intersect(pane.Spans{storableTimes})
+	r.reservations = l.reservationsAgainst(w)
 	return r
 }
 

@@ -3,6 +3,8 @@ package header
 import (
 	"slices"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	CheckInterval = time.Minute
 	// CallWithin is how long an owner waits for the agents that its log has no record of. Any that runs has called by then.
 	CallWithin = 2 * CheckInterval
+	// MaxOwedSpans bounds a Debt's Times.
+	MaxOwedSpans = 16
 )
 
 // Debt is what an agent tells a log's owner about the samples that it has to send again.
@@ -17,6 +21,8 @@ type Debt struct {
 	Agent string
 	// Owes says that the agent has samples which the log lacks.
 	Owes bool `cbor:",omitempty"`
+	// Times covers those samples, in at most MaxOwedSpans.
+	Times pane.Spans `cbor:",omitempty"`
 	// Settled has the ids of the open gaps for which the agent has sent back all that it has.
 	Settled []string `cbor:",omitempty"`
 }

@@ -1,0 +1,99 @@
+package samplelog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// A log that has lost a sample would take a second value for new, and then refuse the first when its agent resends it.
+// So the times that an agent may owe are reserved for it. The log cannot tell a second value from a backlog, which must
+// not wait for a dead agent. So a reservation ends once its agent has been silent for header.CallWithin.
+
+// ErrReserved means that a write must be sent again once another agent has resent what the log has lost.
+var ErrReserved = errors.New("the raw store may have lost other values at the times of some samples")
+
+// maxPresent bounds rosters.present. An agent that finds no room there only keeps its reservation for longer.
+const maxPresent = 1 << 16
+
+// reservation is the times at which an agent may have samples that the log lacks.
+type reservation struct {
+	agent string
+	times pane.Spans
+}
+
+// notePresent takes in that an agent writes, and so has heard whether the log lacks its newest position.
+func (l *Log) notePresent(agent string) {
+	l.rosters.mu.Lock()
+	defer l.rosters.mu.Unlock()
+	if l.rosters.present == nil {
+		l.rosters.present = map[string]time.Time{}
+	}
+	_, known := l.rosters.present[agent]
+	if known || len(l.rosters.present) < maxPresent {
+		l.rosters.present[agent] = time.Now()
+	}
+}
+
+// reservationsAgainst returns those that a write must respect, sorted by agent.
+func (l *Log) reservationsAgainst(w Write) (all []reservation) {
+	if w.Mending {
+		return nil
+	}
+	l.reviewGaps(func(r *roster) {
+		for agent := range r.agents {
+			times := r.reservedFor(agent, l.rosters.present[agent])
+			if len(times) > 0 && agent != w.Writer.ID { // An agent holds back its own second values.
+				all = append(all, reservation{agent, times})
+			}
+		}
+	})
+	slices.SortFunc(all, func(a, b reservation) int { return strings.Compare(a.agent, b.agent) })
+	return all
+}
+
+// reservedFor returns the times that are reserved for an agent. wrote is when it last wrote to this owner, or zero.
+func (r *roster) reservedFor(agent string, wrote time.Time) pane.Spans {
+	d := r.agents[agent]
+	mayBeRunning := time.Now().Before(r.listenUntil) || time.Since(d.spoke) < header.CallWithin || time.Since(wrote) < header.CallWithin
+	// A write shows an agent any lost record. It does not show the loss of a block, whose gap has a start.
+	hasLostNothing := !d.owes && !wrote.IsZero() && r.gap.From == math.MinInt64
+	switch {
+	case !mayBeRunning, hasLostNothing:
+		return nil
+	case len(d.times) > 0:
+		return d.times
+	}
+	return pane.Set(pane.Span{From: r.gap.From, To: min(r.gap.To, r.gap.Written)})
+}
+
+// checkReservations fails if a new sample may take the place of a lost one.
+func (t *transaction) checkReservations(writer string) error {
+	for _, r := range t.rules.reservations {
+		// If the log knows neither as a writer of the source, the source may be newer than what the log has.
+		mayShareSource := t.view.source.hasWriter(r.agent) || !t.view.source.hasWriter(writer)
+		if mayShareSource && slices.ContainsFunc(t.kept, func(k keptSeries) bool { return anyWithin(k.samples, r.times) }) {
+			return fmt.Errorf("%w of %.200q, and waits for the agent %s to resend them", ErrReserved, t.appender.name, r.agent)
+		}
+	}
+	return nil
+}
+
+func (s *source) hasWriter(id string) bool {
+	return slices.ContainsFunc(s.writers, func(w *writerRow) bool { return w.ID == id })
+}
+
+// anyWithin reports whether any of some rising samples is at some times.
+func anyWithin(samples []series.Sample, times pane.Spans) bool {
+	return slices.ContainsFunc(times, func(span pane.Span) bool {
+		first, _ := series.Find(samples, span.From)
+		return first < len(samples) && samples[first].T <= span.To
+	})
+}
