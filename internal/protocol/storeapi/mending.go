@@ -30,11 +30,14 @@ func MendingOf(logs []LogStatus, gaps ...objectlog.Gap) (all header.Mending) {
 		for _, gap := range gaps {
 			mending := log.Mending[gap.ID]
 			all.Agents = append(all.Agents, mending.Awaited()...)
+			all.Short = append(all.Short, mending.Short...)
 			all.Listening = all.Listening || mending.Listening
 		}
 	}
 	slices.Sort(all.Agents)
 	all.Agents = slices.Compact(all.Agents)
+	slices.Sort(all.Short)
+	all.Short = slices.Compact(all.Short)
 	return all
 }
 
@@ -44,7 +47,14 @@ func DescribeMending(m header.Mending) string {
 	if len(agents) == 0 {
 		return fmt.Sprintf("any agents that it has no record of, for up to %v", header.CallWithin)
 	}
-	text := "the agents " + strings.Join(agents[:min(len(agents), namedAgents)], ", ")
+	if len(m.Short) > 0 {
+		return fmt.Sprintf("the agents %s (%s kept no copy of some lost samples, and can only be given up)", listAgents(agents), listAgents(m.Short))
+	}
+	return "the agents " + listAgents(agents)
+}
+
+func listAgents(agents []string) string {
+	text := strings.Join(agents[:min(len(agents), namedAgents)], ", ")
 	if len(agents) > namedAgents {
 		text += fmt.Sprintf(" and %d more", len(agents)-namedAgents)
 	}

@@ -39,7 +39,10 @@ func (a *Agent) load() error {
 	a.mu.Lock()
 	first := a.holdings.NextWAL
 	a.mu.Unlock()
-	err = a.wal.replay(first, a.replay)
+	err = a.openOverflow()
+	if err == nil {
+		err = a.wal.replay(first, a.replay)
+	}
 	if err == nil {
 		err = a.adoptSourceLabels()
 	}
@@ -202,8 +205,15 @@ func (a *Agent) checkpoint() error {
 	a.mu.Lock()
 	a.holdings.NextWAL = next
 	expired := a.holdings.expire(a.now())
-	note, err := encodeFile(&a.holdings)
 	a.mu.Unlock()
+	a.trimOverflow()
+	var note []byte
+	err := a.syncOverflow()
+	if err == nil {
+		a.mu.Lock()
+		note, err = encodeFile(&a.holdings)
+		a.mu.Unlock()
+	}
 	if err == nil {
 		err = a.local.use(func(store Samples) error { return store.Sync(note) })
 	}

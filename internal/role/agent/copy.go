@@ -22,7 +22,7 @@ var errNoRoom = errors.New("the agent's sources or its active series take a quar
 func (a *Agent) room() int64 { return a.opts.Account.Usage().Ceiling / roomShare }
 
 // addWritten adds to the copy the series of a write whose sources have receipts, with the beats that the logs gave them.
-// Those that find no room in memory are left to the raw store. confirms is called for each receipt, under mu.
+// Those that find no room in memory go to the overflow. confirms is called for each receipt, under mu.
 // The caller holds changing.
 func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) error {
 	kept = append(slices.Clip(kept), replica.Beats(kept)...)
@@ -36,11 +36,11 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	for _, receipt := range receipts {
 		confirmed := confirms(receipt)
 		h := a.holdings.getOrCreate(receipt.Source)
+		held[receipt.Source] = h
 		if h == nil {
 			a.warnOfNoRoom(stats[receipt.Source].samples)
 			continue
 		}
-		held[receipt.Source] = h
 		spans := stats[receipt.Source].spans()
 		h.written[0] += stats[receipt.Source].samples
 		a.holdings.addEntry(h, receipt.Position, spans, confirmed)
@@ -48,10 +48,12 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	}
 	a.mu.Unlock()
 
-	leftOut, err := a.addSamples(a.filterHeld(kept, stats, held))
+	ofHeld, ofOthers := a.splitByHeld(kept, stats, held)
+	leftOut, err := a.addSamples(ofHeld)
 	if err != nil {
 		return err
 	}
+	a.addToOverflow(slices.Concat(ofOthers, leftOut), receipts, confirms)
 	_, lacking := statsBySource(a.layout.SourceLabels, leftOut)
 
 	a.mu.Lock()
@@ -68,14 +70,24 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	return nil
 }
 
-// filterHeld returns the series whose sources are held.
-func (a *Agent) filterHeld(all []series.Series, stats map[plan.Source]sampleStats, held map[plan.Source]*holding) []series.Series {
-	for source, t := range stats {
-		if t.samples > 0 && held[source] == nil {
-			return slices.DeleteFunc(slices.Clone(all), func(s series.Series) bool { return held[a.layout.SourceLabels.Of(s.Labels)] == nil })
+// splitByHeld returns the series whose sources are held, and the others that have receipts. held has nil for those sources.
+func (a *Agent) splitByHeld(all []series.Series, stats map[plan.Source]sampleStats, held map[plan.Source]*holding) (ofHeld, ofOthers []series.Series) {
+	holdsAll := true
+	for source := range stats {
+		holdsAll = holdsAll && held[source] != nil
+	}
+	if holdsAll {
+		return all, nil
+	}
+	for _, s := range all {
+		h, hasReceipt := held[a.layout.SourceLabels.Of(s.Labels)]
+		if h != nil {
+			ofHeld = append(ofHeld, s)
+		} else if hasReceipt {
+			ofOthers = append(ofOthers, s)
 		}
 	}
-	return all
+	return ofHeld, ofOthers
 }
 
 // addSamples adds to the sample store, and returns the series that it has no memory for. The caller holds changing.
@@ -114,7 +126,7 @@ func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series, _ er
 func (a *Agent) warnOfNoRoom(samples int) {
 	a.metrics.uncopied.Add(float64(samples))
 	a.noRoomWarnings.Do(func() {
-		a.opts.Log.Warn("some samples are in the raw store alone, and stand-ins summarise them", "err", errNoRoom)
+		a.opts.Log.Warn("some samples are kept only for resending, and stand-ins summarise them", "err", errNoRoom)
 	})
 }
 

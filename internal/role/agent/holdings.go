@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -23,7 +24,8 @@ type holdings struct {
 	// Repairs are the ids of the gaps of damaged blocks whose times have been made owed, by log.
 	Repairs map[int][]string
 	// NextWAL is the number of the first file of the write-ahead log whose samples were not saved.
-	NextWAL uint64
+	NextWAL  uint64
+	Overflow overflow
 
 	layout storeapi.Layout
 	// newest has a position for each log. If the log contains that, it contains every confirmed entry.
@@ -51,13 +53,44 @@ func (h *holdings) resume(layout storeapi.Layout, room int64) {
 	for source, held := range h.Sources {
 		held.log = layout.LogOf(source)
 	}
+	h.Overflow.resume(layout)
 	h.updateBytes()
+}
+
+// inLog yields the holdings whose samples belong in a log: those of its sources, and the overflow's.
+func (h *holdings) inLog(log int) iter.Seq[*holding] {
+	return func(yield func(*holding) bool) {
+		for held := range h.all {
+			if held.log == log && !yield(held) {
+				return
+			}
+		}
+	}
+}
+
+func (h *holdings) all(yield func(*holding) bool) {
+	for _, held := range h.Sources {
+		if !yield(held) {
+			return
+		}
+	}
+	maps.Values(h.Overflow.Logs)(yield)
+}
+
+// filter returns those of a log's holdings that pass a test.
+func (h *holdings) filter(log int, test func(*holding) bool) (passed []*holding) {
+	for held := range h.inLog(log) {
+		if test(held) {
+			passed = append(passed, held)
+		}
+	}
+	return passed
 }
 
 // initNewest makes each log's latest entry the one that calls show, so that the very first reveals a loss.
 // It is for holdings that have no confirmed entry.
 func (h *holdings) initNewest() {
-	for _, held := range h.Sources {
+	for held := range h.all {
 		for _, e := range held.Journal {
 			p, latest := e.Position, h.newest[held.log]
 			isLater := p.Time > latest.Time || p.Time == latest.Time && p.Seq > latest.Seq
@@ -125,8 +158,8 @@ func (h *holdings) advance(log int, shown, got objectlog.Position) bool {
 func (h *holdings) markUnconfirmed(log int) {
 	delete(h.newest, log)
 	delete(h.settled, log)
-	for _, held := range h.Sources {
-		for i := 0; held.log == log && i < len(held.Journal); i++ {
+	for held := range h.inLog(log) {
+		for i := range held.Journal {
 			held.Journal[i].confirmed = false
 		}
 	}
@@ -164,10 +197,8 @@ func (h *holdings) oweRepairedBlocks(log int, gaps []objectlog.Gap) {
 		}
 		h.era++
 		h.settled[log] = slices.DeleteFunc(slices.Clone(h.settled[log]), func(id string) bool { return id == gap.ID })
-		for _, held := range h.Sources {
-			if held.log == log {
-				held.Owed = held.Owed.Union(held.Journal.spans().Intersect(pane.Spans{{From: gap.From, To: gap.To}}))
-			}
+		for held := range h.inLog(log) {
+			held.Owed = held.Owed.Union(held.Journal.spans().Intersect(pane.Spans{{From: gap.From, To: gap.To}}))
 		}
 	}
 	h.Repairs[log] = repairs
@@ -179,15 +210,13 @@ func (h *holdings) owes(log int) bool {
 }
 
 func (h *holdings) debtTo(log int, agent string) header.Debt {
-	debt := header.Debt{Agent: agent, Owes: h.owes(log), Settled: h.settled[log]}
+	debt := header.Debt{Agent: agent, Owes: h.owes(log), Settled: h.settled[log], Short: h.Overflow.Short[log]}
 	if !debt.Owes {
 		return debt
 	}
 	var times []pane.Span
-	for _, held := range h.Sources {
-		if held.log == log {
-			times = append(times, held.inDoubt()...)
-		}
+	for held := range h.inLog(log) {
+		times = append(times, held.inDoubt()...)
 	}
 	debt.Times = coarsen(pane.Set(times...), header.MaxOwedSpans)
 	return debt
@@ -195,7 +224,7 @@ func (h *holdings) debtTo(log int, agent string) header.Debt {
 
 // count returns how many holdings pass a test.
 func (h *holdings) count(test func(*holding) bool) (n int64) {
-	for _, held := range h.Sources {
+	for held := range h.all {
 		if test(held) {
 			n++
 		}

@@ -61,6 +61,20 @@ func (j journal) spans() (all pane.Spans) {
 	return all
 }
 
+// extend adds an entry to a journal of many sources. It joins the last one if both are of one epoch and one second,
+// so that the journal stays short while it cannot be compacted.
+func (j journal) extend(e entry) journal {
+	if len(j) == 0 || !j[len(j)-1].isAlongside(e) {
+		return append(j, e).compact(journalEntries)
+	}
+	j[len(j)-1].merge(e)
+	return j
+}
+
+func (e *entry) isAlongside(o entry) bool {
+	return e.confirmed == o.confirmed && e.Position.Nonce == o.Position.Nonce && e.Position.Time/1000 == o.Position.Time/1000
+}
+
 // compact merges neighbours in place until at most so many entries are left, unless some are unconfirmed.
 //
 // An entry is sent again whole, so each merge picks the pair that is shortest for its age. A loss then costs a resend

@@ -16,10 +16,12 @@ import (
 
 // Every file of an agent is a header and then frames. docs/formats/agent-disk.md describes them.
 const (
-	magic       = "TRAG"
-	version     = 3
-	fileHeader  = magic + string(rune(version))
-	frameHeader = 8
+	magic   = "TRAG"
+	version = 4
+	// Version 3 only lacks some keys of the holdings.
+	version3Header = magic + "\x03"
+	fileHeader     = magic + string(rune(version))
+	frameHeader    = 8
 )
 
 var errDamaged = errors.New("damaged")
@@ -43,9 +45,12 @@ func appendBody(file, body []byte) []byte {
 }
 
 // readFrames returns the values of a file. With errDamaged it returns those before the damage.
-// A file of another version counts as damaged: the raw store has all that it held.
+// A file of any other version counts as damaged: the raw store has all that it held.
 func readFrames[T any](file []byte) ([]T, error) {
 	rest, ok := bytes.CutPrefix(file, []byte(fileHeader))
+	if !ok {
+		rest, ok = bytes.CutPrefix(file, []byte(version3Header))
+	}
 	if !ok {
 		return nil, errDamaged
 	}

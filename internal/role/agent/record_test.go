@@ -42,6 +42,16 @@ func TestDamageNeverYieldsAWrongRecord(t *testing.T) {
 	}
 }
 
+func TestOnlyVersions3And4AreRead(t *testing.T) {
+	records, file := sampleLog(t)
+	require.EqualValues(t, 4, file[len(magic)])
+	for version, want := range map[byte][]walRecord{2: nil, 3: records, 4: records, 5: nil} {
+		file[len(magic)] = version
+		read, _ := readFrames[walRecord](file)
+		require.Equal(t, want, read, version)
+	}
+}
+
 func FuzzReadFrames(f *testing.F) {
 	_, file := sampleLog(f)
 	f.Add(file)

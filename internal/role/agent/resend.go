@@ -120,11 +120,11 @@ func (a *Agent) checkLogOnce(ctx context.Context, log int) (done bool, _ error) 
 	inDoubt := func(h *holding) bool { return h.Journal.hasUnconfirmed() }
 	a.mu.Lock()
 	shown := a.holdings.newest[log]
-	sources := a.holdings.sourcesInLog(log, inDoubt)
+	doubted := a.holdings.filter(log, inDoubt)
 	debt := a.holdings.debtTo(log, a.opts.ID)
 	asked := map[objectlog.Position]bool{}
-	for _, source := range sources {
-		for _, position := range a.holdings.Sources[source].positions() {
+	for _, held := range doubted {
+		for _, position := range held.positions() {
 			asked[position] = true
 		}
 	}
@@ -144,15 +144,17 @@ func (a *Agent) checkLogOnce(ctx context.Context, log int) (done bool, _ error) 
 	if !a.holdings.advance(log, shown, last.Head) {
 		return false, nil
 	}
-	for _, source := range sources {
-		held := a.holdings.Sources[source]
-		if held != nil && held.applyVerdicts(contained) {
+	for _, held := range doubted {
+		if held.applyVerdicts(contained) {
 			a.holdings.era++
 			delete(a.holdings.settled, log)
 		}
 	}
+	if len(last.Gaps) == 0 {
+		delete(a.holdings.Overflow.Short, log)
+	}
 	a.holdings.oweRepairedBlocks(log, last.Repairs)
-	if len(a.holdings.sourcesInLog(log, inDoubt)) > 0 {
+	if len(a.holdings.filter(log, inDoubt)) > 0 {
 		return false, nil
 	}
 	if !a.holdings.owes(log) {
@@ -212,11 +214,13 @@ type resend struct {
 	log int
 	// held has the holdings that described the samples before they were read. A wipe replaces them.
 	held map[plan.Source]*holding
+	// ofOverflow takes the place of held if the samples are from the overflow.
+	ofOverflow *holding
 	// failures has why the log did not take a source's samples.
 	failures map[plan.Source]error
 }
 
-// resendOwed appends again the newest hour of what is owed to a log. It reports whether anything was.
+// resendOwed appends again the newest hour of what is owed to a log, and after the last hour the overflow. It reports whether anything was.
 // Once only failures are left, it returns the first, and the next call tries them again.
 func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures) (bool, error) {
 	r := &resend{Agent: a, log: log, held: map[plan.Source]*holding{}, failures: map[plan.Source]error{}}
@@ -227,9 +231,10 @@ func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures)
 	}
 	a.mu.Unlock()
 	if len(owed) == 0 {
-		err := failed.first
+		failure := failed.first
 		*failed = resendFailures{}
-		return false, err
+		busy, err := a.resendOverflow(ctx, log)
+		return busy, cmp.Or(failure, err)
 	}
 	var all pane.Spans
 	for _, spans := range owed {
@@ -342,6 +347,9 @@ func (r *resend) appendBatch(ctx context.Context, batch []series.Series) error {
 	defer a.mu.Unlock()
 	for _, receipt := range reply.Receipts {
 		confirmed := a.confirmReceipt(reply, receipt)
+		if r.ofOverflow != nil {
+			r.ofOverflow.Journal = r.ofOverflow.Journal.extend(entry{Position: receipt.Position, Spans: stats[receipt.Source].spans(), confirmed: confirmed})
+		}
 		held := r.holdingOf(receipt.Source)
 		if held != nil {
 			a.holdings.addEntry(held, receipt.Position, stats[receipt.Source].spans(), confirmed)

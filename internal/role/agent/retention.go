@@ -133,6 +133,7 @@ func (h *holdings) expire(wall int64) expiry {
 		held.trim(e.before - hour) // The sample store deletes whole hours.
 	}
 	maps.DeleteFunc(h.Sources, func(_ plan.Source, held *holding) bool { return held.isIdle(now - resendWindow) })
+	h.Overflow.expire(now - resendWindow)
 	h.updateBytes()
 	return e
 }

@@ -81,6 +81,16 @@ func (p *seriesBatcher) add(from storage.Series, spans pane.Spans) error {
 	return p.it.Err()
 }
 
+// addWhole takes a series that is in memory already, and does not cut it.
+func (p *seriesBatcher) addWhole(s series.Series) error {
+	p.pending = append(p.pending, s)
+	p.size += series.Bytes(s)
+	if p.size < batchBytes {
+		return nil
+	}
+	return p.flush()
+}
+
 func (p *seriesBatcher) flush() error {
 	pending := p.pending
 	p.pending, p.size = nil, 0

@@ -35,7 +35,9 @@ type walRecord struct {
 // wal is the write-ahead log. It has the writes since the last checkpoint, so that an agent which is killed can still
 // mend a store that is lost then. Its caller holds Agent.changing, but for the syncs.
 type wal struct {
-	disk       Disk
+	disk Disk
+	// prefix begins the name of each file.
+	prefix     string
 	seriesRoom int64
 	// next is the number of the next file.
 	next uint64
@@ -58,11 +60,11 @@ type walFile struct {
 }
 
 // newWAL takes the process's memory ceiling, which is 0 if it has none.
-func newWAL(disk Disk, ceiling int64) *wal {
-	return &wal{disk: disk, seriesRoom: min(cmp.Or(ceiling/walSeriesShare, walSeriesBytes), walSeriesBytes)}
+func newWAL(disk Disk, prefix string, ceiling int64) *wal {
+	return &wal{disk: disk, prefix: prefix, seriesRoom: min(cmp.Or(ceiling/walSeriesShare, walSeriesBytes), walSeriesBytes)}
 }
 
-func walName(number uint64) string { return fmt.Sprintf("%s%016x", walPrefix, number) }
+func (w *wal) name(number uint64) string { return fmt.Sprintf("%s%016x", w.prefix, number) }
 
 // append adds a record, which is durable once sync has returned nil.
 func (w *wal) append(kept []series.Series, receipts []header.Receipt) (sync func() error, err error) {
@@ -70,7 +72,7 @@ func (w *wal) append(kept []series.Series, receipts []header.Receipt) (sync func
 	starts := w.open == nil || w.open.size.Load() >= walFileBytes || w.open.failed.Load()
 	if starts {
 		data = []byte(fileHeader)
-		w.open = &walFile{name: walName(w.next), series: walSeries{room: w.seriesRoom}, syncing: await.NewGate(1)}
+		w.open = &walFile{name: w.name(w.next), series: walSeries{room: w.seriesRoom}, syncing: await.NewGate(1)}
 		w.next++
 	}
 	file, record := w.open, walRecord{Receipts: receipts}
@@ -127,7 +129,7 @@ func (w *wal) cut() uint64 {
 func (w *wal) numbers() (numbers []uint64, _ error) {
 	names, err := w.disk.List()
 	for _, name := range names {
-		digits, isWAL := strings.CutPrefix(name, walPrefix)
+		digits, isWAL := strings.CutPrefix(name, w.prefix)
 		number, notNumber := strconv.ParseUint(digits, 16, 63)
 		if isWAL && notNumber == nil {
 			numbers = append(numbers, number)
@@ -150,21 +152,41 @@ func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) 
 		if number < from {
 			continue
 		}
-		file, err := w.read(number)
+		err := w.visitFile(number, visit)
 		if err != nil {
 			return err
 		}
-		records, _ := readFrames[walRecord](file)
-		var numbered walSeries
-		for _, record := range records {
-			kept, err := numbered.decode(record)
-			if err != nil {
-				break // It counts as torn.
-			}
-			err = visit(kept, record.Receipts)
-			if err != nil {
-				return err
-			}
+	}
+	return nil
+}
+
+// visitFile visits the whole records of one file. It needs no lock.
+func (w *wal) visitFile(number uint64, visit func([]series.Series, []header.Receipt) error) error {
+	file, err := w.read(number)
+	if err != nil {
+		return err
+	}
+	records, _ := readFrames[walRecord](file)
+	var numbered walSeries
+	for _, record := range records {
+		kept, err := numbered.decode(record)
+		if err != nil {
+			break // It counts as torn.
+		}
+		err = visit(kept, record.Receipts)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncFiles makes durable the files with the numbers from first to before end.
+func (w *wal) syncFiles(first, end uint64) error {
+	for number := first; number < end; number++ {
+		err := w.disk.Sync(w.name(number))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	return nil
@@ -172,9 +194,9 @@ func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) 
 
 // read returns a file. One that is gone, or that the device twice fails to read, counts as torn. Any other error may pass.
 func (w *wal) read(number uint64) ([]byte, error) {
-	file, err := w.disk.Read(walName(number))
+	file, err := w.disk.Read(w.name(number))
 	if errors.Is(err, syscall.EIO) {
-		file, err = w.disk.Read(walName(number))
+		file, err = w.disk.Read(w.name(number))
 	}
 	if errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist) {
 		return file, nil
@@ -184,10 +206,14 @@ func (w *wal) read(number uint64) ([]byte, error) {
 
 // removeBefore deletes the files before a number.
 func (w *wal) removeBefore(first uint64) error {
+	return w.removeUnless(func(number uint64) bool { return number >= first })
+}
+
+func (w *wal) removeUnless(keeps func(number uint64) bool) error {
 	numbers, err := w.numbers()
 	for _, number := range numbers {
-		if number < first {
-			err = errors.Join(err, w.disk.Remove(walName(number)))
+		if !keeps(number) {
+			err = errors.Join(err, w.disk.Remove(w.name(number)))
 		}
 	}
 	return err

@@ -3,7 +3,6 @@ package samplelog
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -51,7 +50,7 @@ func (l *Log) NoteDebt(ctx context.Context, debt header.Debt) error {
 
 // IsOwedBy reports whether an agent has said that it owes samples, and has yet to say that it has sent them.
 func (l *Log) IsOwedBy(agent string) (owes bool) {
-	l.reviewGaps(func(r *roster) { owes = owes || r.agents[agent].owes })
+	l.reviewGaps(func(r *roster) { owes = owes || r.agents[agent].owes && !r.agents[agent].isShort })
 	return owes
 }
 
@@ -60,7 +59,7 @@ func (l *Log) Mending() map[string]header.Mending {
 	unmended := map[string]header.Mending{}
 	l.reviewGaps(func(r *roster) {
 		if !r.isDone() {
-			unmended[r.gap.ID] = header.Mending{Agents: slices.Sorted(maps.Keys(r.agents)), Elsewhere: r.elsewhere, Listening: r.isListening()}
+			unmended[r.gap.ID] = r.mending()
 		}
 	})
 	return unmended

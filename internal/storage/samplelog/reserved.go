@@ -66,7 +66,7 @@ func (r *roster) reservedFor(agent string, wrote time.Time) pane.Spans {
 	// A write shows an agent any lost record. It does not show the loss of a block, whose gap has a start.
 	hasLostNothing := !d.owes && !wrote.IsZero() && r.gap.From == math.MinInt64
 	switch {
-	case !mayBeRunning, hasLostNothing:
+	case !mayBeRunning, hasLostNothing, d.isShort:
 		return nil
 	case len(d.times) > 0:
 		return d.times

@@ -34,6 +34,8 @@ type debtor struct {
 	// spoke is when it last said so to this owner. times covers the samples, or is empty if it did not know them then.
 	spoke time.Time
 	times pane.Spans
+	// isShort says that it has sent all that it has, and lacks the rest.
+	isShort bool
 }
 
 // mayOwe reports whether a writer that last wrote at some time is to be awaited after a loss.
@@ -83,8 +85,12 @@ func (r *roster) isDone() bool {
 
 func (r *roster) note(debt header.Debt) {
 	before, listed := r.agents[debt.Agent]
+	hasSentAll := slices.Contains(debt.Settled, r.gap.ID)
 	switch {
-	case slices.Contains(debt.Settled, r.gap.ID):
+	case hasSentAll && debt.Short:
+		r.agents[debt.Agent] = debtor{owes: true, isShort: true}
+		r.isStored = r.isStored && before.owes
+	case hasSentAll:
 		delete(r.agents, debt.Agent)
 		r.isStored = r.isStored && !listed
 	case debt.Owes:
@@ -96,6 +102,16 @@ func (r *roster) note(debt header.Debt) {
 // within returns those of some times that the gap covers. They may be in any order.
 func (r *roster) within(times pane.Spans) pane.Spans {
 	return pane.Set(times...).Intersect(pane.Set(storableTimes.Intersect(pane.Span{From: r.gap.From, To: r.gap.To})))
+}
+
+func (r *roster) mending() header.Mending {
+	m := header.Mending{Agents: slices.Sorted(maps.Keys(r.agents)), Elsewhere: r.elsewhere, Listening: r.isListening()}
+	for _, agent := range m.Agents {
+		if r.agents[agent].isShort {
+			m.Short = append(m.Short, agent)
+		}
+	}
+	return m
 }
 
 func (r *roster) asStored() objectlog.Roster {

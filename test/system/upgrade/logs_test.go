@@ -3,7 +3,9 @@
 package upgrade
 
 import (
+	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/support/peers"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // From the fourth release on, a store is logs and blocks, and a later release opens it as it is.
@@ -82,6 +85,39 @@ func TestABackupOfTheFourthReleaseIsRestored(t *testing.T) {
 			n.write(n.readings(1))
 		})
 	}
+}
+
+func TestAgentsResendWhatTheyTookUnderTheFourthRelease(t *testing.T) {
+	long(t)
+	s := newSite(t, trial.Released(t, peers.FourthRelease))
+	store, backup := s.data("raw", "store"), filepath.Join(t.TempDir(), "backup")
+	s.start()
+	_, err := rig.Command(t.Context(), s.config.Binary, "backup", store, backup)
+	require.NoError(t, err)
+	s.writeHosts(time.Hour, 30*time.Minute)
+	s.stop() // Those samples are now in checkpoints, and the next stay in write-ahead logs.
+	s.start()
+	s.writeHosts(30*time.Minute, 0)
+	s.kill()
+
+	s.usePresentSource()
+	output, err := s.run("restore", "--replace", backup, store)
+	require.NoError(t, err, output)
+	s.start()
+	s.await("the agents have resent", func() error {
+		output, err := s.run("store", "clear-gap", "--all", "--dry-run", "--url", s.running.RawQuery)
+		if strings.Contains(output, "may still owe") {
+			return errors.New(output)
+		}
+		return err
+	})
+	output, err = s.run("store", "clear-gap", "--all", "--no-wait", "--url", s.running.RawQuery)
+	require.NoError(t, err, output)
+	s.await("the engines answer", func() error {
+		_, err := cluster.Get(s.running.Query[0] + "/api/v1/query?source=raw&query=jobs_total")
+		return err
+	})
+	s.requireAcknowledged()
 }
 
 func TestAStoreThatPastPodsHadClosedOpensAgain(t *testing.T) {

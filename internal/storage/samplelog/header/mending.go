@@ -25,12 +25,16 @@ type Debt struct {
 	Times pane.Spans `cbor:",omitempty"`
 	// Settled has the ids of the open gaps for which the agent has sent back all that it has.
 	Settled []string `cbor:",omitempty"`
+	// Short says that the log has lost samples of which the agent could keep no copy.
+	Short bool `cbor:",omitempty"`
 }
 
 // Mending is what an unmended gap waits for.
 type Mending struct {
 	// Agents are the sorted ids of those that have yet to say that they owe nothing.
 	Agents []string `json:"agents"`
+	// Short are those of Agents that never will, since they lack some of the samples.
+	Short []string `json:"short,omitempty"`
 	// Elsewhere are the sorted ids of those that other logs wait for after the same loss.
 	Elsewhere []string `json:"elsewhere,omitempty"`
 	// Listening says that the owner has served the gap for less than CallWithin, or has yet to hear from the other logs.
