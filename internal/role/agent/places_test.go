@@ -86,7 +86,7 @@ func TestADeadAgentHoldsUpOnlyABacklogOfItsSourcesAndNotForLong(t *testing.T) {
 		live := loseValueOfDeadAgent(w, at)
 		live.write(point("c", "own", at, 1), point("c", "one", now(), 1))
 		live.write(point("c", "one", at-1, 1))
-		pass(header.CallWithin)
+		pass(header.NoticeWithin)
 		live.write(point("c", "one", at+1, 1))
 	})
 }
@@ -96,7 +96,7 @@ func TestALostValueKeepsItsPlaceWhileItsAgentIsDown(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		at := ago(time.Minute)
 		live := loseValueOfDeadAgent(w, at)
-		pass(header.CallWithin)
+		pass(header.NoticeWithin)
 		_, err := live.agent.Write(t.Context(), []series.Series{point("c", "one", at, 2)})
 		require.Error(t, err)
 	})

@@ -22,7 +22,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// watchInterval is how often each log is shown its newest position, even if nothing is written to it.
+// watchInterval is the longest time between two checks of a log.
 const watchInterval = header.CheckInterval
 
 // watchLog finds out what one log has lost, and sends that again.
@@ -57,19 +57,29 @@ func (a *Agent) waitUntilNeeded(ctx context.Context, log int) {
 }
 
 // waitForNextCheck returns when a log is next to be checked. One that has given the agent no position needs no calls.
+// A write reveals a loss as a check does, so a log that takes writes is checked less often.
 func (a *Agent) waitForNextCheck(ctx context.Context, log int) {
-	minute := time.NewTicker(watchInterval)
-	defer minute.Stop()
-	for holds := false; !holds; {
+	began := time.Now()
+	for {
+		before := a.newestIn(log)
 		select {
 		case <-ctx.Done():
 			return
 		case <-a.watchers[log]:
 			return
-		case <-minute.C:
+		case <-time.After(header.IdleCheckInterval):
 		}
-		holds = a.holdsSourceIn(log)
+		isDue := a.newestIn(log) == before || time.Since(began) >= watchInterval
+		if isDue && a.holdsSourceIn(log) {
+			return
+		}
 	}
+}
+
+func (a *Agent) newestIn(log int) objectlog.Position {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.holdings.newest[log]
 }
 
 func (a *Agent) holdsSourceIn(log int) bool {

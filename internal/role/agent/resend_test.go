@@ -237,7 +237,7 @@ func TestAValueThatTookALostOnesPlaceReplacesItInTheCopy(t *testing.T) {
 		m.write(point("c", "one", at, 1), point("other", "one", at, 1))
 		m.setIntercept(func(string, func() error) error { return errLost })
 		goBack()
-		pass(header.CallWithin) // The place is reserved until then.
+		pass(header.NoticeWithin) // The place is reserved until then.
 		w.store.Write(point("c", "one", at, 2))
 		m.setIntercept(nil)
 		pass(idleCall)

@@ -15,7 +15,8 @@ import (
 
 // A log that has lost a sample would take a second value for new, and then refuse the first when its agent resends it.
 // So the times that an agent may owe are reserved for it. The log cannot tell a second value from a backlog, which must
-// not wait for a dead agent. So a reservation ends once its agent has been silent for header.CallWithin.
+// not wait for a dead agent. So a reservation ends if its agent does not call within header.NoticeWithin, or later
+// falls silent for header.CallWithin.
 
 // ErrReserved means that a write must be sent again once another agent has resent what the log has lost.
 var ErrReserved = errors.New("the raw store may have lost other values at the times of some samples")
@@ -62,7 +63,7 @@ func (l *Log) reservationsAgainst(w Write) (all []reservation) {
 // reservedFor returns the times that are reserved for an agent. wrote is when it last wrote to this owner, or zero.
 func (r *roster) reservedFor(agent string, wrote time.Time) pane.Spans {
 	d := r.agents[agent]
-	mayBeRunning := time.Now().Before(r.listenUntil) || time.Since(d.spoke) < header.CallWithin || time.Since(wrote) < header.CallWithin
+	mayBeRunning := time.Now().Before(r.reserveUntil) || time.Since(d.spoke) < header.CallWithin || time.Since(wrote) < header.CallWithin
 	// A write shows an agent any lost record. It does not show the loss of a block, whose gap has a start.
 	hasLostNothing := !d.owes && !wrote.IsZero() && r.gap.From == math.MinInt64
 	switch {

@@ -20,6 +20,8 @@ type roster struct {
 	agents map[string]debtor
 	// listenUntil is when every running agent has had time to call.
 	listenUntil time.Time
+	// reserveUntil ends the reservations of the agents that stay silent.
+	reserveUntil time.Time
 	// elsewhere is the agents that other logs wait for. awaitsOtherLogs is set until those logs have said.
 	elsewhere       []string
 	awaitsOtherLogs bool
@@ -50,6 +52,7 @@ func (l *Log) loadRoster(gap objectlog.Gap) *roster {
 		return r
 	}
 	r.listenUntil = time.Now().Add(header.CallWithin)
+	r.reserveUntil = time.Now().Add(header.NoticeWithin)
 	r.awaitsOtherLogs = l.isShared(gap)
 	stored := l.objects.Roster(gap.ID)
 	silent := stored.Silent

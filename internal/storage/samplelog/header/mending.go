@@ -8,8 +8,12 @@ import (
 )
 
 const (
-	// CheckInterval is how often an agent asks each of its logs what that has lost, even if it writes nothing.
+	// CheckInterval is how often an agent asks each of its logs what that has lost.
 	CheckInterval = time.Minute
+	// IdleCheckInterval takes its place while the agent writes nothing to the log.
+	IdleCheckInterval = 15 * time.Second
+	// NoticeWithin is how soon after a log's return any running agent has shown it a position, by a write or a check.
+	NoticeWithin = 3 * IdleCheckInterval
 	// CallWithin is how long an owner waits for the agents that its log has no record of. Any that runs has called by then.
 	CallWithin = 2 * CheckInterval
 	// MaxOwedSpans bounds a Debt's Times.
