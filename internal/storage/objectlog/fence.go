@@ -273,4 +273,5 @@ func (l *Log) acknowledge(b *batch) {
 	}
 	b.entries = nil // A Pending that its caller keeps must not hold the data.
 	close(b.done)
+	l.endNoteWanted.Send()
 }

@@ -72,13 +72,14 @@ type Log struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	writeWanted await.Signal
-	fenceWanted await.Signal
-	sweepWanted await.Signal
-	called      atomic.Bool // Whether there has been a call since the last beat.
-	replaying   atomic.Bool
-	preparing   atomic.Bool  // See BeatDuring.
-	beatsLast   atomic.Int64 // See ExtendBeats.
+	writeWanted   await.Signal
+	fenceWanted   await.Signal
+	sweepWanted   await.Signal
+	endNoteWanted await.Signal
+	called        atomic.Bool // Whether there has been a call since the last beat.
+	replaying     atomic.Bool
+	preparing     atomic.Bool  // See BeatDuring.
+	beatsLast     atomic.Int64 // See ExtendBeats.
 
 	// manifestGate is held while a manifest is written, and guards manifestInDoubt.
 	manifestGate await.Gate
@@ -127,25 +128,26 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 		return nil, err
 	}
 	l := &Log{
-		store:        s,
-		number:       claim.Log,
-		objects:      s.logBucket(claim.Log),
-		machine:      machine,
-		options:      options.withDefaults(s.root),
-		epoch:        won.epoch,
-		claim:        won.object,
-		writeWanted:  await.NewSignal(),
-		fenceWanted:  await.NewSignal(),
-		sweepWanted:  await.NewSignal(),
-		manifestGate: await.NewGate(1),
-		sweeper:      sweeper{gate: await.NewGate(1)},
-		pages:        newPageCache(),
-		manifest:     won.manifest,
-		head:         won.manifest.Base,
-		gaps:         won.manifest.Gaps,
-		queue:        queue{full: make(chan struct{})},
-		round:        newFenceRound(),
-		uploads:      map[string]*upload{},
+		store:         s,
+		number:        claim.Log,
+		objects:       s.logBucket(claim.Log),
+		machine:       machine,
+		options:       options.withDefaults(s.root),
+		epoch:         won.epoch,
+		claim:         won.object,
+		writeWanted:   await.NewSignal(),
+		fenceWanted:   await.NewSignal(),
+		sweepWanted:   await.NewSignal(),
+		endNoteWanted: await.NewSignal(),
+		manifestGate:  await.NewGate(1),
+		sweeper:       sweeper{gate: await.NewGate(1)},
+		pages:         newPageCache(),
+		manifest:      won.manifest,
+		head:          won.manifest.Base,
+		gaps:          won.manifest.Gaps,
+		queue:         queue{full: make(chan struct{})},
+		round:         newFenceRound(),
+		uploads:       map[string]*upload{},
 	}
 	l.options.Logger = l.options.Logger.With("log", logName(l.number), "epoch", l.epoch)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -165,6 +167,7 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 	start := l.head
 	l.workers.Go(func() { l.writeLoop(start) })
 	l.workers.Go(l.sweepLoop)
+	l.workers.Go(l.endNoteLoop)
 	return l, nil
 }
 
@@ -176,6 +179,9 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 		return err
 	}
 	replayed, err := replay(ctx, l.objects, won.manifest, won.segments, func(f fetched) error { return l.apply(f.segment) })
+	if err == nil && replayed.damage == "" {
+		replayed.damage, err = checkEnd(ctx, l.objects, won.manifest.Name.Epoch, replayed.last)
+	}
 	if err != nil {
 		return err
 	}

@@ -296,7 +296,7 @@ func TestCheckpointsDoNotPileUp(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		time.Sleep(6 * time.Minute)
-		assert.Len(t, w.Keys("/logs/0/"), 7, "two claims and a copy of one, a beat, two copies of the manifest, and its folder")
+		assert.Len(t, w.Keys("/logs/0/"), 8, "two claims and a copy of one, a beat, a note of the end, two copies of the manifest, and its folder")
 	})
 }
 

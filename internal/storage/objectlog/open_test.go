@@ -3,6 +3,7 @@ package objectlog_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -10,7 +11,17 @@ import (
 )
 
 func TestTheLossOfACrashedOwnersNewestSegmentIsAGap(t *testing.T) {
-	xfail.Always(t, "no other object shows that a log's newest segment was written")
+	inWorld(t, func(t *testing.T, w *world) {
+		owner := w.fill()
+		time.Sleep(2 * time.Second)
+		owner.Close()
+		w.Lose(slices.Max(w.Keys("/0/segment/")))
+		assert.NotEmpty(t, w.take().gaps(t))
+	})
+}
+
+func TestTheLossOfASegmentFromTheSecondBeforeACrashIsAGap(t *testing.T) {
+	xfail.Always(t, "no write waits for the note that shows its segment")
 	inWorld(t, func(t *testing.T, w *world) {
 		w.fill().Close()
 		w.Lose(slices.Max(w.Keys("/0/segment/")))
