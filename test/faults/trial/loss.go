@@ -9,7 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 )
 
-// GapHold is how long after a gap engines refuse the requests that reach it, unless they are for drawing.
+// GapHold is the least time after a gap for which engines refuse the requests that reach it, unless they are for drawing.
 const GapHold = 2 * time.Minute
 
 // loss is one time that the store goes back. Answers may warn of its gaps, and of no other.
@@ -106,7 +106,7 @@ func (d *Diary) lossOf(r *check.Result, warning string) (*loss, objectlog.Gap) {
 
 // warningsOf is what an answer's warnings amount to.
 type warningsOf struct {
-	// hole says that it warns of a loss which had not been mended when it was read, and states an as_of from before that loss.
+	// hole says that it is for drawing, warns of a loss which had not been mended when it was read, and states an as_of from before that loss.
 	// Only then may it lack acknowledged samples.
 	hole bool
 	// early says that a gap which it warns of should still have had it refused.
@@ -123,8 +123,9 @@ func (d *Diary) readWarnings(r *check.Result) (w warningsOf) {
 			w.other = w.other || !WarnsOfGap(text)
 			continue
 		}
-		w.hole = w.hole || l.excuses(r, gap)
-		if !r.Draw && r.Ended < time.UnixMilli(gap.Written).Add(GapHold-time.Second).UnixMicro() {
+		w.hole = w.hole || r.Draw && l.excuses(r, gap)
+		isNew := r.Ended < time.UnixMilli(gap.Written).Add(GapHold-time.Second).UnixMicro()
+		if !r.Draw && (isNew || check.WarnsOfUnmendedGap(text)) {
 			w.early = true
 		}
 	}

@@ -21,7 +21,9 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 	warning := func(gap objectlog.Gap) []string {
 		return []string{header.GapWarnings([]objectlog.Gap{gap}, 0, 1).AsErrors()[0].Error()}
 	}
-	known, unknown := warning(gap), warning(objectlog.Gap{ID: "unknown", To: 1})
+	mendedGap := gap
+	mendedGap.Mended = true
+	known, mended, unknown := warning(gap), warning(mendedGap), warning(objectlog.Gap{ID: "unknown", To: 1})
 	for name, c := range map[string]struct {
 		minute, asOf int
 		draw         bool
@@ -34,10 +36,13 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 		"a hole with no warning":           {2, 0, true, check.Wrong, nil, "wrong"},
 		"a hole with another warning":      {2, 0, true, check.Wrong, []string{"a mix of histograms and floats"}, "wrong"},
 		"a hole after the store was whole": {5, 5, true, check.Wrong, known, "wrong"},
-		"a warning until it is cleared":    {5, 5, false, check.Right, known, ""},
+		"a warning until it is cleared":    {5, 5, false, check.Right, mended, ""},
 		"a warning after it was cleared":   {7, 7, true, check.Right, known, brokenByFalseGap},
 		"a warning of another gap":         {2, 0, true, check.Right, unknown, brokenByFalseGap},
 		"a rule that was not refused":      {2, 0, false, check.Right, known, brokenByEarlyAnswer},
+		"a rule over an old, unmended gap": {5, 0, false, check.Right, known, brokenByEarlyAnswer},
+		"a gap that is mended at once":     {2, 0, false, check.Right, mended, brokenByEarlyAnswer},
+		"a rule with a hole":               {3, 0, false, check.Wrong, mended, "wrong"},
 	} {
 		at := saved.Add(time.Duration(c.minute) * time.Minute)
 		r := &check.Result{
