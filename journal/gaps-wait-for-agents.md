@@ -23,7 +23,7 @@ An engine's panes lag behind the store. So for summaries a gap stays unmended un
 **Tests.** `TestAGapIsUnmendedWhileAKnownAgentIsDown`, `TestTheWaitForUnknownAgentsBeginsWhenTheGapIsServed`, `TestAnUnknownAgentThatOwesMakesAGapUnmendedAgain`, `TestClearingAGapWaitsForAnIdleAgent` and `TestAnUnmendedGapRefusesAllButDrawing`.
 The script of 2.1 waited for an answer that is now refused. A copy that asks for drawing, and also requires that refusal, passes.
 
-**Cost.** One dead agent keeps its logs' gaps unmended until an admin gives it up. A gap ends 10 minutes after the restore, so without an admin a rule with a window of 5 minutes waits for 15. That is computed, not measured. An agent that runs, but no longer holds any source of a log, does not call that log, and must be given up too. A takeover before the gap is mended starts the 2 minutes again.
+**Cost.** One dead agent keeps its logs' gaps unmended until an admin gives it up. A gap ends 10 minutes after the restore, so without an admin a rule with a window of 5 minutes waits for 15. That is computed, not measured. An agent that runs, but no longer holds any source of a log, does not call that log, and must be given up too: [that was a bug](running-agent-never-settled.md). A takeover before the gap is mended starts the 2 minutes again.
 
 **What is left.** The store cannot wait for an agent that first wrote after the backup and is down. Answers then only warn.
 

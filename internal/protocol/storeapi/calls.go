@@ -164,6 +164,8 @@ type ConfirmReply struct {
 	Repairs []objectlog.Gap `cbor:",omitempty"`
 	// Gaps has the ids of the open gaps, if the request has a Debt. The rest of the reply reflects their losses.
 	Gaps []string `cbor:",omitempty"`
+	// AwaitedBy has the logs that lately waited for the word of the Debt's agent.
+	AwaitedBy []int `cbor:",omitempty"`
 	// Nodes has the addresses of a few other raw nodes, which the caller can ask once this one is gone.
 	Nodes []string `cbor:",omitempty"`
 	// Clock is the owner's, in Unix milliseconds.

@@ -56,7 +56,7 @@ func (a *Agent) waitUntilNeeded(ctx context.Context, log int) {
 	}
 }
 
-// waitForNextCheck returns when a log is next to be checked. One that has given the agent no position needs no calls.
+// waitForNextCheck returns when a log is next to be checked.
 // A write reveals a loss as a check does, so a log that takes writes is checked less often.
 func (a *Agent) waitForNextCheck(ctx context.Context, log int) {
 	began := time.Now()
@@ -69,8 +69,11 @@ func (a *Agent) waitForNextCheck(ctx context.Context, log int) {
 			return
 		case <-time.After(header.IdleCheckInterval):
 		}
-		isDue := a.newestIn(log) == before || time.Since(began) >= watchInterval
-		if isDue && a.holdsSourceIn(log) {
+		a.mu.Lock()
+		isIdle := a.holdings.newest[log] == before
+		isDue := (isIdle || time.Since(began) >= watchInterval) && a.isWatched(log)
+		a.mu.Unlock()
+		if isDue {
 			return
 		}
 	}
@@ -151,6 +154,7 @@ func (a *Agent) checkLogOnce(ctx context.Context, log int) (done bool, _ error) 
 	if err != nil {
 		return false, err
 	}
+	a.wakeUnwatched(log, last.AwaitedBy)
 	if !a.holdings.advance(log, shown, last.Head) {
 		return false, nil
 	}
@@ -172,6 +176,32 @@ func (a *Agent) checkLogOnce(ctx context.Context, log int) (done bool, _ error) 
 	}
 	isNews := a.holdings.owes(log) != debt.Owes || !slices.Equal(a.holdings.settled[log], debt.Settled)
 	return !isNews || len(last.Gaps) == 0, nil
+}
+
+// wakeUnwatched has those of some logs checked that otherwise would not be. Only a log that is watched can cause that,
+// or two others could wake each other without end. The caller holds mu.
+func (a *Agent) wakeUnwatched(from int, logs []int) {
+	if len(logs) == 0 || !a.isWatched(from) {
+		return
+	}
+	for log, watcher := range a.watchers {
+		if slices.Contains(logs, log) && !a.isWatched(log) {
+			watcher.Send()
+		}
+	}
+}
+
+// isWatched reports whether a log is checked regularly. At least one is, so that the agent hears if any waits for it.
+// The caller holds mu.
+func (a *Agent) isWatched(log int) bool {
+	holdsNothing := true
+	for held := range a.holdings.all {
+		if held.log == log {
+			return true
+		}
+		holdsNothing = false
+	}
+	return holdsNothing && log == a.firstProbed()
 }
 
 // confirm asks whether a log contains some positions. The last reply's head stands for all that it does, and for shown.

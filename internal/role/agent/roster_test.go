@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -118,5 +119,34 @@ func TestARestoreAwaitsTheAgentsOfTheStoreThatItReplaces(t *testing.T) {
 				require.Len(t, w.stored("one"), 1)
 			})
 		})
+	}
+}
+
+func TestARunningAgentSettlesTheGapsOfLogsThatItNoLongerUses(t *testing.T) {
+	losses := map[string]func(*world){
+		"a restore": func(w *world) { w.store.Backup()() },
+		"damage":    func(w *world) { w.store.GiveUpBlocks() },
+	}
+	for name, lose := range losses {
+		for _, stillWrites := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", stillWrites), func(t *testing.T) {
+				simulateWith(t, store.Config{Logs: 4}, func(t *testing.T, w *world) {
+					m := w.machine("a")
+					for i := range 8 {
+						m.write(point("c", fmt.Sprint("guest", i), now(), 1))
+					}
+					m.reboot(memdisk.New())
+					if stillWrites {
+						m.write(point("c", "own", now(), 1))
+					}
+					pass(time.Hour)
+					lose(w)
+					require.NotEmpty(t, w.store.Gaps())
+					began := time.Now()
+					require.NoError(t, w.awaitMending())
+					require.Less(t, time.Since(began), 3*time.Minute)
+				})
+			})
+		}
 	}
 }

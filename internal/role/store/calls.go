@@ -105,6 +105,7 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 	}
 	if request.Debt != nil && log.samples != nil {
 		err = takeDebt(ctx, log.samples, request.Cut, *request.Debt)
+		reply.AwaitedBy = n.rosterRelay.logsAwaiting(request.Debt.Agent)
 		for _, gap := range end.Gaps {
 			reply.Gaps = append(reply.Gaps, gap.ID)
 		}

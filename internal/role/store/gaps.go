@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -12,40 +13,82 @@ import (
 )
 
 const (
-	// shareRostersEvery is the pause between two rounds of shareRosters.
+	// shareRostersEvery is the pause between two rounds of shareRosters while the node's own logs have gaps.
 	shareRostersEvery = 2 * time.Second
+	// relayRostersEvery is the pause while they have none, and agents call. Otherwise there are no rounds.
+	relayRostersEvery = 30 * time.Second
 	// shareRostersWithin ends a round. It outlasts a takeover.
 	shareRostersWithin = time.Minute
 )
 
-// shareRosters tells this node's logs which agents the others wait for, while they have gaps.
+// rosterRelay lets a node tell an agent which logs wait for it. An agent calls only the logs of the sources that it
+// holds, and after the loss of its disk those are not all that it has written to.
+type rosterRelay struct {
+	// asked says that an agent has called since the last round.
+	asked atomic.Bool
+	// awaiting has the logs that waited for each agent in the last round.
+	awaiting atomic.Pointer[map[string][]int]
+}
+
+func (r *rosterRelay) logsAwaiting(agent string) []int {
+	r.asked.Store(true)
+	awaiting := r.awaiting.Load()
+	if awaiting == nil {
+		return nil
+	}
+	return (*awaiting)[agent]
+}
+
+func (r *rosterRelay) update(logs []*storeapi.LogStatus) {
+	awaiting := map[string][]int{}
+	for _, log := range logs {
+		for _, gap := range log.Gaps {
+			for _, agent := range log.Mending[gap.ID].Agents {
+				awaiting[agent] = append(awaiting[agent], log.Log)
+			}
+		}
+	}
+	r.awaiting.Store(&awaiting)
+}
+
+// shareRosters asks all logs which agents they wait for, and tells this node's logs and its relay.
 // A log that has gone back does not know the agents that first wrote to it since, but another log may.
 func (n *Node) shareRosters() {
+	lastRound := time.Now()
 	for await.Sleep(n.ctx, shareRostersEvery) {
 		k, err := n.currentManager()
-		if err == nil {
-			n.shareRostersWith(k.serving())
+		if err != nil || k.layout.Logs == 1 {
+			continue
+		}
+		owned := k.serving()
+		gaps := sharedGaps(owned)
+		isRelayDue := n.rosterRelay.asked.Load() && time.Since(lastRound) >= relayRostersEvery
+		if len(gaps) > 0 || isRelayDue {
+			n.rosterRelay.asked.Store(false)
+			n.shareRostersWith(owned, gaps)
+			lastRound = time.Now()
 		}
 	}
 }
 
-// shareRostersWith changes nothing unless every log of samples answers.
-func (n *Node) shareRostersWith(owned map[int]*ownedLog) {
-	var gaps []objectlog.Gap
+func sharedGaps(owned map[int]*ownedLog) (gaps []objectlog.Gap) {
 	for _, log := range slices.Sorted(maps.Keys(owned)) {
 		if owned[log].samples != nil {
 			gaps = append(gaps, owned[log].samples.SharedGaps()...)
 		}
 	}
-	if len(gaps) == 0 {
-		return
-	}
+	return gaps
+}
+
+// shareRostersWith changes nothing unless every log of samples answers.
+func (n *Node) shareRostersWith(owned map[int]*ownedLog, gaps []objectlog.Gap) {
 	ctx, cancel := context.WithTimeout(n.ctx, shareRostersWithin)
 	defer cancel()
 	logs, err := n.client.SampleLogsStatus(ctx)
 	if err != nil {
 		return
 	}
+	n.rosterRelay.update(logs)
 	for _, gap := range gaps {
 		owned[gap.Log].samples.SetAwaitedElsewhere(gap.ID, awaitedElsewhere(logs, gap))
 	}

@@ -69,6 +69,7 @@ type Node struct {
 	// client reaches all logs for users' requests.
 	client      *storeapi.Client
 	useEvidence useEvidence
+	rosterRelay rosterRelay
 	// hasServed is set once a store has been opened. Only run's goroutine uses it.
 	hasServed bool
 
