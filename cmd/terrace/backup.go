@@ -75,7 +75,7 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	fmt.Printf("Restored as store %s: %s.\n", info.Store, describeBackup(info.Backup))
 	fmt.Println("Each log now has a gap for what came later. Before you clear them, repeat any import that was made since the backup.")
 	if info.Inherited {
-		fmt.Println("The limits are those of the replaced store. The retention is the longer of its own and the backup's.")
+		fmt.Println("The limits are those that were set last. The retention is the longer of the replaced store's and the backup's.")
 	} else {
 		fmt.Println("The retention and the limits may be the backup's. If you have changed them since, repeat terrace store retention and")
 		fmt.Println("terrace store limits now. Nothing is deleted for its age until the gaps are cleared.")

@@ -455,3 +455,18 @@ func TestHalfARestoreNeverOpensAndCanBeRunAgain(t *testing.T) {
 		}
 	})
 }
+
+// To the log, a restore whose clock was behind looks like one that was made long before the first owner came.
+func TestARestoresGapEndsByItsFirstOwnersClock(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill().Close()
+		_, err := objectlog.Restore(t.Context(), w.backUp(), w, replace)
+		require.NoError(t, err)
+		time.Sleep(8 * time.Hour)
+		end := time.Now().Add(objectlog.GapAfter)
+		for range 2 {
+			assert.WithinDuration(t, end, time.UnixMilli(w.take().gaps(t)[0].To), time.Second)
+			time.Sleep(time.Hour)
+		}
+	})
+}

@@ -114,6 +114,18 @@ func newGap(log int, cause Cause, detail string, written int64) *storedGap {
 	}}
 }
 
+// extendRestoreGap has the first owner of a restored log end the gap by its own clock, since the restore's may have been behind.
+func (l *Log) extendRestoreGap(taken *manifest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	index := gapIndex(l.gaps, taken.Epochs[len(taken.Epochs)-1].Gap)
+	if index < 0 || l.gaps[index].Cause != Restored {
+		return
+	}
+	l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
+	l.gaps[index].To = max(l.gaps[index].To, time.Now().Add(GapAfter).UnixMilli())
+}
+
 // keeps reports whether a segment must stay for the gap's sake.
 func (g storedGap) keeps(n name) bool {
 	return g.ClearedAt == 0 && slices.ContainsFunc(g.Stranded, func(r segmentRange) bool {

@@ -13,8 +13,15 @@ import (
 // parallelLogs is how many logs of a replaced store are read at once.
 const parallelLogs = 4
 
-// Inherit returns the State that a restored log of samples begins with, given the backup's and that of the log that it replaces.
-type Inherit func(restored, replaced []byte) ([]byte, error)
+// Inherit returns the State that a restored log of samples begins with, given the backup's.
+type Inherit func(restored []byte, replaced ReplacedLog) ([]byte, error)
+
+// ReplacedLog is the last checkpoint of a log that a backup is to replace.
+type ReplacedLog struct {
+	State []byte
+	// FollowsBackup says that the log had all the backup's records by then. One that has itself gone back may not have.
+	FollowsBackup bool
+}
 
 // FindWriters returns a WriterFinder for a log that a backup is to replace. backedUp is when the backup began.
 type FindWriters func(backedUp int64) WriterFinder
@@ -67,7 +74,7 @@ func (m *backupMark) inheritFromStore(ctx context.Context, replaced *Store, inhe
 			continue
 		}
 		saved := &m.Logs[log-Catalog]
-		state, err := inherit(saved.Manifest.State, newest.State)
+		state, err := inherit(saved.Manifest.State, ReplacedLog{State: newest.State, FollowsBackup: newest.reaches(saved.Manifest.Head)})
 		if err != nil {
 			all = false
 			continue

@@ -195,6 +195,7 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 	if isPartial {
 		gap = l.gapFor(partial, replayed.last)
 	}
+	l.extendRestoreGap(won.manifest)
 	ended := *won.manifest
 	ended.Head = replayed.last
 	ended.Gaps = l.gaps

@@ -92,6 +92,12 @@ func (m *manifest) epochIndex(seq uint64) int {
 	return index - 1
 }
 
+// reaches reports whether a record is at or before the manifest's head, in the same history.
+func (m *manifest) reaches(id RecordID) bool {
+	epoch := m.epochIndex(id.Seq)
+	return id.Seq <= m.Head.Seq && epoch >= 0 && m.Epochs[epoch].ID.Nonce == id.Nonce
+}
+
 // hasSegment reports whether a segment is part of the log, and has records after the checkpoint.
 func (m *manifest) hasSegment(n name) bool {
 	index, found := slices.BinarySearchFunc(m.Epochs, n.Epoch, func(e epochStart, epoch uint64) int { return cmp.Compare(e.Epoch, epoch) })

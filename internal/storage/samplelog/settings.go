@@ -65,8 +65,8 @@ func (l *Log) hasGoneBack() bool {
 
 // KeepSettings is the objectlog.RestoreOptions.Inherit of a log of samples. The limits are those that were set last.
 // The retention is the longer of the two, since a restore may be meant to undo a shorter one.
-func KeepSettings(restoredState, replacedState []byte) ([]byte, error) {
-	replaced, err := decodeCheckpoint(replacedState)
+func KeepSettings(restoredState []byte, replacedLog objectlog.ReplacedLog) ([]byte, error) {
+	replaced, err := decodeCheckpoint(replacedLog.State)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,8 @@ func KeepSettings(restoredState, replacedState []byte) ([]byte, error) {
 		return nil, err
 	}
 	restored.Archive.Retention = max(restored.Archive.Retention, replaced.Archive.Retention)
-	if replaced.Archive.LimitsSet >= restored.Archive.LimitsSet {
+	lead := replaced.Archive.LimitsSet - restored.Archive.LimitsSet
+	if lead > 0 || lead == 0 && replacedLog.FollowsBackup { // Release 0.4.0 did not record when limits were set.
 		restored.Archive.Limits, restored.Archive.LimitsSet = replaced.Archive.Limits, replaced.Archive.LimitsSet
 	}
 	return cbor.Marshal(restored)

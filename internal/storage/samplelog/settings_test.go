@@ -125,3 +125,24 @@ func TestAnOldDisksRetentionDeletesNothingUntilTheGapIsCleared(t *testing.T) {
 		w.requireStored(history)
 	})
 }
+
+func TestARestoreOrdersLimitsWithNoTimeByTheLogsHistory(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		backups := []*buckettest.Memory{buckettest.NewMemory(), buckettest.NewMemory()}
+		for i, limits := range []cardinality.Limits{{SeriesPerSource: 1000}, {SeriesPerSource: 2000}} {
+			w.put("a", floats(`cpu{host="h"}`, 1, now()+int64(i)))
+			require.NoError(w.t, w.changeArchive(w.ctx, func(a *archive) { a.Limits = limits })) // As 0.4.0 did.
+			must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backups[i], nil))
+		}
+		requireLater := func(backup *buckettest.Memory) {
+			must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true, Inherit: KeepSettings}))
+			w.takeOver()
+			require.EqualValues(w.t, 2000, w.SeriesLimits().SeriesPerSource)
+			w.Close()
+		}
+		w.Close()
+		requireLater(backups[0])
+		must(objectlog.Restore(w.ctx, backups[0], w.memory, objectlog.RestoreOptions{Replace: true})) // As onto an empty disk.
+		requireLater(backups[1])
+	})
+}

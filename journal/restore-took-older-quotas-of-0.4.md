@@ -1,0 +1,9 @@
+# A restore took older quotas, if 0.4.0 had set both (19.2)
+
+**Found by** a model testing the operator's tools. Friday's backup was restored over Monday's store, and got Monday's quota.
+
+**Cause.** A restore keeps the limits that were set last. Release 0.4.0 recorded no time, and a tie went to the replaced store.
+
+**Fix.** A tie goes to the replaced store only if its log has all the backup's records.
+
+**Test.** `TestARestoreOrdersLimitsWithNoTimeByTheLogsHistory`.
