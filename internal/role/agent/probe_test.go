@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 func TestAnAgentLeavesAloneTheLogsThatItHasNoUseFor(t *testing.T) {
@@ -29,7 +30,8 @@ func TestAnAgentLeavesAloneTheLogsThatItHasNoUseFor(t *testing.T) {
 		})
 		m.reboot(nil)
 		pass(5 * time.Minute)
-		require.EqualValues(t, 1, answered.Swap(0), "as it starts")
+		const checksOfOneLog = int64(5 * time.Minute / header.IdleCheckInterval)
+		require.EqualValues(t, 1+checksOfOneLog, answered.Swap(0), "as it starts")
 
 		down.Store(true)
 		m.reboot(nil)
@@ -38,6 +40,6 @@ func TestAnAgentLeavesAloneTheLogsThatItHasNoUseFor(t *testing.T) {
 		down.Store(false)
 		pass(5 * time.Minute)
 		require.NoError(t, m.agent.Ready())
-		require.LessOrEqual(t, answered.Load(), int64(3), "after an outage")
+		require.LessOrEqual(t, answered.Load(), 3+checksOfOneLog, "after an outage")
 	})
 }

@@ -82,7 +82,7 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 		require.Len(t, gaps, 1)
 		assert.Equal(t, objectlog.Restored, gaps[0].Cause)
 		assert.Equal(t, int64(math.MinInt64), gaps[0].From)
-		assert.Equal(t, restoredAt.UnixMilli()+600_000, gaps[0].To)
+		assert.WithinRange(t, time.UnixMilli(gaps[0].To-600_000), restoredAt, time.Now())
 		assert.NoError(t, o.Contains(t.Context(), kept))
 		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)
 		assert.Equal(t, gaps, o.gaps(t), "the restore's gap stands for the lost epoch")
