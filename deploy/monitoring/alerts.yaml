@@ -23,7 +23,7 @@ groups:
         expr: group by (job) (up{job=~"terrace.*"}) unless on (job) (terrace_controller_serving == 1 and terrace_controller_leader == 1)
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "No controller leads. New sources cannot write, and plans cannot change."}
+        annotations: {summary: "No controller leads. Plans cannot change. Writes and queries go on."}
       - alert: TerraceCertificateExpiring
         expr: min by (job) (terrace_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}
