@@ -11,6 +11,7 @@ import { resume, useRoute } from "./route";
 import { RulesPage } from "./rules/page";
 import { SeriesPage } from "./series/page";
 import { Live } from "./ui/parts";
+import { StoppedWrites } from "./ui/problems";
 
 /** 1 to 6 change the page, and / goes to its editor or its first filter. */
 function onKey(event: KeyboardEvent): void {
@@ -37,12 +38,13 @@ function App() {
     <>
       <Header current={page.id} status={status} />
       <main class="stack" aria-label={page.name}>
+        {["plan", "series", "rules"].includes(page.id) && <StoppedWrites status={status} />}
         {page.id === "query" && <QueryPage params={route.params} plans={plans} status={status} />}
         {page.id === "plan" && <PlanPage params={route.params} plans={plans} status={status} />}
         {page.id === "rollout" && <Live of={status}>{(s) => <RolloutPage status={s} plans={plans.data} />}</Live>}
         {page.id === "fleet" && <FleetPage params={route.params} status={status} />}
         {page.id === "series" && <SeriesPage />}
-        {page.id === "rules" && <RulesPage status={status} />}
+        {page.id === "rules" && <RulesPage />}
       </main>
       <footer class="page">
         <span>

@@ -30,7 +30,7 @@ const (
 )
 
 // ErrSilent is why a request that waited on the store was given up.
-var ErrSilent = fmt.Errorf("the raw store has not answered for %s; check that it is up, and try again", ProbeTimeout)
+var ErrSilent = fmt.Errorf("the raw store has not answered for %s or more; check that it is up, and try again", ProbeTimeout)
 
 // Probe selects nothing.
 var Probe = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "terrace_no_such_metric")

@@ -37,6 +37,15 @@ func TestAGraphSaysThatTheStoreTakesNoWrites(t *testing.T) {
 	b.expect(section("Late agents"), "Unknown for 3 shards")
 	b.screenshot("store-fleet")
 
+	t.Log("Every page blames the store, and none the controllers.")
+	b.visit("#/fleet?host=web-eu")
+	b.expect("[role=alert]", "the raw store, which lists the hosts, does not answer")
+	require.NotContains(t, evaluate[string](b, "document.body.innerText"), "No controller answers")
+	for _, page := range []string{"Plan", "Series", "Rules"} {
+		b.activate(`nav a[href*="` + page + `" i]`)
+		b.expect(`main[aria-label="`+page+`"] [role=alert]`, "Writes have stopped")
+	}
+
 	resume()
 	b.expect(".top", "0 problems")
 }

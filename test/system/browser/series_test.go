@@ -24,7 +24,7 @@ func TestTheSeriesPageNamesABlowUp(t *testing.T) {
 	b := open(t, engineOf(t, c))
 	b.visit("#/series")
 	const first = "tbody tr:first-child"
-	b.expect(fact("Active series"), "1,201")
+	b.expect(fact("Series of the last hour"), "1,201")
 	b.expect(section("Metrics")+first, "clicks", "1,200")
 	b.expect(section("Labels")+first, "user")
 	b.expect(section("Sources")+first, "host=noisy")

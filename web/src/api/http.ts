@@ -22,7 +22,7 @@ interface Refusal {
 }
 
 const noController =
-  "No controller answers. Queries and writes go on. " + "Start one: see TerraceNoController in the runbook.";
+  "No controller answers. Queries and writes need none. " + "Start one: see TerraceNoController in the runbook.";
 
 async function explain(response: Response): Promise<Error> {
   if (response.status === 401)
@@ -31,7 +31,8 @@ async function explain(response: Response): Promise<Error> {
   if (response.headers.get("Content-Type")?.startsWith("application/json")) {
     const { error } = JSON.parse(text) as Refusal;
     if (typeof error === "string") return new Error(error);
-    if (error?.code === "unavailable") return new Error(noController, { cause: error.message });
+    if (error?.code === "unavailable" && !error.message.includes("raw store"))
+      return new Error(noController, { cause: error.message });
     if (error) return new Error(error.message);
   }
   return new Error(`HTTP ${response.status}: ${text.slice(0, 300)}`);
@@ -53,8 +54,8 @@ export async function call<Reply>(path: string, init: RequestInit): Promise<Repl
   return (await response.json()) as Reply;
 }
 
-/** Bounds a read, so that a hung engine shows as an error and not as a healthy page. */
-const patience = 15_000;
+/** Bounds a read, so that a hung engine shows as an error. It outlasts an engine's wait for the controllers. */
+const patience = 20_000;
 
 export const get = <Reply>(path: string, signal: AbortSignal) =>
   call<Reply>(path, { signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]) });

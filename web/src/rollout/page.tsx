@@ -40,7 +40,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
         <Fact name="Summaries ready">
           {count(g.ready_summaries)} of {count(g.summaries)}
         </Fact>
-        <Fact name="History held">
+        <Fact name="History up to date">
           <span class="gauge">
             <Bar share={g.progress} tone={tone(g.ready_summaries === g.summaries)} />
             {percentDown(g.progress)}
@@ -51,7 +51,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
       <div class="tiers gauges">
         {g.readiness?.map(({ tier, ready, total }) => (
           <div data-tier={tier}>
-            <h3>{total > 0 ? `${count(ready)} of ${plural(total, tier)} ready` : `No ${tier} in use`}</h3>
+            <h3>{total > 0 ? `${count(ready)} of ${plural(total, tier)} ready` : `No ${tier} reports`}</h3>
             <Bar share={ready / total} tone={tone(ready >= total)} />
           </div>
         ))}

@@ -1,31 +1,29 @@
 import { useMemo } from "preact/hooks";
-import type { Status } from "../api/admin";
 import { now } from "../api/http";
 import { getGroups, type Group, type Rule } from "../api/rules";
 import { ago, count, duration } from "../format";
 import type { Tone } from "../health";
-import { useLoad, type Loaded } from "../load";
+import { useLoad } from "../load";
 import { href, useParam } from "../route";
 import { useFilter } from "../ui/filter";
 import { Badge, Empty, Live, Notice, Section, Toned } from "../ui/parts";
-import { StoppedWrites } from "../ui/problems";
 import { numberColumn, Table, textColumn, type Column } from "../ui/table";
 
 /** Worst first. */
-const stateTone = { failing: "bad", firing: "bad", pending: "warn", "not run yet": "plain", ok: "good" } as const;
+const stateTone = { failing: "bad", firing: "bad", pending: "warn", unknown: "warn", ok: "good" } as const;
 type State = keyof typeof stateTone;
 const states = Object.keys(stateTone);
 
 function stateOf({ health, state }: Rule): State {
-  if (health !== "ok") return health === "err" ? "failing" : "not run yet";
+  if (health !== "ok") return health === "err" ? "failing" : "unknown";
   return state === "firing" || state === "pending" ? state : "ok";
 }
 
 const stateColumn = (name: string, counts: (rule: Rule) => boolean, tone: Tone) =>
   numberColumn<Group>(
     name,
-    (g) => g.rules.filter(counts).length,
-    (n) => <Toned tone={n > 0 ? tone : "plain"}>{count(n)}</Toned>,
+    (g) => (g.rules.every((r) => stateOf(r) === "unknown") ? -1 : g.rules.filter(counts).length),
+    (n) => <Toned tone={n > 0 ? tone : "plain"}>{n < 0 ? "unknown" : count(n)}</Toned>,
   );
 
 /** An evaluation begins up to this many milliseconds after its time. */
@@ -116,11 +114,10 @@ function Installed({ owner }: { owner: string }) {
   );
 }
 
-export function RulesPage({ status }: { status: Loaded<Status> }) {
+export function RulesPage() {
   const [owner] = useParam("owner");
   return (
     <>
-      <StoppedWrites status={status} />
       {owner && (
         <Notice tone="info" title={`Below: only those of ${owner}.`}>
           <a href={href("rules")}>Show all owners</a>

@@ -59,9 +59,7 @@ export function SeriesPage() {
         <>
           <Section title="Totals" tools={<Choice label="Order" options={orders} value={order} onChange={setOrder} />}>
             <dl class="facts">
-              <Fact name="Active series" hint="Those with a sample in the last hour">
-                {count(s.headStats.numSeries)}
-              </Fact>
+              <Fact name="Series of the last hour">{count(s.headStats.numSeries)}</Fact>
               <Fact name="Growth">
                 {s.growthSince ? `${signed(s.headStats.seriesGrowth)} since ${clock(s.growthSince)}` : "Not known yet"}
               </Fact>
