@@ -94,7 +94,7 @@ func gapsLeft(w *world) harm {
 			w.Must(n.Kill(w.T.Context()))
 		}
 		r := storeCount()
-		r.Draw = false
+		r.Draw = len(w.destroyed) > 0 // Nobody has given those up, so the gaps stay unmended.
 		w.Must(cluster.AwaitUntil(back.Add(trial.GapHold+time.Minute), "engines answer rules again", func() error { return w.allWarn(r, true) }))
 		w.endLoss()
 	}

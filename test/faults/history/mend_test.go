@@ -86,7 +86,11 @@ func (w *world) endLoss() {
 	}
 	ctx, cancel := context.WithTimeout(w.T.Context(), mendWithin)
 	defer cancel()
-	_, err := rig.Command(ctx, w.Binary, "store", "clear-gap", "--all", "--url", w.RawQuery)
+	args := []string{"store", "clear-gap", "--all", "--url", w.RawQuery}
+	for _, id := range w.destroyed {
+		args = append(args, "--give-up", id)
+	}
+	_, err := rig.Command(ctx, w.Binary, args...)
 	w.Must(err)
 	w.Settle()
 	w.Await("no engine warns or refuses", func() error {

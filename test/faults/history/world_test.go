@@ -39,6 +39,8 @@ type world struct {
 	// savedGeneration is the newest in the backup of the present loss, and followed ends that loss in the diary.
 	savedGeneration uint64
 	followed        func()
+	// destroyed has the ids of the agents that are gone for good. An admin must give them up after a loss.
+	destroyed []string
 }
 
 var stepped struct {
@@ -112,6 +114,7 @@ func (w *world) region(name string) rig.Nodes {
 func (w *world) destroy(agent *rig.Node) {
 	w.Must(w.Stop(syscall.SIGKILL, agent))
 	w.Forget(agent)
+	w.destroyed = append(w.destroyed, agent.ID)
 }
 
 // awaitWrites waits until each live host that passes a test has had a batch acknowledged that it first sent after a time.
