@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -114,7 +115,10 @@ func (w *world) region(name string) rig.Nodes {
 func (w *world) destroy(agent *rig.Node) {
 	w.Must(w.Stop(syscall.SIGKILL, agent))
 	w.Forget(agent)
-	w.destroyed = append(w.destroyed, agent.ID)
+	hasTwin := slices.ContainsFunc(w.Nodes, func(n *rig.Node) bool { return n.ID == agent.ID })
+	if !hasTwin {
+		w.destroyed = append(w.destroyed, agent.ID)
+	}
 }
 
 // awaitWrites waits until each live host that passes a test has had a batch acknowledged that it first sent after a time.
