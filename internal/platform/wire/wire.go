@@ -24,8 +24,8 @@ import (
 const (
 	prefix      = "/peer/v2/"
 	contentType = "application/cbor"
-	// maxRequest bounds a request's body. The largest requests carry a plan.
-	maxRequest = 64 << 20
+	// maxRequest bounds a request's body. The largest requests carry a plan, or one source's part of a write.
+	maxRequest = 256 << 20
 	// maxAgentReply bounds what an agent, the least trusted of nodes, can make its caller hold. maxReply bounds the rest.
 	maxAgentReply, maxReply = 256 << 20, 2<<30 - 1
 	// maxShortReply bounds a ping's reply, and an error.

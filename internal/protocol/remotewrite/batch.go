@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
@@ -178,9 +179,13 @@ func (b *batch) sortSamples(i int) {
 func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
 	sent := series.Hull(b.series)
 	accepted, err := limits.accepted(ctx, sent)
-	if err != nil || accepted.Intersect(sent) == sent {
-		return err
+	if err == nil && accepted.Intersect(sent) != sent {
+		b.keepWithin(accepted, limits)
 	}
+	return err
+}
+
+func (b *batch) keepWithin(accepted pane.Span, limits Limits) {
 	kept := 0
 	for i, s := range b.series {
 		from, _ := series.Find(s.Samples, accepted.From)
@@ -198,7 +203,6 @@ func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
 		}
 	}
 	b.series, b.origin = b.series[:kept], b.origin[:kept]
-	return nil
 }
 
 // sampleCounts counts samples as the sender does: one that it sent twice is two.

@@ -59,11 +59,7 @@ var noLimits = Limits{
 // Decode reverses Encode, keeping order and repeats, with no limits on size or age.
 // Metadata comes back after the samples, as series that have only a name.
 func Decode(body []byte) ([]series.Series, error) {
-	message, err := snappy.Decode(nil, body)
-	if err != nil {
-		return nil, err
-	}
-	b, err := decode(message, v1, noLimits, func(int) bool { return true })
+	b, err := decodeOwn(body)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +67,15 @@ func Decode(body []byte) ([]series.Series, error) {
 		return nil, errors.New(b.problems[0].String())
 	}
 	return b.series, nil
+}
+
+// decodeOwn reads a body that Encode made.
+func decodeOwn(body []byte) (*batch, error) {
+	size, err := snappy.DecodedLen(body)
+	if err != nil {
+		return nil, err
+	}
+	return noLimits.decodeBody(body, format{compression: snappyBlocks, decode: v1.decode}, size, func(int) bool { return true })
 }
 
 // decoder turns one message into a batch. Nothing in the batch points into the message.

@@ -71,7 +71,7 @@ func Handler(write func(context.Context, []series.Series) ([]series.Refusal, err
 	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusServiceUnavailable} {
 		r.requests.WithLabelValues(strconv.Itoa(status))
 	}
-	r.applyRefusals(&batch{}, nil)
+	r.countSamples(&batch{}, sampleCounts{})
 	return r
 }
 
@@ -127,33 +127,47 @@ func formatOf(w http.ResponseWriter, req *http.Request) (format, error) {
 
 // store writes the valid series of a request.
 func (r *Receiver) store(w http.ResponseWriter, req *http.Request, f format) (sampleCounts, error) {
-	var written sampleCounts
-	var refused batch
-	err := r.receive(w, req, f, func(b *batch) (err error) {
-		if err := b.keepRecent(req.Context(), r.limits); err != nil {
-			return err
-		}
-		var refusals []series.Refusal
-		if len(b.series) > 0 {
-			refusals, err = r.write(req.Context(), b.series)
-			if err != nil {
-				return err
-			}
-		}
-		written = written.plus(r.applyRefusals(b, refusals))
-		for _, p := range b.problems {
-			refused.refuse(p)
-		}
-		return nil
-	})
-	if err == nil && len(refused.problems) > 0 {
-		return written, &failure{http.StatusBadRequest, refused.report()}
+	out := &outcome{Receiver: r}
+	err := r.receive(w, req, f, out)
+	if err == nil && len(out.refused.problems) > 0 {
+		return out.written, &failure{http.StatusBadRequest, out.refused.report()}
 	}
-	return written, err
+	return out.written, err
 }
 
-func (r *Receiver) applyRefusals(b *batch, refusals []series.Refusal) sampleCounts {
-	written := b.applyRefusals(refusals)
+// outcome is what has become of the samples of one request.
+type outcome struct {
+	*Receiver
+	written sampleCounts
+	refused batch
+}
+
+func (o *outcome) writeBatch(ctx context.Context, b *batch) error {
+	b.merge()
+	err := b.keepRecent(ctx, o.limits)
+	if err != nil {
+		return err
+	}
+	var refusals []series.Refusal
+	if len(b.series) > 0 {
+		refusals, err = o.write(ctx, b.series)
+	}
+	if err == nil {
+		o.add(b, b.applyRefusals(refusals))
+	}
+	return err
+}
+
+// add counts a batch that has been written, of which the store kept some samples.
+func (o *outcome) add(b *batch, kept sampleCounts) {
+	o.written = o.written.plus(o.countSamples(b, kept))
+	for _, p := range b.problems {
+		o.refused.refuse(p)
+	}
+}
+
+// countSamples adds a batch to the metrics, and returns what its sender is told was written.
+func (r *Receiver) countSamples(b *batch, written sampleCounts) sampleCounts {
 	refused := 0
 	for _, p := range b.problems {
 		refused += len(p.times)
@@ -201,8 +215,8 @@ func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 	http.Error(w, err.Error(), status)
 }
 
-// receive calls use with the merged series of the request, or of each of its pieces, while the request counts against InFlightBytes.
-func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, use func(*batch) error) error {
+// receive writes a request, whole or in pieces, while it counts against InFlightBytes.
+func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, out *outcome) error {
 	// The node charges the body as it arrives, so its buffer must grow no sooner. One from the pool would be large already.
 	body := new(bytes.Buffer)
 	err := r.readBody(w, req, body)
@@ -217,13 +231,14 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, f format, u
 	defer room.release()
 	limits := r.limits
 	limits.relabeling = *r.relabeling.Load()
-	useMerged := func(b *batch) error {
-		b.merge()
-		return use(b)
+	ctx := req.Context()
+	err = limits.useWhole(ctx, body.Bytes(), f, size, room, func(b *batch) error { return out.writeBatch(ctx, b) })
+	if limits.WritePieces == nil || !room.mayFitInPieces(err) {
+		return err
 	}
-	err = limits.useWhole(req.Context(), body.Bytes(), f, size, room, useMerged)
-	if f.pieces != nil && room.mayFitInPieces(err) {
-		return limits.useInPieces(req.Context(), body.Bytes(), f, size, room, useMerged)
+	err = limits.writeInPieces(ctx, body.Bytes(), f, size, room, out)
+	if room.refusal != nil {
+		return noRoom(room.refusal)
 	}
 	return err
 }

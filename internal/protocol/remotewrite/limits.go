@@ -8,11 +8,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
 // The defaults for how old and how new a sample may be.
@@ -45,8 +44,8 @@ type Limits struct {
 	SeenBytes int
 	// Copies is how many times over a decoded request is in memory while it is written: 3.
 	Copies int
-	// Source, if set, names a series' source. A request that does not fit whole is then split between sources first.
-	Source func(labels.Labels) plan.Source
+	// WritePieces, if set, stores the samples of a request that does not fit in memory when decoded.
+	WritePieces series.WritePieces
 
 	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.
 	verbatim bool
@@ -65,7 +64,7 @@ func (l Limits) withDefaults() Limits {
 		Series: cmp.Or(l.Series, 500_000), Samples: cmp.Or(l.Samples, 5_000_000),
 		Labels: cmp.Or(l.Labels, 256), LabelBytes: cmp.Or(l.LabelBytes, 64<<10),
 		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20), SeenBytes: cmp.Or(l.SeenBytes, 4<<20),
-		Copies: cmp.Or(l.Copies, writeCopies), Source: l.Source,
+		Copies: cmp.Or(l.Copies, writeCopies), WritePieces: l.WritePieces,
 	}
 }
 

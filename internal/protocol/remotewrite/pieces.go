@@ -14,15 +14,14 @@ import (
 )
 
 // A request within the limits may need more memory than its node or a raw node has. Prometheus and the collector drop
-// what gets a 413, and vmagent repeats it for ever. So such a request is decoded and written a piece at a time.
+// what gets a 413, and vmagent repeats it for ever. So such a request is decoded a piece at a time, and kept compressed.
+// It is still one write.
 
 const (
 	// alwaysWhole is the memory up to which a request is never split. Senders' default batches of Remote Write need far less.
 	alwaysWhole = 32 << 20
 	// A piece is full at so many series, or bytes of its message.
 	pieceSeries, pieceBytes = 10_000, 2 << 20
-	// A message that would have over usualPieces gets larger ones, since each costs a write.
-	usualPieces = 16
 )
 
 // decodePieces calls use with each piece of a message in turn. hold is given what one piece needs.
@@ -33,36 +32,25 @@ func (s *share) mayFitInPieces(err error) bool {
 	return s.copies*s.asked > alwaysWhole && (s.refusal != nil || statusOf(err, 0) == http.StatusRequestEntityTooLarge)
 }
 
-// useInPieces decodes the message twice, since one that is malformed or past a limit must store nothing.
-func (l Limits) useInPieces(ctx context.Context, body []byte, f format, size int, room *share, use func(*batch) error) error {
+func (l Limits) writeInPieces(ctx context.Context, body []byte, f format, size int, room *share, out *outcome) error {
 	// Pieces take turns with other requests as one of this size does, so none finds its place taken.
+	room.refusal = nil
 	if !room.await(ctx, alwaysWhole) {
 		return errBusy
 	}
-	hold := room.besideMessage(size)
-	if !hold(0) {
-		return noRoom(room.refusal)
+	p := &piles{limits: l, room: room, times: series.Hull(nil)}
+	if !p.holdBeside(size, 0) {
+		return errBusy
 	}
 	message, err := f.compression.expand(make([]byte, size), body)
 	if err != nil {
 		return f.compression.malformed()
 	}
-	var total extent
-	err = f.pieces(message, l, hold, func(b *batch) error {
-		total.add(b.extent)
-		return total.check(&l)
-	})
-	cuts := &cutter{source: l.Source, use: use}
-	if err == nil {
-		err = f.pieces(message, l, func(bytes int) bool { return hold(cuts.bytes + bytes) }, cuts.take)
+	err = f.pieces(message, l, func(bytes int) bool { return p.holdBeside(size, bytes) }, p.deal)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = cuts.flush()
-	}
-	if room.refusal != nil {
-		return noRoom(room.refusal)
-	}
-	return err
+	return p.write(ctx, out)
 }
 
 // extent is what a message counts towards the limits of a request.
@@ -126,4 +114,21 @@ func Join(bodies [][]byte) []byte {
 	}
 	parts[0] = binary.AppendUvarint(nil, total)
 	return slices.Concat(parts...)
+}
+
+// Encoded is the pieces of a write, each as a body that Encode made.
+type Encoded [][]byte
+
+// Each is a series.Pieces.
+func (e Encoded) Each(visit func([]series.Series) error) error {
+	for _, body := range e {
+		piece, err := Decode(body)
+		if err == nil {
+			err = visit(piece)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +19,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
@@ -46,68 +43,116 @@ func largeBody(t *testing.T, v *version) []byte {
 	return snappy.Encode(nil, message)
 }
 
-func TestAWriteThatDoesNotFitIsStoredInPieces(t *testing.T) {
+// wholeWrites is a store that notes how many samples each write has.
+type wholeWrites struct {
+	// most is the most series that it takes decoded, unless it is 0.
+	most    int
+	samples []int
+}
+
+func (w *wholeWrites) receiver(limits Limits) *Receiver {
+	limits.WritePieces = w.writePieces
+	return Handler(func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+		if w.most > 0 && len(all) > w.most {
+			return nil, TooLarge(errors.New("too large"))
+		}
+		return w.writePieces(ctx, func(visit func([]series.Series) error) error { return visit(all) })
+	}, limits)
+}
+
+func (w *wholeWrites) writePieces(_ context.Context, pieces series.Pieces) ([]series.Refusal, error) {
+	samples := 0
+	err := pieces(func(piece []series.Series) error {
+		for _, one := range piece {
+			samples += len(one.Samples)
+		}
+		return nil
+	})
+	if samples > 0 {
+		w.samples = append(w.samples, samples)
+	}
+	return nil, err
+}
+
+func postWithin(t *testing.T, ceiling int64, to http.Handler, v *version, body []byte) *httptest.ResponseRecorder {
+	ctx := memory.With(t.Context(), memory.New(ceiling).Open(memory.Upkeep, func(error) {}))
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body))
+	request.Header.Set("Content-Type", protobufType+";proto="+v.name)
+	answer := httptest.NewRecorder()
+	to.ServeHTTP(answer, request)
+	return answer
+}
+
+func TestARequestThatDoesNotFitIsStillOneWrite(t *testing.T) {
 	for _, v := range []*version{v1, v2} {
 		body := largeBody(t, v)
 		for name, c := range map[string]struct {
-			ceiling                            int64
-			storeTakes, status, stored, writes int
-			limits                             Limits
-		}{
-			"room for all":     {ceiling: 1 << 30, storeTakes: largeSeries, status: 204, stored: largeSeries, writes: 1},
-			"a small agent":    {ceiling: 96 << 20, storeTakes: largeSeries, status: 204, stored: largeSeries, writes: 11},
-			"a small raw node": {ceiling: 1 << 30, storeTakes: largeSeries / 2, status: 204, stored: largeSeries, writes: 11},
-			"past a limit":     {ceiling: 64 << 20, storeTakes: largeSeries, status: 413, limits: Limits{Series: largeSeries - 1}},
-		} {
+			ceiling    int64
+			storeTakes int
+		}{"room for all": {1 << 30, 0}, "a small agent": {96 << 20, 0}, "a small raw node": {1 << 30, largeSeries / 2}} {
 			t.Run(v.name+" "+name, func(t *testing.T) {
-				stored, writes := map[uint64]bool{}, 0
-				receiver := Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
-					if len(all) > c.storeTakes {
-						return nil, TooLarge(errors.New("too large"))
-					}
-					writes++
-					require.Zero(t, len(all)%largeBuckets, "a histogram is torn")
-					for _, one := range all {
-						stored[one.Labels.Hash()] = true
-					}
-					return nil, nil
-				}, c.limits)
-				ctx := memory.With(t.Context(), memory.New(c.ceiling).Open(memory.Upkeep, func(error) {}))
-				request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body))
-				request.Header.Set("Content-Type", protobufType+";proto="+v.name)
-				answer := httptest.NewRecorder()
-				receiver.ServeHTTP(answer, request)
-				require.Equal(t, c.status, answer.Code, answer.Body.String())
-				require.Equal(t, []int{c.stored, c.writes}, []int{len(stored), writes})
-				require.Equal(t, fmt.Sprint(c.stored), answer.Header().Get("X-Prometheus-Remote-Write-Samples-Written"))
+				store := &wholeWrites{most: c.storeTakes}
+				answer := postWithin(t, c.ceiling, store.receiver(Limits{}), v, body)
+				require.Equal(t, http.StatusNoContent, answer.Code, answer.Body.String())
+				require.Equal(t, []int{largeSeries}, store.samples)
+				require.Equal(t, fmt.Sprint(largeSeries), answer.Header().Get("X-Prometheus-Remote-Write-Samples-Written"))
 			})
 		}
+		t.Run(v.name+" past a limit", func(t *testing.T) {
+			store := new(wholeWrites)
+			answer := postWithin(t, 96<<20, store.receiver(Limits{Series: largeSeries - 1}), v, body)
+			require.Equal(t, http.StatusRequestEntityTooLarge, answer.Code)
+			require.Empty(t, store.samples)
+		})
 	}
 }
 
-func TestAWriteIsSplitBetweenItsSourcesFirst(t *testing.T) {
-	const hosts = 32
-	var all []series.Series
-	for i := range largeSeries {
-		name := labels.FromStrings("__name__", "m", "host", fmt.Sprint(i%hosts), "pod", fmt.Sprint(strings.Repeat("x", 100), i))
-		all = append(all, series.Series{Labels: name, Samples: []series.Sample{{T: time.Now().UnixMilli()}}})
+func TestARequestInPiecesIsJudgedAsAWholeOneIs(t *testing.T) {
+	now := time.Now().UnixMilli()
+	one := func(name string, at int64, v float64) series.Series {
+		return series.Series{Labels: labels.FromStrings("__name__", name), Samples: []series.Sample{{T: at, F: v}}}
 	}
-	var parts []int
-	receiver := Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
-		require.Less(t, len(all), largeSeries)
-		counts := map[string]int{}
-		for _, one := range all {
-			counts[one.Labels.Get("host")]++
+	described := one("described", now, 1)
+	described.Metadata.Help = "help"
+	body := Join([][]byte{
+		Encode([]series.Series{one("differs", now, 1), one("repeats", now, 1), one("old", 1, 1), described}), largeBody(t, v1),
+		Encode([]series.Series{one("differs", now, 2), one("repeats", now, 1), one("refused", now, 1), one("__terrace_x", now, 1)}),
+	})
+	judge := func(ceiling int64) (found []string) {
+		write := func(_ context.Context, all []series.Series) (refusals []series.Refusal, _ error) {
+			for i, s := range all {
+				switch name := s.Labels.Get("__name__"); name {
+				case "refused":
+					refusals = append(refusals, series.Refusal{Series: i, Times: []int64{now}, Cause: "no"})
+				case "m_bucket":
+				default:
+					found = append(found, fmt.Sprint(name, s.Samples, s.Metadata))
+				}
+			}
+			return refusals, nil
 		}
-		parts = slices.AppendSeq(parts, maps.Values(counts))
-		return nil, nil
-	}, Limits{Source: plan.DefaultSourceLabels().Of})
-	ctx := memory.With(t.Context(), memory.New(96<<20).Open(memory.Upkeep, func(error) {}))
-	receiver.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(Encode(all))))
-	require.Equal(t, slices.Repeat([]int{largeSeries / hosts}, hosts), parts)
+		answer := postWithin(t, ceiling, Handler(write, Limits{WritePieces: joined(write)}), v1, body)
+		found = append(found, answer.Header().Get("X-Prometheus-Remote-Write-Samples-Written"))
+		return append(found, strings.Split(answer.Body.String(), "\n")...)
+	}
+	require.ElementsMatch(t, judge(1<<30), judge(96<<20))
 }
 
-func TestACollectorsDefaultBatchOfHistogramsIsStoredWithNoneTorn(t *testing.T) {
+func joined(write func(context.Context, []series.Series) ([]series.Refusal, error)) series.WritePieces {
+	return func(ctx context.Context, pieces series.Pieces) ([]series.Refusal, error) {
+		var all []series.Series
+		err := pieces(func(piece []series.Series) error {
+			all = append(all, piece...)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		return write(ctx, all)
+	}
+}
+
+func TestACollectorsDefaultBatchOfHistogramsIsOneWrite(t *testing.T) {
 	const points, bounds = 8192, 40
 	all := pmetric.NewMetrics()
 	metric := all.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
@@ -125,21 +170,15 @@ func TestACollectorsDefaultBatchOfHistogramsIsStoredWithNoneTorn(t *testing.T) {
 	}
 	body, err := otlpEncoders[protobufType].MarshalMetrics(all)
 	require.NoError(t, err)
-	stored := 0
-	receiver := Handler(func(_ context.Context, all []series.Series) ([]series.Refusal, error) {
-		for _, one := range all {
-			stored += len(one.Samples)
-		}
-		require.Zero(t, stored%(bounds+3))
-		return nil, nil
-	}, Limits{})
+	store := new(wholeWrites)
+	receiver := store.receiver(Limits{})
 	ctx := memory.With(t.Context(), memory.New(1<<30).Open(memory.Upkeep, func(error) {}))
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body))
 	request.Header.Set("Content-Type", protobufType)
 	answer := httptest.NewRecorder()
 	receiver.OTLP().ServeHTTP(answer, request)
 	require.Equal(t, http.StatusOK, answer.Code, answer.Body.String())
-	require.Equal(t, points*(bounds+3), stored)
+	require.Equal(t, []int{points * (bounds + 3)}, store.samples)
 }
 
 func TestOTLPTakesTheFieldOfOldSenders(t *testing.T) {

@@ -56,12 +56,16 @@ func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 	if err != nil {
 		return Appended{}, err
 	}
-	parts := split(layout, w.Series)
+	return appendParts(split(layout, w.Series), func(log int, p *part) error { return c.appendPart(ctx, w, log, p) })
+}
+
+// appendParts sends each part to its log, and joins the answers.
+func appendParts(parts map[int]*part, send func(log int, p *part) error) (Appended, error) {
 	logs := slices.Sorted(maps.Keys(parts))
 	// A failure that a retry could mend comes before one that is final, which would make the sender drop the whole write.
 	final := make([]error, len(logs))
-	err = eachLog(logs, func(place, log int) error {
-		err := c.appendPart(ctx, w, log, parts[log])
+	err := eachLog(logs, func(place, log int) error {
+		err := send(log, parts[log])
 		if wire.Is(err, wire.TooLarge) {
 			final[place] = err
 			return nil

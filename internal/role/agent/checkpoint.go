@@ -201,22 +201,11 @@ func (a *Agent) reloadIfUnusable() error {
 // checkpoint saves the samples together with the holdings, deletes the write-ahead log that they cover, and trims them.
 func (a *Agent) checkpoint() error {
 	a.changing.MustEnter()
-	next := a.wal.cut()
 	a.mu.Lock()
-	a.holdings.NextWAL = next
 	expired := a.holdings.expire(a.now())
 	a.mu.Unlock()
 	a.trimOverflow()
-	var note []byte
-	err := a.syncOverflow()
-	if err == nil {
-		a.mu.Lock()
-		note, err = encodeFile(&a.holdings)
-		a.mu.Unlock()
-	}
-	if err == nil {
-		err = a.local.use(func(store Samples) error { return store.Sync(note) })
-	}
+	next, err := a.syncSamples()
 	a.changing.Leave()
 	if err != nil {
 		return err
@@ -229,4 +218,22 @@ func (a *Agent) checkpoint() error {
 	a.diskFailure = nil // A load balancer sends no writes to an agent that is not ready, so no write could show this.
 	a.mu.Unlock()
 	return a.local.use(func(store Samples) error { return a.trim(store, expired) })
+}
+
+// syncSamples saves the samples together with the holdings. It returns the first file of the write-ahead log that they
+// do not cover. The caller holds changing.
+func (a *Agent) syncSamples() (nextWAL uint64, _ error) {
+	next := a.wal.cut()
+	err := a.syncOverflow()
+	if err != nil {
+		return next, err
+	}
+	a.mu.Lock()
+	a.holdings.NextWAL = next
+	note, err := encodeFile(&a.holdings)
+	a.mu.Unlock()
+	if err != nil {
+		return next, err
+	}
+	return next, a.local.use(func(store Samples) error { return store.Sync(note) })
 }

@@ -25,6 +25,16 @@ func (a *Agent) room() int64 { return a.opts.Account.Usage().Ceiling / roomShare
 // Those that find no room in memory go to the overflow. confirms is called for each receipt, under mu.
 // The caller holds changing.
 func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) error {
+	partial := map[plan.Source]bool{}
+	err := a.addPiece(kept, receipts, confirms, partial)
+	if err == nil {
+		a.applyReceipts(receipts, partial)
+	}
+	return err
+}
+
+// addPiece is addWritten but for applyReceipts. It adds to partial the sources of which it leaves samples out.
+func (a *Agent) addPiece(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool, partial map[plan.Source]bool) error {
 	kept = append(slices.Clip(kept), replica.Beats(kept)...)
 	if slices.ContainsFunc(kept, isEmpty) {
 		kept = slices.DeleteFunc(slices.Clone(kept), isEmpty)
@@ -39,6 +49,7 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 		held[receipt.Source] = h
 		if h == nil {
 			a.warnOfNoRoom(stats[receipt.Source].samples)
+			partial[receipt.Source] = true
 			continue
 		}
 		spans := stats[receipt.Source].spans()
@@ -55,19 +66,25 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 	}
 	a.addToOverflow(slices.Concat(ofOthers, leftOut), receipts, confirms)
 	_, lacking := statsBySource(a.layout.SourceLabels, leftOut)
+	for source := range lacking {
+		partial[source] = true
+	}
+	return nil
+}
 
+// applyReceipts takes in the records of a write, once the copy has all their samples. It passes over the partial sources.
+func (a *Agent) applyReceipts(receipts []header.Receipt, partial map[plan.Source]bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, receipt := range receipts {
-		h := held[receipt.Source]
-		if h != nil && lacking[receipt.Source].samples == 0 {
+		h := a.holdings.Sources[receipt.Source]
+		if h != nil && !partial[receipt.Source] {
 			h.applyReceipt(receipt)
 			if h.lacksItsStart() {
 				a.backfiller.Send()
 			}
 		}
 	}
-	return nil
 }
 
 // splitByHeld returns the series whose sources are held, and the others that have receipts. held has nil for those sources.

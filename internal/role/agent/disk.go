@@ -43,6 +43,8 @@ type Disk interface {
 type Samples interface {
 	storage.Queryable
 	Add([]series.Series) error
+	// Together runs add, and lets no querier begin meanwhile.
+	Together(add func() error) error
 	// Crowded returns the indexes of the new series that cannot be remembered within so many bytes.
 	Crowded(batch []series.Series, room int64) []int
 	Progress([]plan.Source) []pane.Progress

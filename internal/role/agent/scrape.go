@@ -32,7 +32,7 @@ func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *nod
 	}
 	s, err := scraper.New(ctx, scraper.Options{
 		Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
-		Source: a.scrapedSource, Write: a.writeScraped, Newest: a.newestScraped,
+		Source: a.scrapedSource, Write: a.writeScraped, WritePieces: a.writeScrapedPieces, Newest: a.newestScraped,
 		Account: n.Memory, Log: n.Log, Metrics: n.Metrics,
 	})
 	if err != nil {
@@ -71,6 +71,16 @@ func (a *Agent) writeScraped(ctx context.Context, scraped []series.Series) ([]se
 		return nil, err
 	}
 	return a.Write(ctx, a.withOwnSource(scraped))
+}
+
+// writeScrapedPieces is WritePieces for the agent's own scrapes.
+func (a *Agent) writeScrapedPieces(ctx context.Context, scraped series.Pieces) ([]series.Refusal, error) {
+	err := a.awaitOpen(ctx)
+	if err != nil {
+		return nil, err
+	}
+	withOwnSource := func(piece []series.Series) ([]series.Series, error) { return a.withOwnSource(piece), nil }
+	return scraped.WriteChanged(ctx, withOwnSource, a.WritePieces)
 }
 
 // newestScraped implements scraper.Options.Newest from the agent's own copy.

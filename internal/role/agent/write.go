@@ -28,10 +28,15 @@ const resendPatience, resendPoll = 5 * time.Second, 20 * time.Millisecond
 // Write stores series, which must be distinct, each with its samples in time order. Without an error, all but the refused are
 // durable in the raw store and on the agent's disk. With one, any of them may or may not be stored.
 func (a *Agent) Write(ctx context.Context, sent []series.Series) ([]series.Refusal, error) {
+	return a.commit(countSamples(sent), func() ([]series.Refusal, error) { return a.write(ctx, sent) })
+}
+
+// commit runs a write of so many samples, and counts it.
+func (a *Agent) commit(samples int, write func() ([]series.Refusal, error)) ([]series.Refusal, error) {
 	began := time.Now()
-	refusals, err := a.write(ctx, sent)
+	refusals, err := write()
 	if wire.Is(err, storeapi.Lacking) {
-		refusals, err = a.write(ctx, sent) // The agent now knows of the loss.
+		refusals, err = write() // The agent now knows of the loss.
 	}
 	if err != nil {
 		a.metrics.failedWrites.Inc()
@@ -42,7 +47,7 @@ func (a *Agent) Write(ctx context.Context, sent []series.Series) ([]series.Refus
 		refused += len(refusal.Times)
 	}
 	a.metrics.refused.Add(float64(refused))
-	a.metrics.stored.Add(float64(max(countSamples(sent)-refused, 0)))
+	a.metrics.stored.Add(float64(max(samples-refused, 0)))
 	a.metrics.commitSeconds.Observe(time.Since(began).Seconds())
 	return refusals, nil
 }
@@ -63,16 +68,22 @@ func (a *Agent) write(ctx context.Context, sent []series.Series) ([]series.Refus
 	defer a.pendingWrites.begin()()
 	reply, appendErr := a.append(ctx, stored, false)
 	// Some logs may have answered though others did not. Their records are kept, so that they need not be fetched.
-	err = a.saveToCopy(stored, reply)
-	switch {
-	case wire.Is(appendErr, wire.TooLarge):
-		return nil, remotewrite.TooLarge(appendErr)
-	case appendErr != nil:
-		return nil, fmt.Errorf("the raw store did not confirm the write; retry: %w", appendErr)
-	case err != nil:
+	err = writeFailure(appendErr, a.saveToCopy(stored, reply))
+	if err != nil {
 		return nil, err
 	}
 	return append(reply.Refusals, overlong...), nil
+}
+
+// writeFailure returns what a sender is told of the errors of the raw store and of the copy.
+func writeFailure(appendErr, copyErr error) error {
+	switch {
+	case wire.Is(appendErr, wire.TooLarge):
+		return remotewrite.TooLarge(appendErr)
+	case appendErr != nil:
+		return fmt.Errorf("the raw store did not confirm the write; retry: %w", appendErr)
+	}
+	return copyErr
 }
 
 // awaitResends waits until the store has all of the copy's samples at the times of some series, so that no second value takes their place.
@@ -136,12 +147,20 @@ type appended struct {
 
 // append sends series to their logs. With an error it still returns what some of them answered.
 func (a *Agent) append(ctx context.Context, all []series.Series, mending bool) (appended, error) {
-	ctx, cancel := a.opts.Store.WithTimeout(ctx, callTimeout+time.Duration(countSamples(all))*timePerSample)
+	return a.appendBy(ctx, countSamples(all), mending, func(ctx context.Context, w storeapi.Write) (storeapi.Appended, error) {
+		w.Series = all
+		return a.opts.Store.Append(ctx, w)
+	})
+}
+
+// appendBy is append for so many samples, which send adds to the write.
+func (a *Agent) appendBy(ctx context.Context, samples int, mending bool, send func(context.Context, storeapi.Write) (storeapi.Appended, error)) (appended, error) {
+	ctx, cancel := a.opts.Store.WithTimeout(ctx, callTimeout+time.Duration(samples)*timePerSample)
 	defer cancel()
 	a.mu.Lock()
 	shown := maps.Clone(a.holdings.newest)
 	a.mu.Unlock()
-	reply, err := a.opts.Store.Append(ctx, storeapi.Write{Writer: a.writer, Series: all, Mending: mending, Newest: shown, UnlessLacking: !mending})
+	reply, err := send(ctx, storeapi.Write{Writer: a.writer, Mending: mending, Newest: shown, UnlessLacking: !mending})
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -184,6 +203,11 @@ func (a *Agent) saveToCopy(sent []series.Series, reply appended) error {
 	if err == nil {
 		err = sync()
 	}
+	return a.noteSaving(err, due)
+}
+
+// noteSaving takes in whether a write has reached the agent's disk, and whether a checkpoint is due.
+func (a *Agent) noteSaving(err error, due bool) error {
 	if err != nil {
 		err = fmt.Errorf("the agent cannot write to its disk; retry, and free some space if this lasts: %w", err)
 	}

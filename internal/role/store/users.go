@@ -37,7 +37,7 @@ func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
 	reads := &userReads{store: shown, server: remoteread.Server{Turns: answerer.Scheduler.Processor, Log: n.env.Logger}}
 	mux.Handle("POST /api/v1/read", notForAgents(reads))
 
-	receiver := remotewrite.Handler(n.writeDirectly, remotewrite.Limits{})
+	receiver := remotewrite.Handler(n.writeDirectly, remotewrite.Limits{WritePieces: n.writePiecesDirectly})
 	registry.MustRegister(receiver)
 	mux.Handle("/api/v1/write", wire.Only(remotewrite.OnlyDirect(receiver), wire.Admin))
 
@@ -59,7 +59,14 @@ func notForAgents(next http.Handler) http.Handler {
 }
 
 func (n *Node) writeDirectly(ctx context.Context, sent []series.Series) ([]series.Refusal, error) {
-	appended, err := n.client.Append(ctx, storeapi.Write{Series: sent})
+	return forReceiver(n.client.Append(ctx, storeapi.Write{Series: sent}))
+}
+
+func (n *Node) writePiecesDirectly(ctx context.Context, sent series.Pieces) ([]series.Refusal, error) {
+	return forReceiver(n.client.AppendPieces(ctx, storeapi.Write{}, sent))
+}
+
+func forReceiver(appended storeapi.Appended, err error) ([]series.Refusal, error) {
 	if wire.Is(err, wire.TooLarge) {
 		return nil, remotewrite.TooLarge(err)
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// MaxRecordBytes is the size of the largest record.
-	MaxRecordBytes = 64 << 20
+	MaxRecordBytes = 256 << 20
 	// segmentBytes is the size at which a segment takes no more records.
 	segmentBytes = 8 << 20
 	// entryOverhead is about the memory that a queued record takes besides its data.

@@ -42,6 +42,9 @@ var (
 // Store is a storage.Queryable over one agent's samples. It is safe for concurrent use, and reads never
 // wait for the disk writes of others. Locks are taken in the order of the fields.
 type Store struct {
+	// together is held by Together, and shared by the calls that begin a querier. It comes before all other locks.
+	together sync.RWMutex
+
 	dir     string
 	tails   *Tails
 	damage  atomic.Pointer[error]
@@ -168,6 +171,8 @@ func (s *Store) usable() error {
 
 // Querier implements storage.Queryable. The querier is a *Snapshot.
 func (s *Store) Querier(mint, maxt int64) (storage.Querier, error) {
+	s.together.RLock()
+	defer s.together.RUnlock()
 	snapshot, err := s.snapshot(pane.Span{From: mint, To: maxt})
 	if err != nil {
 		return nil, err
@@ -239,6 +244,13 @@ func (s *Store) Add(batch []series.Series) error {
 	late, punctual := span.Intersect(pane.Span{From: span.From, To: since - 1}), span.Intersect(pane.Span{From: since, To: span.To})
 	s.editions.Touch(pane.OfAll(punctual).Merge(ChangeIn(batch, late, since)))
 	return nil
+}
+
+// Together runs add, and lets no querier begin meanwhile. So a querier sees all the batches that it adds, or none.
+func (s *Store) Together(add func() error) error {
+	s.together.Lock()
+	defer s.together.Unlock()
+	return add()
 }
 
 // Sync makes all that was added before the call durable, together with a note.

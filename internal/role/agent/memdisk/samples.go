@@ -55,6 +55,9 @@ func (s store) Querier(mint, maxt int64) (storage.Querier, error) {
 	return view.Querier(mint, maxt)
 }
 
+// Together keeps no querier out, since no simulation has a write that comes in pieces while another goroutine reads.
+func (store) Together(add func() error) error { return add() }
+
 // Crowded has room for all.
 func (store) Crowded([]series.Series, int64) []int { return nil }
 

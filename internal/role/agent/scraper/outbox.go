@@ -81,6 +81,7 @@ func newOutbox(opts Options, order *order) (*outbox, error) {
 			Name: "terrace_agent_scrapes_rejected_total", Help: "Writes of scrapes of which some samples were refused for good.",
 		}),
 	}
+	opts.Limits.WritePieces = o.writePieces
 	o.receiver = remotewrite.Handler(o.write, opts.Limits)
 	return o, nil
 }
@@ -88,29 +89,35 @@ func newOutbox(opts Options, order *order) (*outbox, error) {
 // write stores the samples that are in order.
 func (o *outbox) write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
 	o.describer.add(all)
-	var behind int
-	if o.first.number >= o.checked {
-		var err error
-		all, behind, err = o.order.ahead(ctx, o.first.process, all, o.opts.Newest)
-		if err != nil {
-			return nil, err
+	whole := series.Pieces(func(visit func([]series.Series) error) error { return visit(all) })
+	return o.writeInOrder(ctx, whole, func(ctx context.Context, ahead series.Pieces) (refusals []series.Refusal, _ error) {
+		err := ahead(func(sampled []series.Series) (err error) {
+			refusals, err = o.opts.Write(ctx, sampled)
+			return err
+		})
+		return refusals, err
+	})
+}
+
+func (o *outbox) writePieces(ctx context.Context, all series.Pieces) ([]series.Refusal, error) {
+	return o.writeInOrder(ctx, all, o.opts.WritePieces)
+}
+
+// writeInOrder needs a write that visits the pieces once.
+func (o *outbox) writeInOrder(ctx context.Context, all series.Pieces, write series.WritePieces) ([]series.Refusal, error) {
+	allBehind := 0
+	refusals, err := all.WriteChanged(ctx, func(piece []series.Series) ([]series.Series, error) {
+		if o.first.number < o.checked {
+			return piece, nil
 		}
-	}
-	var sampled []series.Series
-	var places []int
-	for i, s := range all {
-		if len(s.Samples) > 0 {
-			sampled, places = append(sampled, s), append(places, i)
-		}
-	}
-	refusals, err := o.opts.Write(ctx, sampled)
+		ahead, behind, err := o.order.ahead(ctx, o.first.process, piece, o.opts.Newest)
+		allBehind += behind
+		return ahead, err
+	}, write)
 	if err != nil {
 		return nil, err
 	}
-	for i := range refusals {
-		refusals[i].Series = places[refusals[i].Series]
-	}
-	o.behind.Add(float64(behind))
+	o.behind.Add(float64(allBehind))
 	return refusals, nil
 }
 

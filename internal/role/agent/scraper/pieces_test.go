@@ -29,12 +29,15 @@ type largeTarget struct {
 	at      int64
 }
 
-func newLargeTarget(t *testing.T, write func(context.Context, []series.Series) ([]series.Refusal, error)) *largeTarget {
+func newLargeTarget(t *testing.T, writePieces series.WritePieces) *largeTarget {
+	write := func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+		return writePieces(ctx, func(visit func([]series.Series) error) error { return visit(all) })
+	}
 	b := newBench(t, func(int64) string { return "" })
 	l := &largeTarget{account: memory.New(256 << 20), at: time.Now().UnixMilli()}
 	var err error
 	l.Scraper, err = New(t.Context(), Options{
-		Config: b.config, Dir: t.TempDir(), BufferBytes: 1 << 30, Source: ownSource, Write: write, Newest: b.newest,
+		Config: b.config, Dir: t.TempDir(), BufferBytes: 1 << 30, Source: ownSource, Write: write, WritePieces: writePieces, Newest: b.newest,
 		Account: l.account, Log: slog.New(slog.NewTextHandler(&l.log, nil)), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)
@@ -63,20 +66,20 @@ func (l *largeTarget) crowd(t *testing.T, mebibytes int) {
 	}
 }
 
-func TestALargeScrapeIsOneChargedWriteIfThatFits(t *testing.T) {
+func TestALargeScrapeIsOneChargedWrite(t *testing.T) {
 	for name, taken := range map[string]int{"it fits": 0, "it does not": 140} {
 		t.Run(name, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
-			written := 0
-			l := newLargeTarget(t, func(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
-				require.Equal(t, taken == 0, len(all) == largeSeries)
-				require.Zero(t, len(all)%largeBuckets)
-				require.Greater(t, memory.HoldOf(ctx).Bytes(), int64(series.Bytes(all...)))
-				written += len(all)
-				if written == largeSeries {
-					stop()
-				}
+			l := newLargeTarget(t, func(ctx context.Context, pieces series.Pieces) ([]series.Refusal, error) {
+				defer stop()
+				written := 0
+				require.NoError(t, pieces(func(piece []series.Series) error {
+					require.Greater(t, memory.HoldOf(ctx).Bytes(), int64(series.Bytes(piece...)))
+					written += len(piece)
+					return nil
+				}))
+				require.Equal(t, largeSeries, written)
 				return nil, nil
 			})
 			require.NoError(t, l.scrape(ctx))

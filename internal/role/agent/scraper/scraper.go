@@ -50,6 +50,8 @@ type Options struct {
 	Source func() labels.Label
 	// Write is given what remotewrite.Handler has checked.
 	Write func(context.Context, []series.Series) ([]series.Refusal, error)
+	// WritePieces is Write for a scrape that does not fit in memory when decoded.
+	WritePieces series.WritePieces
 	// Newest returns the time of the newest sample that Write has stored of each series, in this process or an earlier one.
 	// Any earlier time than the series' first sample may stand for one that is earlier than that.
 	Newest newestFunc
