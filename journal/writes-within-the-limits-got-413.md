@@ -10,7 +10,7 @@ the limits, so one that is malformed or past a limit still stores nothing. A pie
 
 **Rejected.** A 400 would end vmagent's stall by losing the data. Splitting every large request would give up atomic writes where they fit.
 
-**Cost.** Such a request is decoded up to three times, and is not stored atomically.
+**Cost.** Such a request is decoded up to three times. It was not stored atomically, until [the cutting was replaced](large-write-was-read-in-part.md).
 
 **Left.** An agent must hold three times the body, and the decompressed message. With less it still gives a 413.
 

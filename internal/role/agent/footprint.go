@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -45,16 +46,23 @@ func readHeap() heap {
 	return heap{live: bytes(0), since: bytes(1) - bytes(0), allocated: bytes(2)}
 }
 
-// paceCollector leaves a small heap idleHeadroom, and has the collector work harder near the budget. An agent with very
-// many series holds more than that for good and would collect without end, so the limit stays above what is live,
-// as far as the ceiling allows.
+// paceCollector leaves a small heap idleHeadroom, and has the collector work harder near the budget.
 func paceCollector(budget, ceiling, live int64) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(max(gcPercent, 100*idleHeadroom/max(live, idleHeadroom))))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(min(max(budget+garbageHeadroom, live/4*5+16<<20), memory.CollectorLimit(ceiling)))
+		debug.SetMemoryLimit(min(garbageLimit(budget, live), memory.CollectorLimit(ceiling)))
 	}
+}
+
+// garbageLimit stays above what is live, or the collector would never stop. An agent with very many series holds far more
+// than its budget for good, and each of its scrapes adds half as much again. So only gcPercent and the ceiling pace that one.
+func garbageLimit(budget, live int64) int64 {
+	if live > budget+garbageHeadroom {
+		return math.MaxInt64
+	}
+	return max(budget+garbageHeadroom, live/4*5+16<<20)
 }
 
 func setProcessors(n int) {

@@ -46,13 +46,13 @@ var errLargePage = errors.New("a page may take an eighth of --max-memory")
 
 // dialCharged returns a dial function whose connections charge each page before its buffer gets it.
 // Prometheus's scrape loops read a page whole, and let no one else see a response.
-func dialCharged(account *memory.Account, failures *failureLog, dial dialFunc) dialFunc {
+func dialCharged(account *memory.Account, sending *sending, failures *failureLog, dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		c := &chargedConn{Conn: conn, maxBytes: maxPageBytes(account), failed: func(cause error) { failures.report(address, cause) }}
+		c := &chargedConn{Conn: conn, sending: sending, maxBytes: maxPageBytes(account), failed: func(cause error) { failures.report(address, cause) }}
 		c.page.Hold = account.Open(memory.Upkeep, func(error) {})
 		c.rest = time.AfterFunc(pageRest, c.release)
 		return c, nil
@@ -61,6 +61,7 @@ func dialCharged(account *memory.Account, failures *failureLog, dial dialFunc) d
 
 type chargedConn struct {
 	net.Conn
+	sending  *sending
 	rest     *time.Timer
 	maxBytes int64
 	failed   func(cause error)
@@ -73,10 +74,12 @@ type chargedConn struct {
 
 func (c *chargedConn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
-	c.rest.Reset(pageRest)
+	c.rest.Stop()
+	defer c.rest.Reset(pageRest)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if refusal := c.page.Grow(pageCopies * int64(n)); refusal != nil {
+	refusal := c.sending.chargeAround(func() error { return c.page.Grow(pageCopies * int64(n)) })
+	if refusal != nil {
 		c.failed(refusal)
 		return 0, refusal
 	}

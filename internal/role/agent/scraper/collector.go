@@ -41,6 +41,7 @@ type collector struct {
 	// limits has the size of the largest write.
 	limits   remotewrite.Limits
 	account  *memory.Account
+	sending  *sending
 	failures *failureLog
 	choices  choices
 }
@@ -93,6 +94,9 @@ type name struct {
 	// bytes is about what a float of the series adds to a write.
 	bytes int
 }
+
+// bare returns a name without the labels that are made from the loop's, which a large scrape has no room for.
+func (n *name) bare() *name { return &name{given: n.given, key: n.key, bytes: n.bytes} }
 
 type scraped struct {
 	*name
@@ -173,6 +177,9 @@ func (a *appender) Append(
 	if known.isDueDescription(a.began.UnixMilli()) {
 		next.metadata = new(opts.Metadata)
 	}
+	if a.isLarge() {
+		next.name = name.bare()
+	}
 	if a.scraped == nil {
 		a.scraped = *buffers.Get().(*[]scraped)
 	}
@@ -184,7 +191,7 @@ func (a *appender) Append(
 func (a *appender) admit(s scraped, isNew bool) error {
 	a.bytes += s.writeBytes()
 	a.memory += scrapedBytes + s.sample.Bytes()
-	if !labels.Equal(s.sent, s.given) {
+	if !a.isLarge() && !labels.Equal(s.sent, s.given) {
 		a.memory += s.bytes
 	}
 	if isNew {
@@ -196,11 +203,12 @@ func (a *appender) admit(s scraped, isNew bool) error {
 	if a.charged.Hold == nil {
 		a.charged = memory.Share{Hold: a.account.Open(memory.Upkeep, func(error) {})}
 	}
-	err := a.charged.Cover(int64(a.memory + pieceCopies*min(a.weight(), a.pieceBytes)))
-	if err == nil || isReport(s.sent) || s.sample.Stale() {
+	charge := func() error { return a.charged.Cover(int64(a.memory + pieceCopies*min(a.weight(), a.pieceBytes))) }
+	if s.sample.Stale() || isReport(s.sent) {
+		_ = charge()
 		return nil
 	}
-	return err
+	return a.sending.chargeAround(charge)
 }
 
 func (a *appender) Rollback() error {
@@ -247,14 +255,14 @@ func (a *appender) Commit() error {
 		return nil
 	}
 	if isLarge {
-		a.putEncoded(a.lane, encodeLarge(taken, a.pieceBytes))
+		a.putEncoded(a.lane, a.encodeLarge(taken))
 		return nil
 	}
 	var direct shortcut
 	if routine {
 		direct = shortcut{source: a.source, labels: func(i int) labels.Labels { return taken[i].stored }}
 	}
-	a.put(a.lane, asSeries(taken), direct)
+	a.put(a.lane, a.asSeries(taken), direct)
 	return nil
 }
 

@@ -45,6 +45,7 @@ type outbox struct {
 	// rejected counts writes, and behind samples.
 	rejected, behind prometheus.Counter
 	arrived          await.Signal
+	sending          sending
 	// newest is the last scrape, until it is sent, if it needs no decoding and no checks.
 	newest atomic.Pointer[decoded]
 
@@ -289,6 +290,7 @@ func (o *outbox) oldest(wanted func(lane) bool, end uint64) (body []byte, scrape
 
 func (o *outbox) send(ctx context.Context, body []byte) *response {
 	answer := &response{header: http.Header{}}
+	defer o.sending.begin()()
 	hold := o.opts.Account.Open(memory.Upkeep, func(error) {})
 	defer hold.Close()
 	request, _ := http.NewRequestWithContext(memory.With(ctx, hold), http.MethodPost, "/", bytes.NewReader(body)) // the method and URL are valid

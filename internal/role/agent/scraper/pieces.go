@@ -41,24 +41,27 @@ func (a *appender) weight() int { return a.bytes + seriesWeight*len(a.scraped) }
 func (a *appender) isLarge() bool { return a.weight() >= a.pieceBytes }
 
 // encodeLarge returns the body of a scrape.
-func encodeLarge(all []scraped, pieceBytes int) []byte {
+func (a *appender) encodeLarge(all []scraped) []byte {
 	var bodies [][]byte
 	start, weight := 0, 0
 	for i, s := range all {
 		weight += s.writeBytes() + seriesWeight
-		if weight >= pieceBytes || i == len(all)-1 {
-			bodies = append(bodies, remotewrite.Encode(asSeries(all[start:i+1])))
+		if weight >= a.pieceBytes || i == len(all)-1 {
+			bodies = append(bodies, remotewrite.Encode(a.asSeries(all[start:i+1])))
 			start, weight = i+1, 0
 		}
 	}
 	return remotewrite.Join(bodies)
 }
 
-func asSeries(piece []scraped) []series.Series {
+func (a *appender) asSeries(piece []scraped) []series.Series {
 	all, samples := make([]series.Series, len(piece)), make([]series.Sample, len(piece))
 	for i, s := range piece {
 		samples[i] = s.sample
 		all[i] = series.Series{Labels: s.sent, Samples: samples[i : i+1 : i+1]}
+		if s.sent.IsEmpty() {
+			all[i].Labels = a.labelAsBefore(s.given, s.key, s.sample.Stale())
+		}
 		if s.metadata != nil {
 			all[i].Metadata = *s.metadata
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,4 +102,29 @@ func TestOnlyNewSeriesAreChargedForCachesAndARefusalIsLogged(t *testing.T) {
 	l.crowd(t, 40)
 	require.ErrorIs(t, l.scrape(t.Context()), memory.ErrShort)
 	require.Contains(t, l.log.String(), "--max-memory")
+}
+
+func TestAScrapeWaitsForTheMemoryThatTheLastOnesWriteHolds(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	writing := make(chan struct{})
+	var l *largeTarget
+	l = newLargeTarget(t, func(context.Context, series.Pieces) ([]series.Refusal, error) {
+		defer stop()
+		refusals := l.account.Usage().Refusals
+		close(writing)
+		for l.account.Usage().Refusals == refusals && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return nil, nil
+	})
+	require.NoError(t, l.scrape(ctx))
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { l.outbox.run(ctx) })
+	<-writing
+	l.crowd(t, 190-int(l.account.Usage().Held>>20))
+	require.NoError(t, l.scrape(ctx))
+	require.NotZero(t, l.account.Usage().Refusals)
 }

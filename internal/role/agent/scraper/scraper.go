@@ -101,7 +101,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	failures := newFailureLog(opts.Log)
 	s.collector = &collector{
 		order: order, put: s.outbox.put, putEncoded: s.outbox.putEncoded, process: s.outbox.spool.process,
-		limits: opts.Limits, account: opts.Account, failures: failures,
+		limits: opts.Limits, account: opts.Account, sending: &s.outbox.sending, failures: failures,
 	}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
@@ -114,7 +114,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	options := &scrape.Options{
 		AppendMetadata: true, PassMetadataInContext: true, // The context then has the target.
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
-		HTTPClientOptions: []commonconfig.HTTPClientOption{wrapDial(func(dial dialFunc) dialFunc { return dialCharged(opts.Account, failures, dial) })},
+		HTTPClientOptions: []commonconfig.HTTPClientOption{wrapDial(func(dial dialFunc) dialFunc { return dialCharged(opts.Account, &s.outbox.sending, failures, dial) })},
 	}
 	s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics)
 	if err != nil {
