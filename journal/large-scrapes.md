@@ -14,9 +14,16 @@ The agent keeps no prepared labels for a large target. It logs each cause of its
 **What failed.** The first fix put each piece in the spool by itself. A model testing it read half a scrape of 80,000 series, which 0.4.0 stored whole,
 and a full spool kept a scrape's last pieces for good, with `up` = 1. Charging a whole scrape three times its size, like a sender's write, let the agent reach 1,307 MiB. It is charged six times.
 
-**Cost.** A query can see the first pieces of a scrape that did not fit whole. A scrape of over 30,000 series always goes through the receiver's checks; that time was not measured.
+**Cost.** A query could see the first pieces of a scrape that did not fit whole, [until that was mended](large-write-was-read-in-part.md). A scrape of over 30,000 series always goes through the receiver's checks; that time was not measured.
 
 **Left.** An agent of 256 MiB has no room for the caches of 130,000 series. It stays under its ceiling, fails most such scrapes, and says why.
-A default agent at both limits at once, with 499,000 series, nearly 128 MiB and an external label, failed 4 of 6 scrapes while it still wrote the last. Its peak was 969 MiB.
 
-**Tests.** scraper/pieces_test.go; both failed before.
+**At both limits at once,** with 499,000 series, nearly 128 MiB and an external label, a default agent still failed 4 of 6 scrapes, while it wrote the last. Three things changed:
+
+- A scrape that finds no room during a write waits for that write, for up to 10 s.
+- A large scrape keeps only its loop's labels, and adds the external ones as it is encoded.
+- The agent's own memory limit was a quarter over what was live up to 10 s before. The heap went from 420 to 660 MB in each scrape, so the collector ran 177 times in 70 s, and writes fell behind. An agent far over its budget is now paced by its ceiling, and may take more of it.
+
+Before these, with the new write in pieces, 2 of 6 scrapes failed. After, none did, and the peak was 897 MiB. Each is one run on a busy machine, and the three were not measured apart.
+
+**Tests.** scraper/pieces_test.go; both failed before. `TestAScrapeWaitsForTheMemoryThatTheLastOnesWriteHolds` and `TestALargeTargetsScrapeDoesNotKeepTheCollectorRunning`.
