@@ -211,6 +211,8 @@ type Scope struct {
 	Shown []objectlog.Position `cbor:",omitempty"`
 	// Limit, unless it is 0, is how many series or strings are enough.
 	Limit int
+	// MayWithhold lets the answer leave out the sources that an agent may not read at those times. Otherwise they fail it with wire.Denied.
+	MayWithhold bool `cbor:",omitempty"`
 }
 
 // View is the state of a log that a read reflects.
@@ -220,6 +222,8 @@ type View struct {
 	Newest          map[plan.Source]objectlog.Position
 	ForgottenBefore int64
 	Gaps            []objectlog.Gap
+	// Withheld are the sources that Scope.MayWithhold has left out.
+	Withheld []plan.Source `cbor:",omitempty"`
 }
 
 // LookUpRequest asks for the label names of some series, or for the values of one label.

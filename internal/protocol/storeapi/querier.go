@@ -27,6 +27,8 @@ type ReadOptions struct {
 	AtLeast Cut
 	// Shown has Scope.Shown for all logs.
 	Shown []objectlog.Position
+	// MayWithhold is that of Scope. Observe is told of those sources.
+	MayWithhold bool
 	// Observe is told what each log's answer reflects, before any of it is returned. It is called on any goroutine.
 	Observe func(log int, view View)
 }
@@ -72,6 +74,7 @@ func (q *querier) route(ctx context.Context, matchers []*labels.Matcher) (logs [
 		}
 		if q.logs[log] == nil {
 			request := Envelope[Scope]{Store: layout.Store, Log: log, Replaces: q.client.replaces(layout), Request: Scope{Sources: sources[log], AtLeast: q.options.AtLeast[log]}}
+			request.Request.MayWithhold = q.options.MayWithhold
 			for _, p := range q.options.Shown {
 				if p.Log == log && len(request.Request.Shown) < MaxListed {
 					request.Request.Shown = append(request.Request.Shown, p)

@@ -129,12 +129,13 @@ func TestRandomCrashesAndDamage(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			simulate(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed) })
+			simulateWithoutCertificates(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed, (*machine).requireLevel) })
+			simulate(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed, (*machine).requireRightIfGiven) })
 		})
 	}
 }
 
-func crashAndDamage(w *world, seed uint64) {
+func crashAndDamage(w *world, seed uint64, check func(m *machine, host string)) {
 	w.rng = rand.New(rand.NewPCG(seed, 1))
 	victims := []*victim{{machine: w.machine("a")}, {machine: w.machine("b")}}
 	snapshots := []*memdisk.Disk{memdisk.New(), memdisk.New()}
@@ -171,7 +172,7 @@ func crashAndDamage(w *world, seed uint64) {
 		v.requireAcknowledgedAreStored()
 		for _, source := range sources {
 			v.write(point("c", source, now(), 1))
-			v.requireLevel(source)
+			check(v.machine, source)
 		}
 	}
 	require.Empty(w.t, w.store.Gaps())

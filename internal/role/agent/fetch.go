@@ -141,6 +141,10 @@ func (a *Agent) fetch(ctx context.Context, log int, sources []plan.Source, span 
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	for _, source := range f.withheld() {
+		delete(f.losses, a.holdings.Sources[source])
+		a.holdings.decline(source)
+	}
 	for held, losses := range f.losses {
 		if held.losses == losses && a.holdings.era == f.era {
 			held.Have = held.Have.Union(pane.Set(span))
@@ -176,7 +180,7 @@ func (f *fetch) read(ctx context.Context) error {
 	patience := time.AfterFunc(fetchIdleTimeout, cancel)
 	defer patience.Stop()
 
-	store := f.opts.Store.Queryable(storeapi.ReadOptions{Sources: f.sources, AtLeast: storeapi.Cut{f.log: f.shown}, Observe: f.observe})
+	store := f.opts.Store.Queryable(storeapi.ReadOptions{Sources: f.sources, AtLeast: storeapi.Cut{f.log: f.shown}, MayWithhold: true, Observe: f.observe})
 	out := seriesBatcher{take: f.add}
 	err := eachSeries(ctx, store, f.span, func(s storage.Series) error {
 		patience.Stop()
@@ -197,6 +201,13 @@ func (f *fetch) observe(_ int, view storeapi.View) {
 	f.viewMu.Lock()
 	defer f.viewMu.Unlock()
 	f.view = view
+}
+
+// withheld returns the sources that the store has left out of the read, since others have written them at those times.
+func (f *fetch) withheld() []plan.Source {
+	f.viewMu.Lock()
+	defer f.viewMu.Unlock()
+	return f.view.Withheld
 }
 
 // admit counts a series against the agent's share of its source.

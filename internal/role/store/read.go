@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"time"
 
@@ -64,6 +65,21 @@ func scopedSnapshot(ctx context.Context, log *samplelog.Log, scope storeapi.Scop
 	return visibleSnapshot(ctx, log, scope.AtLeast, scope.Sources)
 }
 
+// readableSnapshot is scopedSnapshot for a caller that reads from some time on.
+func readableSnapshot(ctx context.Context, log *samplelog.Log, scope storeapi.Scope, from int64) (*samplelog.Snapshot, storeapi.View, error) {
+	snapshot, err := scopedSnapshot(ctx, log, scope)
+	if err != nil {
+		return nil, storeapi.View{}, err
+	}
+	snapshot, withheld, err := withhold(ctx, snapshot, scope, from)
+	if err != nil {
+		return nil, storeapi.View{}, err
+	}
+	view := viewOf(snapshot, scope.Sources)
+	view.Withheld = withheld
+	return snapshot, view, nil
+}
+
 func (n *Node) serveRead(w http.ResponseWriter, r *http.Request) error {
 	return n.answer(storeapi.ReadMethod, func() error { return n.read(w, r) })
 }
@@ -95,11 +111,12 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	snapshot, err := scopedSnapshot(ctx, log, scope)
+	from, _ := request.Hull()
+	snapshot, reflected, err := readableSnapshot(ctx, log, scope, from)
 	if err != nil {
 		return err
 	}
-	view, err := storeapi.Preface(viewOf(snapshot, scope.Sources))
+	view, err := storeapi.Preface(reflected)
 	if err != nil {
 		return err
 	}
@@ -142,7 +159,7 @@ func (n *Node) lookUp(ctx context.Context, log *samplelog.Log, request storeapi.
 	if err != nil {
 		return reply, invalidUnlessShort(err)
 	}
-	snapshot, err := scopedSnapshot(ctx, log, request.Scope)
+	snapshot, view, err := readableSnapshot(ctx, log, request.Scope, math.MinInt64) // A block's labels have no times.
 	if err != nil {
 		return reply, err
 	}
@@ -164,7 +181,8 @@ func (n *Node) lookUp(ctx context.Context, log *samplelog.Log, request storeapi.
 	for _, s := range found {
 		bytes += len(s) + 4
 	}
-	return storeapi.LookUpReply{View: viewOf(snapshot, nil), Strings: found}, chargeReply(ctx, bytes)
+	view.Newest = nil
+	return storeapi.LookUpReply{View: view, Strings: found}, chargeReply(ctx, bytes)
 }
 
 func compileMatchers(ctx context.Context, sent []storeapi.Matcher) (matchers []*labels.Matcher, _ error) {

@@ -49,3 +49,23 @@ func visibleSnapshot(ctx context.Context, log *samplelog.Log, atLeast objectlog.
 	}
 	return snapshot.Only(named...), nil
 }
+
+// withhold takes out of a visible snapshot the sources whose samples the caller may not read from some time on.
+func withhold(ctx context.Context, visible *samplelog.Snapshot, scope storeapi.Scope, from int64) (_ *samplelog.Snapshot, withheld []plan.Source, _ error) {
+	caller, _ := wire.Caller(ctx)
+	if caller.Role != wire.Agent {
+		return visible, nil, nil
+	}
+	var readable []plan.Source
+	for _, source := range scope.Sources {
+		if from >= visible.ReadableFrom(caller.ID, source) {
+			readable = append(readable, source)
+		} else {
+			withheld = append(withheld, source)
+		}
+	}
+	if len(withheld) > 0 && !scope.MayWithhold {
+		return nil, nil, wire.Errorf(wire.Denied, "%s may not read %.200q at times that others have written", caller, withheld[0])
+	}
+	return visible.Only(readable...).Trimmed(), withheld, nil
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -69,6 +70,41 @@ func TestAMadeUpPositionMakesNoGap(t *testing.T) {
 		_, err := a.try(t.Context(), point("h", now(), 2))
 		requireCode(t, wire.Invalid, err)
 		assert.Empty(t, w.gaps())
+	})
+}
+
+func TestAWriteDoesNotOpenWhatOthersHaveWritten(t *testing.T) {
+	inWorld(t, 1, twoNodes, func(t *testing.T, w *world) {
+		first, second, began := w.agent("first"), w.agent("second"), now()
+		count := func(a *agent, host string, from int64) (samples int, _ error) {
+			q, err := a.Queryable(storeapi.ReadOptions{Sources: []plan.Source{sourceOf(host)}}).Querier(from, now())
+			require.NoError(t, err)
+			found, err := read(t.Context(), storage.QueryableFunc(func(_, _ int64) (storage.Querier, error) { return q, nil }), everything)
+			return len(found[host]), err
+		}
+		first.write(point("host", now(), 1))
+		_, err := w.admin().Append(t.Context(), storeapi.Write{Series: []series.Series{point("recorded", now(), 1)}})
+		require.NoError(t, err)
+		time.Sleep(time.Hour)
+		second.write(point("host", now(), 2), point("recorded", now(), 2))
+		w.nodes[w.status(0).Owner.ID].kill()
+
+		for _, host := range []string{"host", "recorded"} {
+			_, err = count(second, host, began)
+			requireCode(t, wire.Denied, err)
+		}
+		samples, err := count(first, "host", began)
+		require.NoError(t, err)
+		require.Equal(t, 2, samples, "the first writer reads all")
+		moved := began + (30 * time.Minute).Milliseconds()
+		samples, err = count(second, "host", moved)
+		require.NoError(t, err)
+		require.Equal(t, 1, samples, "a host's new agent reads from the move on")
+
+		time.Sleep(time.Second)
+		first.write(point("host", now(), 3))
+		_, err = count(second, "host", moved)
+		requireCode(t, wire.Denied, err)
 	})
 }
 

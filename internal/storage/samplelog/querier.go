@@ -48,6 +48,15 @@ func (s *Snapshot) newQuerier(mint, maxt int64) *querier {
 	return &querier{snapshot: s, span: pane.Span{From: max(mint, s.state.Forgotten), To: maxt}}
 }
 
+func (q *querier) forBlocks(hints *storage.SelectHints) *storage.SelectHints {
+	if hints == nil || !q.snapshot.trims {
+		return hints
+	}
+	trimming := *hints
+	trimming.DisableTrimming = false
+	return &trimming
+}
+
 func (q *querier) Close() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -70,7 +79,7 @@ func (q sampleQuerier) Select(ctx context.Context, sorted bool, hints *storage.S
 	}
 	var sets []storage.SeriesSet
 	for _, selector := range s.selectors {
-		sets = append(sets, q.blocks.Select(ctx, true, hints, selector...))
+		sets = append(sets, q.blocks.Select(ctx, true, q.forBlocks(hints), selector...))
 	}
 	if len(s.parts) > 0 || len(sets) == 0 {
 		sets = append(sets, sampleSet{newTailSet(s)})
@@ -90,7 +99,7 @@ func (q chunkQuerier) Select(ctx context.Context, sorted bool, hints *storage.Se
 	}
 	var sets []storage.ChunkSeriesSet
 	for _, selector := range s.selectors {
-		sets = append(sets, q.blocks.Select(ctx, true, hints, selector...))
+		sets = append(sets, q.blocks.Select(ctx, true, q.forBlocks(hints), selector...))
 	}
 	if len(s.parts) > 0 || len(sets) == 0 {
 		sets = append(sets, chunkSet{newTailSet(s)})

@@ -28,6 +28,8 @@ type Snapshot struct {
 	confined bool
 	// showsEmpty lets a read of samples return series that have none in its span, which spares decoding each twice.
 	showsEmpty bool
+	// trims overrules storage.SelectHints.DisableTrimming.
+	trims bool
 }
 
 // Snapshot returns a snapshot that reflects every write that any owner acknowledged before the call.
