@@ -111,11 +111,19 @@ func (s rulerStore) Write(ctx context.Context, all []series.Series) ([]series.Re
 	return appended.Refusals, err
 }
 
-func (s rulerStore) Check(ctx context.Context) (gap string, _ error) {
+func (s rulerStore) Check(ctx context.Context) (state ruler.StoreState, _ error) {
 	heads, err := s.client.Heads(ctx)
 	if err != nil {
-		return "", err
+		return state, err
 	}
+	for _, head := range heads {
+		state.Stalled = max(state.Stalled, time.Duration(head.Stalled)*time.Millisecond)
+	}
+	state.Gap, err = s.describeGaps(ctx, heads)
+	return state, err
+}
+
+func (s rulerStore) describeGaps(ctx context.Context, heads []header.Head) (string, error) {
 	var unmended []objectlog.Gap
 	for _, gap := range gapsOf(heads) {
 		if !gap.Mended {

@@ -127,7 +127,7 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 // findSenders finds those from before a break, unless that is long past.
 func (r *Ruler) findSenders(ctx context.Context, began, ended time.Time) (aftermath, error) {
 	after, now := aftermath{began: began, ended: ended}, r.env.Now()
-	if began.After(now.Add(time.Minute)) {
+	if began.Sub(now) >= leastJump {
 		after.began = time.Time{}
 	}
 	if now.Sub(ended) >= catchUpFor {

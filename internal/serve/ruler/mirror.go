@@ -190,6 +190,26 @@ func (m *mirror) tellAgain() {
 	}
 }
 
+// setBack takes the alerts that were sent by a clock that was ahead as sent now, so that later notices supersede them.
+func (m *mirror) setBack(now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key, sent := range m.all {
+		ahead := sent.LastSentAt.Sub(now)
+		if ahead < leastJump {
+			continue
+		}
+		mended := *sent
+		mended.LastSentAt, mended.ValidUntil = now, sent.ValidUntil.Add(-ahead)
+		mended.ActiveAt, mended.FiredAt = earlier(sent.ActiveAt, now.Add(-validFor)), earlier(sent.FiredAt, now.Add(-validFor))
+		if sent.State == rules.StateInactive {
+			mended.ResolvedAt, mended.ValidUntil = now, now
+		}
+		delete(m.untold, sent)
+		m.byRule[sent.rule][key], m.lastSent[key] = &mended, now
+	}
+}
+
 // forget drops the alerts that were last sent before some time.
 func (m *mirror) forget(before time.Time) {
 	m.mu.Lock()

@@ -132,6 +132,19 @@ func TestAStoreThatKeepsFailingPages(t *testing.T) {
 	})
 }
 
+func TestAStoreThatTakesNoWritesIsDown(t *testing.T) {
+	eachSeed(t, 4, func(w *world, random *rand.Rand) {
+		w.work(4)
+		w.install(time.Minute+upTo(random, time.Minute), groupOf("g, interval: 5s", busyAlert, idleAlert, `{record: points, expr: "sum(count_over_time(work[1m]))"}`))
+		w.set(faults{stalled: true, fullSince: time.Now()})
+		time.Sleep(100 * time.Second)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		w.requirePages("Busy 0", "TerraceRawStoreDown resolved")
+		w.requireRecorded("points", time.Time{}, 16)
+	})
+}
+
 func TestNothingLastingComesFromAGap(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.work(2)

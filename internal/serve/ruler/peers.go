@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -89,7 +90,7 @@ func (r *Ruler) anotherCaughtUp() (_ health, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, last := range r.heard {
-		if last.CaughtUp && now.Sub(last.ranUntil()) < goneAfter {
+		if last.CaughtUp && now.Sub(last.ranUntil()).Abs() < goneAfter {
 			return last.health, true
 		}
 	}
@@ -114,6 +115,7 @@ func (r *Ruler) watch(ctx context.Context) {
 	defer calls.Wait()
 	for ctx.Err() == nil {
 		calls.Go(func() { r.tellSent(ctx) })
+		r.mirror.setBack(r.env.Now())
 		r.mirror.forget(r.env.Now().Add(-validFor))
 		if r.hasRules() {
 			calls.Go(func() { r.probeStore(ctx) })
@@ -128,14 +130,20 @@ func (r *Ruler) watch(ctx context.Context) {
 func (r *Ruler) probeStore(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, goneAfter)
 	defer cancel()
-	gap, err := r.env.Store.Check(ctx)
+	state, err := r.env.Store.Check(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.storeErr = err
-	if err == nil {
-		r.storeAnswered, r.gap = time.Now(), gap
+	if err != nil {
+		return
+	}
+	r.storeAnswered, r.gap = later(r.storeAnswered, time.Now().Add(-state.Stalled)), state.Gap
+	if state.Stalled > 0 {
+		r.storeErr = errStalled
 	}
 }
+
+var errStalled = errors.New("the raw store answers, but takes no writes; its disk or bucket may be full or read-only")
 
 func (r *Ruler) probe(ctx context.Context, peer wire.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, goneAfter)
@@ -156,6 +164,8 @@ func (r *Ruler) tellHealth(context.Context, wire.Empty) (health, error) { return
 
 // view is what an engine knows of the cluster at one step.
 type view struct {
+	// clock is the cluster's time, and stalledSince is by that. It is zero unless the store has writes that it has yet to take.
+	clock, stalledSince time.Time
 	// candidates has the engines that share the groups, by id, and until when each has run its own.
 	candidates map[string]time.Time
 	// waiting is set while this engine's rules wait, and othersRun if another engine's do not.
@@ -167,8 +177,8 @@ type view struct {
 }
 
 // survey brings this engine's health up to date, and returns the view.
-func (r *Ruler) survey(now time.Time) view {
-	ready, delivery, clock := r.env.Ready(), r.notifier.Delivery(), r.env.Now()
+func (r *Ruler) survey(now, clock time.Time) view {
+	ready, delivery := r.env.Ready(), r.notifier.Delivery()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own := &r.health
@@ -178,7 +188,10 @@ func (r *Ruler) survey(now time.Time) view {
 	if storeDown {
 		r.catchUp.noteBreak(own.ranUntil())
 	}
-	v := view{candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, waiting: r.catchUp.update(storeDown), gap: r.gap}
+	v := view{clock: clock, candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, waiting: r.catchUp.update(storeDown), gap: r.gap}
+	if errors.Is(r.storeErr, errStalled) {
+		v.stalledSince = clock.Add(r.storeAnswered.Sub(now))
+	}
 	own.CaughtUp = r.catchUp.isOver()
 	lastBreak := r.catchUp.lastBreak()
 	own.BreakBegan, own.BreakEnded = lastBreak.began.UnixMilli(), lastBreak.ended.UnixMilli()

@@ -64,7 +64,7 @@ func (l laggards) bearOn(host Host) bool { return l[host.Source] || len(l) > 0 &
 // findLaggards must precede the rule's query. If the store cannot tell, there are none.
 func (g *group) findLaggards(ctx context.Context, r *rule, at time.Time) laggards {
 	after, now := g.ruler.catchUp.lastBreak(), g.ruler.env.Now()
-	if now.Sub(after.ended) >= catchUpFor || r.caughtUp.Equal(after.ended) {
+	if now.Sub(after.ended).Abs() >= catchUpFor || r.caughtUp.Equal(after.ended) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, goneAfter)

@@ -2,7 +2,7 @@
 //
 // Prometheus's packages parse the rules, expand their templates, and notify Alertmanager. This one keeps these invariants:
 //
-//  1. A group's time only moves forward, across edits, restarts and takeovers. A new group begins after its install, and
+//  1. A group's time only moves forward, across edits, restarts and takeovers, unless the cluster's clock jumps back. A new group begins after its install, and
 //     what it replaces ends just then (removal.go). A group sees all that those which it reads record up to its time (order.go).
 //  2. A rule's id follows from its owner, its group's id, its name, its labels and its number among namesakes (rule.go).
 //  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
@@ -37,12 +37,23 @@ import (
 // Other nodes are probed at every tick, and groups are begun at every step.
 const tick, step = time.Second, 200 * time.Millisecond
 
+// leastJump is the smallest step of the cluster's clock that counts as a break. After a smaller one back, rules rest that long.
+const leastJump = 20 * time.Second
+
 // Store is the raw store.
 type Store interface {
 	storage.Queryable
 	Write(context.Context, []series.Series) ([]series.Refusal, error)
-	// Check fails unless the whole store answers. It describes the gaps that are yet to be mended, if there are any.
-	Check(context.Context) (gap string, _ error)
+	// Check fails unless the whole store answers.
+	Check(context.Context) (StoreState, error)
+}
+
+// StoreState is how a store that answers fares.
+type StoreState struct {
+	// Gap describes the gaps that are yet to be mended, if there are any.
+	Gap string
+	// Stalled is how long some log has had writes and stored none, as on a full disk.
+	Stalled time.Duration
 }
 
 // Env is what a Ruler needs of its engine.
@@ -101,7 +112,7 @@ type Ruler struct {
 	running map[string]*group
 	health  health
 	heard   map[string]heard
-	// storeAnswered is when a probe of the store last succeeded, and storeErr is the outcome of the last.
+	// storeAnswered is when the store last answered and took writes, and storeErr is the outcome of the last probe.
 	storeAnswered time.Time
 	storeErr      error
 	// gap is what the store last said of its gaps.
@@ -194,21 +205,21 @@ func (r *Ruler) Run(ctx context.Context, disk *Disk) {
 	r.jobs.Go(func() { r.watch(ctx) })
 	r.jobs.Go(func() { r.eachTick(ctx, r.countHosts) })
 	r.jobs.Go(func() { r.eachTick(ctx, r.checkBacklogs) })
-	var last time.Time
+	var last, lastClock time.Time
 	for await.Sleep(ctx, step) {
 		if !r.hasRules() {
 			await.Sleep(ctx, tick)
 			continue
 		}
-		now := time.Now()
-		if now.Sub(last) >= goneAfter {
+		now, clock := time.Now(), r.env.Now()
+		if now.Sub(last) >= goneAfter || (clock.Sub(lastClock)-now.Sub(last)).Abs() >= leastJump {
 			r.wake(later(last, r.started))
 		}
 		// By then it has heard from the other engines.
 		if now.Sub(r.awake) >= 2*tick {
-			r.step(ctx, now)
+			r.step(ctx, now, clock)
 		}
-		last = now
+		last, lastClock = now, clock
 	}
 }
 
@@ -221,7 +232,7 @@ func (r *Ruler) eachTick(ctx context.Context, f func(context.Context)) {
 	}
 }
 
-// wake begins afresh after a start or a pause, in which other engines have taken this one's groups.
+// wake begins afresh after a start, a jump of the clock, or a pause in which other engines have taken this one's groups.
 func (r *Ruler) wake(asleepSince time.Time) {
 	for key, g := range r.running {
 		g.stop()
@@ -229,8 +240,12 @@ func (r *Ruler) wake(asleepSince time.Time) {
 	}
 	clear(r.ranUntil)
 	r.ableSince = r.env.Now()
-	asleep := r.env.Now().Add(-time.Since(asleepSince))
-	if slices.ContainsFunc(r.definitions(), func(d *definition) bool { return d != r.builtIn && d.since.Before(asleep) }) {
+	asleep := r.ableSince.Add(-time.Since(asleepSince))
+	// The time of an install is in the future if a controller's clock was ever ahead. It then says nothing.
+	mayHaveRun := func(d *definition) bool {
+		return d != r.builtIn && (d.since.Before(asleep) || d.since.Sub(r.ableSince) > goneAfter)
+	}
+	if slices.ContainsFunc(r.definitions(), mayHaveRun) {
 		r.catchUp.noteBreak(r.ownHealth().ranUntil())
 	}
 	r.mu.Lock()
@@ -238,10 +253,10 @@ func (r *Ruler) wake(asleepSince time.Time) {
 	r.awake = time.Now()
 }
 
-func (r *Ruler) step(ctx context.Context, now time.Time) {
+func (r *Ruler) step(ctx context.Context, now, clock time.Time) {
 	defined := r.definitions()
 	anyRanUntil := later(r.ownHealth().ranUntil(), r.othersRanUntil())
-	v := r.survey(now)
+	v := r.survey(now, clock)
 	last := r.lastView.Swap(&v)
 	if v.waiting || last == nil || last.waiting {
 		r.ableSince = r.env.Now()
@@ -254,6 +269,9 @@ func (r *Ruler) step(ctx context.Context, now time.Time) {
 		ranUntil[d.key] = r.ranUntil[d.key]
 		if len(r.ranUntil) == 0 && d.since.Before(r.ableSince.Add(-goneAfter)) { // It has just woken, and cannot tell who had the group.
 			ranUntil[d.key] = anyRanUntil
+		}
+		if _, isKnown := r.ranUntil[d.key]; !isKnown && len(r.ranUntil) > 0 { // It is new, whatever time its install has.
+			ranUntil[d.key] = clock.Add(-goneAfter)
 		}
 		if engine == r.env.ID {
 			r.advance(ctx, r.adopt(ctx, d, ranUntil[d.key]), v)
@@ -374,7 +392,7 @@ func (r *Ruler) advance(ctx context.Context, g *group, v view) {
 	if !time.Now().Before(g.resend) {
 		g.sendFiring()
 	}
-	at := g.due(r.env.Now())
+	at := g.due(v.clock)
 	isDue := g.follows(at, g.begun)
 	switch {
 	case g.key == builtInKey:
@@ -383,6 +401,7 @@ func (r *Ruler) advance(ctx context.Context, g *group, v view) {
 			g.report(at, v)
 		}
 	case g.busy.Load():
+	case isDue && !v.waiting && !v.stalledSince.IsZero() && v.stalledSince.Before(at): // The store answers, but lacks that time.
 	case isDue && !v.waiting:
 		if !g.evaluated.IsZero() && g.refused.Before(g.begun) {
 			r.metrics.missed.Add(float64(max(0, at.Sub(g.begun)/g.interval-1)))

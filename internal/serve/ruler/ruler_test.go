@@ -208,7 +208,7 @@ func TestAFailingRuleKeepsItsAlertsAndIsReported(t *testing.T) {
 	})
 }
 
-func TestAlertsFireWhileTheStoreIsFull(t *testing.T) {
+func TestAlertsFireWhileTheStoreRefusesTheirState(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		w.set(faults{writeErr: errors.New("the disk is full")})
 		w.install(time.Minute, groupOf("g", `{record: one, expr: "1"}`, `{alert: Misled, expr: absent(one)}`, `{alert: A, expr: vector(1), for: 30s}`))

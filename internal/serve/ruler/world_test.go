@@ -50,6 +50,8 @@ type faults struct {
 	// stalled keeps the hosts' samples in their queues.
 	stalled  bool
 	writeErr error
+	// fullSince is when the store says that it last took a write.
+	fullSince time.Time
 	// queryTakes is how long each does.
 	queryTakes time.Duration
 	// gapIn is a metric of which queries are refused.
@@ -70,7 +72,9 @@ type world struct {
 	installed time.Time
 	// With no controller, the engine with the newest rules runs all groups, so they may move for a moment at an install.
 	hasController atomic.Bool
-	sending       sync.Mutex
+	// ahead is the error of the cluster's clock, in nanoseconds.
+	ahead   atomic.Int64
+	sending sync.Mutex
 
 	mu      sync.Mutex
 	faults  faults
@@ -124,11 +128,15 @@ func (w *world) wrong() faults {
 	return w.faults
 }
 
-func (w *world) Check(context.Context) (string, error) {
+func (w *world) Check(context.Context) (StoreState, error) {
 	if w.wrong().storeDown {
-		return "", errDown
+		return StoreState{}, errDown
 	}
-	return w.wrong().gapIn, nil
+	state := StoreState{Gap: w.wrong().gapIn}
+	if full := w.wrong().fullSince; !full.IsZero() {
+		state.Stalled = time.Since(full)
+	}
+	return state, nil
 }
 
 func (w *world) Querier(from, to int64) (storage.Querier, error) {
@@ -364,9 +372,9 @@ type reach struct {
 	from *engine
 }
 
-func (w reach) Check(ctx context.Context) (string, error) {
+func (w reach) Check(ctx context.Context) (StoreState, error) {
 	if w.from.alone.Load() {
-		return "", errDown
+		return StoreState{}, errDown
 	}
 	return w.world.Check(ctx)
 }
@@ -413,7 +421,7 @@ func (w *world) newEngine(id string, now func() time.Time) *engine {
 
 // start gives an engine the disk that it had before, if any.
 func (w *world) start(id string) *engine {
-	e := w.newEngine(id, time.Now)
+	e := w.newEngine(id, func() time.Time { return time.Now().Add(time.Duration(w.ahead.Load())) })
 	ctx, cancel := context.WithCancel(w.t.Context())
 	var running sync.WaitGroup
 	e.stop = func() {

@@ -83,8 +83,15 @@ func (s *Store) writeBeat(ctx context.Context, b bucket.Bucket, key string, coun
 
 func (l *Log) isStuck() bool {
 	paces := &l.store.paces
-	limit := stuckAfter + 2*(paces.writes.latest()+paces.reads.latest())
+	return l.Stalled() > stuckAfter+2*(paces.writes.latest()+paces.reads.latest())
+}
+
+// Stalled returns how long records have been queued with none acknowledged.
+func (l *Log) Stalled() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.queue.bytes > 0 && time.Since(l.queue.progress) > limit
+	if l.queue.bytes == 0 {
+		return 0
+	}
+	return time.Since(l.queue.progress)
 }

@@ -321,9 +321,11 @@ func TestAFullBucketCanBeOpenedReadAndFreed(t *testing.T) {
 		require.NoError(t, o.Checkpoint(t.Context(), objectlog.Checkpoint{Through: o.Applied().Position.Seq}))
 		time.Sleep(7 * time.Minute)
 		assert.Empty(t, w.Keys("/0/data/"))
+		assert.GreaterOrEqual(t, o.Stalled(), 7*time.Minute)
 
 		path.SetPlan(nil)
 		time.Sleep(time.Second)
+		assert.Zero(t, o.Stalled())
 		o.write(t, "c")
 		assert.Equal(t, []string{"a", "b", "queued", "c"}, o.texts())
 	})

@@ -60,7 +60,9 @@ func (l *Log) Head(ctx context.Context) (header.Head, error) {
 	if err != nil {
 		return header.Head{}, err
 	}
-	return s.Head(), nil
+	head := s.Head()
+	head.Stalled = l.objects.Stalled().Milliseconds()
+	return head, nil
 }
 
 // ForgottenBefore returns the time before which retention has deleted the samples, or math.MinInt64.

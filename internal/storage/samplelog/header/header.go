@@ -103,6 +103,8 @@ type Head struct {
 	Gaps []objectlog.Gap
 	// Clock is the owner's, in Unix milliseconds. Only a reply to another node has it.
 	Clock int64 `cbor:",omitempty"`
+	// Stalled is how many milliseconds the log has had records to store, and has stored none.
+	Stalled int64 `cbor:",omitempty"`
 }
 
 // GapWarning is the annotation of a read that reaches a gap.

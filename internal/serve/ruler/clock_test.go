@@ -1,0 +1,54 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const totalRule = `{record: total, expr: "round(sum(rate(work[1m]))) or vector(0)"}`
+
+func TestRulesGoOnOnceAClockThatWasAheadIsSetRight(t *testing.T) {
+	for lasts, pages := range map[time.Duration][]string{
+		time.Minute:     {"Broken 0"},
+		5 * time.Minute: {"Broken 0", "Gone resolved"},
+	} {
+		inWorld(t, 2, func(w *world) {
+			w.work(4)
+			w.scrape(1, "sound", oneFor(lasts+time.Minute, 0))
+			w.install(time.Minute, groupOf("g", `{alert: Gone, expr: absent(work)}`, `{alert: Broken, expr: sound == 0}`))
+			w.ahead.Store(int64(time.Hour))
+			time.Sleep(lasts)
+			w.ahead.Store(0)
+			time.Sleep(3 * time.Minute)
+			w.requirePages(pages...)
+		})
+	}
+}
+
+func TestRulesWaitForBacklogsThoughTheirInstallIsInTheFuture(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(4)
+		w.install(time.Minute, groupOf("g", totalRule, busyAlert))
+		w.installed = w.installed.Add(24 * time.Hour)
+		w.set(faults{stalled: true})
+		w.restartAfter("0", time.Minute)
+		time.Sleep(40 * time.Second)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		w.requirePages("Busy 0")
+		w.requireRecorded("total", time.Time{}, 4)
+	})
+}
+
+func TestANewGroupDoesNotPageForThePastThoughItsInstallIsThere(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		ended := groupOf("new, interval: 1d", fmt.Sprintf(`{alert: Ended, expr: vector(time()) < %d}`, time.Now().Unix()))
+		w.install(time.Minute, groupOf("g", watchdog))
+		w.engines["0"].Install("other", []plan.RuleGroup{ended}, time.Now().Add(-48*time.Hour))
+		time.Sleep(time.Minute)
+		w.requirePages("Watchdog")
+	})
+}

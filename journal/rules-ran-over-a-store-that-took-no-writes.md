@@ -1,0 +1,15 @@
+# Rules ran over a store that took no writes (17.4)
+
+**Found by** a model checking a record of requests under faults.
+
+**How it showed.** On a full or read-only disk, real alerts were resolved, false ones paged, and zeros were recorded. `TerraceRawStoreDown` never fired.
+
+**Cause.** The ruler's probe only read the heads of the logs.
+
+**Fix.** A head says how long its log has had records queued and stored none. The store counts as silent since then, and no later time is evaluated meanwhile.
+
+**Tried or set aside.** A write with each probe would cost an object in the bucket for each log and second. It was not built.
+
+**Test.** `TestAStoreThatTakesNoWritesIsDown`.
+
+**Cost.** An optional field in a head. No rule runs while one log takes no writes, so a user's own alert for that disk cannot begin then. `TerraceRawStoreDown` names the cause.
