@@ -7,6 +7,7 @@
 **Cause.** The ruler's probe only read the heads of the logs.
 
 **Fix.** A head says how long its log has had records queued and stored none. The store counts as silent since then, and no later time is evaluated meanwhile.
+The new test often failed by an older race: the first engine to see the store return resolved `TerraceRawStoreDown` as another repeated it. It now keeps firing for 5 s.
 
 **Tried or set aside.** A write with each probe would cost an object in the bucket for each log and second. It was not built.
 

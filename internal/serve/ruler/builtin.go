@@ -30,8 +30,10 @@ func builtIn() *definition {
 	}
 	failing := alert(rulesFailingAlert, 5*time.Minute, "warning")
 	failing.KeepFiringFor = model.Duration(2 * goneAfter) // No engine reports a group while it moves.
+	storeDown := alert(storeDownAlert, 45*time.Second, "critical")
+	storeDown.KeepFiringFor = model.Duration(goneAfter) // Until all engines have seen the store return, several run this group.
 	group := rulefmt.RuleGroup{Name: "terrace", Rules: []rulefmt.Rule{
-		alert(storeDownAlert, 45*time.Second, "critical"),
+		storeDown,
 		alert(storeGapAlert, 0, "critical"),
 		alert(dataMissingAlert, 45*time.Second, "critical"),
 		failing,
