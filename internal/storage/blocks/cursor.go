@@ -61,7 +61,7 @@ func (c *cursor) advance() error {
 	}
 	c.batch, c.ahead = next, nil
 	if !next.last {
-		ahead := future(c.readBatch)
+		ahead := future(c.readLaterBatch)
 		c.ahead = ahead
 		c.loader.link(next, ahead)
 		c.selection.querier.background(func() { _, _ = ahead() })
@@ -71,20 +71,37 @@ func (c *cursor) advance() error {
 
 func (c *cursor) labels() labels.Labels { return c.batch.entries[c.at].labels }
 
-// readFirstBatch waits until there is room for the block's header. If that batch has all the series, as in a narrow
-// read, the header is needed no longer.
+// readFirstBatch waits until there is room for the block's header. It keeps that only if all the querier's fit at once.
 func (c *cursor) readFirstBatch() (*batch, error) {
-	ctx, headers := c.selection.ctx, c.selection.querier.headers
-	bytes := min(max(c.reader.meta.HeaderBytes, 0), c.reader.store.Cache.MaxHeaderBytes())
-	err := headers.Acquire(ctx, bytes)
+	ctx, q := c.selection.ctx, c.selection.querier
+	leave, err := q.awaitRoom(ctx, c.reader.meta.HeaderBytes)
 	if err != nil {
 		return nil, err
 	}
-	defer headers.Release(bytes)
+	defer leave()
 	err = c.open(ctx)
 	if err != nil {
 		return nil, err
 	}
+	first, err := c.readBatch()
+	if q.isWide && c.postings != nil {
+		c.postings.header = nil
+		c.entries.dropHeader()
+	}
+	return first, err
+}
+
+// readLaterBatch takes turns with the other blocks' cursors if it must read symbols.
+func (c *cursor) readLaterBatch() (*batch, error) {
+	q := c.selection.querier
+	if !q.isWide {
+		return c.readBatch()
+	}
+	leave, err := q.awaitRoom(c.selection.ctx, min(c.reader.meta.HeaderBytes, 2*lookupBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	return c.readBatch()
 }
 

@@ -19,13 +19,17 @@ const (
 // entryReader reads the entries of some series, in order.
 type entryReader struct {
 	*reader
+	// Once header is nil, each read takes the symbols that it needs from the runs.
 	header   *header
+	runs     symbolRuns
 	postings index.Postings
 	// unvisited has the entries that the postings have given, and that no read has visited yet.
 	unvisited []address
 	// ended is set once the postings have ended.
 	ended bool
 }
+
+func (r *entryReader) dropHeader() { r.header, r.runs = nil, r.header.runs }
 
 func (r *entryReader) done() bool { return r.ended && len(r.unvisited) == 0 }
 
@@ -47,6 +51,14 @@ func (r *entryReader) read(ctx context.Context, count, bytes int, visit func(lab
 		return err
 	}
 	decoder := index.Decoder{LookupSymbol: r.header.symbol}
+	if r.header == nil {
+		var symbols someSymbols
+		records, symbols, err = r.readSymbols(ctx, r.runs, records, bytes)
+		if err != nil {
+			return err
+		}
+		decoder.LookupSymbol = symbols.symbol
+	}
 	var builder labels.ScratchBuilder
 	var metas []chunks.Meta
 	for _, record := range records {

@@ -18,6 +18,7 @@ const tocBytes = 6*8 + 4
 type header struct {
 	// symbols are in order, and share one allocation.
 	symbols []string
+	runs    symbolRuns
 	// labels has the values of each name. The empty name has one, whose list is of all series.
 	labels map[string]labelTable
 	// names are in order, without the empty one.
@@ -90,7 +91,10 @@ func readHeader(ctx context.Context, pages *pageSet) (*header, int, error) {
 	}
 	symbols, lists := section(parts[0]), section(parts[1])
 	bytes := len(parts[0]) + 16*symbols.Be32int() + 24*lists.Be32int()
-	err = pages.share.Grow(int64(bytes))
+	// Only the parts are needed from now on, and not the pages that they were copied from.
+	clear(pages.pages)
+	pages.release()
+	err = pages.share.Grow(int64(len(parts[0]) + len(parts[1]) + bytes))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -99,6 +103,8 @@ func readHeader(ctx context.Context, pages *pageSet) (*header, int, error) {
 	if err != nil {
 		return nil, 0, pages.malformed(err)
 	}
+	const lengthAndCount = 8
+	h.runs = runsOf(h.symbols, address(toc.Symbols)+lengthAndCount)
 	err = h.decodeLists(parts[1], tableStart)
 	if err != nil {
 		return nil, 0, pages.malformed(err)
@@ -164,7 +170,7 @@ func (h *header) intern(text []byte) string {
 
 func (h *header) symbol(_ context.Context, number uint32) (string, error) {
 	if int(number) >= len(h.symbols) {
-		return "", fmt.Errorf("there is no symbol %d", number)
+		return "", errNoSymbol(number)
 	}
 	return h.symbols[number], nil
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 const (
@@ -49,16 +51,25 @@ func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matcher
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLookups)
-	found := make([][]string, len(q.readers))
-	for i, r := range q.readers {
+	found := &foundTexts{limit: limit, texts: []string{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
+	defer found.share.Release()
+	for _, r := range q.readers {
 		inBlock := func() error {
+			leave, err := q.awaitRoom(ctx, r.meta.HeaderBytes)
+			if err != nil {
+				return err
+			}
+			defer leave()
 			postings, err := r.newPostingsReader(ctx)
 			if err != nil {
 				return err
 			}
 			defer postings.pages.release()
-			found[i], err = find(&lookup{reader: r, postings: postings, matchers: matchers, limit: limit}, ctx)
-			return err
+			texts, err := find(&lookup{reader: r, postings: postings, matchers: matchers, limit: limit}, ctx)
+			if err != nil {
+				return err
+			}
+			return found.add(texts)
 		}
 		group.Go(func() error { return guard.Run(inBlock) })
 	}
@@ -66,41 +77,46 @@ func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matcher
 	if err != nil {
 		return nil, err
 	}
-	return detach(union(found, limit)), nil
+	return found.texts, nil
 }
 
-// union returns the first strings, up to the limit, of lists that are in order. It may return one of them.
-func union(lists [][]string, limit int) []string {
-	switch len(lists) {
-	case 0:
-		return nil
-	case 1:
-		return lists[0][:min(len(lists[0]), limit)]
-	}
-	a, b := union(lists[:len(lists)/2], limit), union(lists[len(lists)/2:], limit)
-	both := make([]string, 0, max(len(a), len(b)))
-	for len(a) > 0 && len(b) > 0 {
-		order := strings.Compare(a[0], b[0])
-		both = append(both, min(a[0], b[0]))
-		if order <= 0 {
-			a = a[1:]
-		}
-		if order >= 0 {
-			b = b[1:]
-		}
-	}
-	both = append(append(both, a...), b...)
-	return both[:min(len(both), limit)]
+// foundTexts gathers the first names or values, up to a limit. It has copies, which keep no header in memory.
+type foundTexts struct {
+	limit int
+	mu    sync.Mutex
+	texts []string
+	share memory.Share
 }
 
-// detach copies strings, so that they neither expose a header nor keep it in memory.
-func detach(list []string) []string {
-	text := strings.Clone(strings.Join(list, ""))
-	copies := make([]string, len(list))
-	for i, s := range list {
-		copies[i], text = text[:len(s)], text[len(s):]
+// textBytes is about what a text takes apart from its characters, while a list is joined with another.
+const textBytes = 48
+
+// add takes texts that are in order.
+func (f *foundTexts) add(more []string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	known := f.texts
+	both := make([]string, 0, len(known))
+	bytes := 0
+	for len(known)+len(more) > 0 && len(both) < f.limit {
+		var text string
+		switch {
+		case len(more) == 0 || len(known) > 0 && known[0] < more[0]:
+			text, known = known[0], known[1:]
+		case len(known) > 0 && known[0] == more[0]:
+			text, known, more = known[0], known[1:], more[1:]
+		default:
+			text, more = strings.Clone(more[0]), more[1:]
+		}
+		both = append(both, text)
+		bytes += textBytes + len(text)
+		err := f.share.Cover(int64(bytes))
+		if err != nil {
+			return err
+		}
 	}
-	return copies
+	f.texts = both
+	return nil
 }
 
 // lookup is a look-up in one block.

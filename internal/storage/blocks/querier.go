@@ -60,8 +60,11 @@ func (s chunkSet) At() storage.ChunkSeries { return chunkSeries{s.current} }
 type querier struct {
 	readers    []*reader
 	mint, maxt int64
-	// headers bounds the Meta.HeaderBytes of the blocks that its selections open at once.
-	headers *semaphore.Weighted
+	// headers bounds the Meta.HeaderBytes of the blocks that it opens at once, to headerRoom.
+	headers    *semaphore.Weighted
+	headerRoom int64
+	// isWide says that those of all its blocks take more.
+	isWide bool
 
 	mu         sync.Mutex
 	selections []*selection
@@ -69,13 +72,23 @@ type querier struct {
 }
 
 func (s Store) newQuerier(metas []Meta, mint, maxt int64) *querier {
-	q := &querier{mint: mint, maxt: maxt, headers: semaphore.NewWeighted(s.Cache.MaxHeaderBytes())}
+	room := s.Cache.MaxHeaderBytes()
+	q := &querier{mint: mint, maxt: maxt, headers: semaphore.NewWeighted(room), headerRoom: room}
 	for _, meta := range metas {
 		if meta.Overlaps(mint, maxt) {
 			q.readers = append(q.readers, &reader{store: s, meta: meta})
+			room -= meta.HeaderBytes
 		}
 	}
+	q.isWide = room < 0
 	return q
+}
+
+// awaitRoom waits until so many bytes of headers may be held, until leave is called.
+func (q *querier) awaitRoom(ctx context.Context, bytes int64) (leave func(), _ error) {
+	bytes = min(max(bytes, 0), q.headerRoom)
+	err := q.headers.Acquire(ctx, bytes)
+	return func() { q.headers.Release(bytes) }, err
 }
 
 // background runs work that ends with the context of a selection.

@@ -91,8 +91,13 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	l.notePresent(w.Writer.ID)
 	r := l.rulesFor(w)
 	var short error
+	var uncompared []*group
 	for _, g := range groups {
 		err := p.appendSource(ctx, &w, r, g)
+		if errors.Is(err, errCannotCompare) && g.continuation == nil {
+			uncompared = append(uncompared, g)
+			continue
+		}
 		if errors.Is(err, memory.ErrShort) || errors.Is(err, ErrReserved) {
 			// A source that has to wait must not keep the write's other sources out.
 			short = err
@@ -102,6 +107,13 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	}
 	if short != nil {
 		return nil, short
+	}
+	share.Release()
+	for _, g := range uncompared {
+		err := p.appendRepeat(ctx, &w, r, g)
+		if err != nil {
+			return nil, err
+		}
 	}
 	err = p.appendMetadata(&w)
 	if err != nil {
@@ -175,6 +187,8 @@ type group struct {
 	indexes []int
 	// continuation is nil if the source has none.
 	continuation *Continuation
+	// onlyRepeats and hasSequel are for the parts of appendRepeat. Only the last part makes a record.
+	onlyRepeats, hasSequel bool
 }
 
 func (l *Log) groupBySource(all []series.Series, continuations []Continuation) (groups []*group, _ error) {
@@ -223,9 +237,9 @@ func (p *Pending) appendSource(ctx context.Context, w *Write, r *rules, g *group
 		resume := w.Yield()
 		err = p.log.readExisting(ctx, v, e, r.now)
 		resume()
-		if errors.Is(err, memory.ErrTooLarge) {
-			// It is the blocks that are too large. A sender would drop a write that was called so.
-			return fmt.Errorf("%w: to compare samples of %.200q with blocks; raise --max-memory", memory.ErrShort, g.source)
+		if errors.Is(err, memory.ErrShort) {
+			// It is the blocks that may be too large. A sender would drop a write that was called so.
+			return cannotCompare(g)
 		}
 		if err != nil {
 			return fmt.Errorf("comparing late samples of %.200q with blocks: %w", g.source, err)
@@ -264,7 +278,14 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 		err = t.checkReservations(w.Writer.ID)
 	}
 	mustSweep := t.atLimit && !e.swept && distance(r.now, a.sweptAt) >= sweepEvery.Milliseconds()
-	if err == nil && e.suffices() && !mustSweep {
+	switch {
+	case err != nil || !e.suffices() || mustSweep:
+	case g.onlyRepeats && len(t.kept) > 0:
+		err = cannotCompare(g)
+	case g.hasSequel:
+		p.count(t)
+		done = true
+	default:
 		keepsPast := t.hasCopy && l.keepsPast(ctx, w, t)
 		done, err = p.queue(w.Writer, t, keepsPast)
 	}

@@ -136,11 +136,11 @@ func TestOneSeriesCanBeReadAcrossBlocksWithManyLabelValues(t *testing.T) {
 	}}.send(t, n, now)
 	assert.NoError(t, readUp(t, n, now-50*hour, now))
 
-	// These reads need every block's label values until they end. They may be refused, but must not pass the ceiling.
-	for _, metric := range []string{"many", "statement"} {
-		_, err := readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", metric), from: now - 50*hour, to: now})
-		t.Logf("%s: %v", metric, err)
-	}
+	_, err := readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", "many"), from: now - 50*hour, to: now})
+	assert.NoError(t, err)
+	// The labels of this answer take more than the ceiling. It may be refused, but must not pass that.
+	_, err = readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", "statement"), from: now - 50*hour, to: now})
+	t.Logf("statement: %v", err)
 	t.Logf("%d MiB at the peak", n.peak.Load())
 	assert.LessOrEqual(t, n.peak.Load(), int64(256), "MiB at the peak")
 }
