@@ -40,6 +40,6 @@ func TestTheRepeatOfAWriteThatOnlyJustFittedIsAcknowledged(t *testing.T) {
 		w.restart()
 		_, err = send(slices.Concat(pods("new", 0, 1, now()), sent, pods("new", 1, 2, now())))
 		require.ErrorIs(w.t, err, memory.ErrShort)
-		require.EqualValues(w.t, len(sent), w.Stats().Appended, "a write is stored whole or not at all")
+		require.Zero(w.t, w.Stats().Appended, "a write is stored whole or not at all")
 	})
 }

@@ -5,6 +5,9 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -70,24 +73,37 @@ var shapes = map[string]shape{
 	}},
 }
 
-// insist repeats a write as a sender does. Bad data counts as done.
-func insist(t *testing.T, n *node, write []series.Series) (err error) {
+// repeatWrite repeats a write as a sender does.
+func repeatWrite(t *testing.T, n *node, write []series.Series) (err error) {
 	for giveUp := time.Now().Add(75 * time.Second); time.Now().Before(giveUp); time.Sleep(200 * time.Millisecond) {
 		err = writeDirectly(t.Context(), n.url(), write)
 		if err == nil || errors.Is(err, errBadRequest) {
-			return nil
+			break
 		}
 	}
 	return err
 }
 
+// insist is repeatWrite, but bad data counts as done.
+func insist(t *testing.T, n *node, write []series.Series) error {
+	err := repeatWrite(t, n, write)
+	if errors.Is(err, errBadRequest) {
+		return nil
+	}
+	return err
+}
+
+func (s shape) write(now int64, number int) []series.Series {
+	write := make([]series.Series, s.seriesPerWrite)
+	for i := range write {
+		write[i] = s.series(now, number, i)
+	}
+	return write
+}
+
 func (s shape) send(t *testing.T, n *node, now int64) {
 	for number := range s.writes {
-		write := make([]series.Series, s.seriesPerWrite)
-		for i := range write {
-			write[i] = s.series(now, number, i)
-		}
-		require.NoError(t, insist(t, n, write), "write %d", number)
+		require.NoError(t, insist(t, n, s.write(now, number)), "write %d", number)
 	}
 }
 
@@ -136,13 +152,82 @@ func TestOneSeriesCanBeReadAcrossBlocksWithManyLabelValues(t *testing.T) {
 	}}.send(t, n, now)
 	assert.NoError(t, readUp(t, n, now-50*hour, now))
 
-	_, err := readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", "many"), from: now - 50*hour, to: now})
+	assert.Equal(t, 2500*wide.writes, countSamples(t, n, "many", now))
+	var names []string
+	_, err := askAPI(t.Context(), n.url(), "labels", url.Values{"start": {seconds(now - 50*hour)}, "end": {seconds(now)}}, &names)
 	assert.NoError(t, err)
+	assert.Contains(t, names, "text")
 	// The labels of this answer take more than the ceiling. It may be refused, but must not pass that.
 	_, err = readByQuery(t.Context(), n.url(), question{matchers: matching("__name__", "statement"), from: now - 50*hour, to: now})
 	t.Logf("statement: %v", err)
 	t.Logf("%d MiB at the peak", n.peak.Load())
 	assert.LessOrEqual(t, n.peak.Load(), int64(256), "MiB at the peak")
+}
+
+// countSamples counts what a selector has in the 50 hours up to a time. It waits out a merge that has the memory.
+func countSamples(t *testing.T, n *node, selector string, now int64) int {
+	var data struct{ Result []struct{ Value [2]any } }
+	question := url.Values{"query": {"sum(count_over_time(" + selector + "[50h]))"}, "time": {seconds(now)}}
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := askAPI(t.Context(), n.url(), "query", question, &data)
+		assert.NoError(c, err)
+	}, time.Minute, 10*time.Millisecond)
+	if len(data.Result) == 0 {
+		return 0
+	}
+	count, err := strconv.Atoi(data.Result[0].Value[1].(string))
+	require.NoError(t, err)
+	return count
+}
+
+// someShape has up to about 100 MB of labels, and 10 million samples.
+func someShape(r *rand.Rand) shape {
+	hosts, ids, length := pick(r, 1, 30, 500), pick(r, 1, 3, 30), pick(r, 8, 40, 600)
+	samples, age, step := pick(r, 1, 5, 50), pick(r, hour/2, 3*hour, 45*hour), pick(r, 1, hour/120)
+	const writes = 100
+	width := min(2000, 1_000_000/(ids*length))
+	kept := pick(r, 1, 1, 10) // how many writes have the same series
+	return shape{writes, width, func(now int64, write, i int) series.Series {
+		batch := write / kept
+		more := []string{"batch", fmt.Sprint(batch * kept)}
+		for id := range ids {
+			more = append(more, fmt.Sprint("id", id), fmt.Sprintf("%0*d", length, (batch*width+i)*ids+id))
+		}
+		return floats(named("m", i%hosts, more...), now-age+int64(write)*min(age/200, 60), step, samples)
+	}}
+}
+
+func TestANodeOf256MiBKeepsEveryShapeThatItTakes(t *testing.T) {
+	binary := build(t, shorterTimers)
+	for number := *seed; number < *seed+12; number++ {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, binary, []string{"--max-memory", "256MiB"})
+			n, now := c.nodes[0], time.Now().UnixMilli()
+			s := someShape(rand.New(rand.NewPCG(number, 0)))
+			sent, acknowledged := map[string]int{}, map[string]int{}
+			for number := range s.writes {
+				write := s.write(now, number)
+				batch, samples := write[0].Labels.Get("batch"), len(write)*len(write[0].Samples)
+				sent[batch] += samples
+				err := repeatWrite(t, n, write)
+				if !errors.Is(err, errBadRequest) {
+					require.NoError(t, err, "write %d", number)
+					acknowledged[batch] += samples
+				}
+			}
+			time.Sleep(15 * time.Second) // for cuts and merges
+			c.restart(n)
+			require.NoError(t, repeatWrite(t, n, []series.Series{floats(named("up", 0), now, 1, 1)}))
+			require.NotEmpty(t, acknowledged)
+			for batch := range sent {
+				stored := countSamples(t, n, fmt.Sprintf("m{batch=%q}", batch), now)
+				require.GreaterOrEqual(t, stored, acknowledged[batch])
+				require.LessOrEqual(t, stored, sent[batch])
+			}
+			assert.LessOrEqual(t, n.peak.Load(), int64(256), "MiB at the peak")
+		})
+	}
 }
 
 func matching(name, pattern string) []*labels.Matcher {
