@@ -30,4 +30,4 @@ Being unready whenever it is behind would leave the balancer with no engine in t
 
 ## What is left
 
-Once both holders of a summary have restarted, its graphs are refused until a round succeeds. Instant panels and drop-downs are refused throughout.
+Once both holders of a summary had restarted, its graphs were refused until a round succeeded. That is [mended](restarted-holders-refused-graphs.md). Instant panels and drop-downs are refused throughout.

@@ -21,6 +21,10 @@ const (
 type datedCensus struct {
 	asOf, through int64
 	*census.Census
+	// shards are the reports that it was made of.
+	shards []census.Shard
+	// restored means that it is from the checkpoint. It then counts only for the saved panes.
+	restored bool
 }
 
 // outdated reports whether sources may have fallen behind since c, for an answer at some time that reflects the writes before asOf.
@@ -68,13 +72,13 @@ func (c *collector) recordCensus(newest datedCensus) {
 	}
 }
 
-// censusAt returns the last census taken by asOf, or else the oldest.
+// censusAt returns the last census that this run took by asOf, or else its oldest.
 func (c *collector) censusAt(asOf int64) datedCensus {
 	found := datedCensus{Census: emptyCensus}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for i, kept := range c.censuses {
-		if i == 0 || kept.asOf <= asOf {
+	for _, kept := range c.censuses {
+		if !kept.restored && (found.Census == emptyCensus || kept.asOf <= asOf) {
 			found = kept
 		}
 	}

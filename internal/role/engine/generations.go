@@ -59,9 +59,7 @@ func (c *collector) applyCatalog(ctx context.Context, state catalog.State) {
 		}
 		var gained []*ledger
 		for _, s := range c.missing(g, state.Catalog) {
-			l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, fresh: c.load(s), revisions: newRevisions()}
-			l.panes = c.store.Pin(s.Key)
-			gained = append(gained, l)
+			gained = append(gained, c.load(s))
 		}
 		c.update(func() {
 			c.generations[number] = g

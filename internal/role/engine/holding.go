@@ -77,6 +77,8 @@ type holding struct {
 	confirmed    *holding
 	// whole and coarse say which steps of the history can be served.
 	whole, coarse bool
+	// restored means that no round has ended since the engine's start. Its panes are as old as its checkpoint.
+	restored bool
 }
 
 // holdings is what an engine has of some summaries at one moment.
@@ -85,6 +87,9 @@ type holdings []holding
 func (all holdings) ready() bool {
 	return !slices.ContainsFunc(all, func(h holding) bool { return !h.Ready })
 }
+
+// isLastResort reports whether any copies that reach further should be read in place of these, ready or not.
+func (all holdings) isLastResort() bool { return all.newest() == 0 || all[0].restored }
 
 // holdings fails unless this engine holds all the summaries.
 func (c *collector) holdings(ids []summaryID) (holdings, error) {
@@ -100,6 +105,7 @@ func (c *collector) holdings(ids []summaryID) (holdings, error) {
 		all[i].Clock, all[i].panes = c.clock.now().UnixMilli(), l.panes
 		all[i].confirmation, all[i].confirmed = &l.confirmation, l.confirmation.held
 		all[i].Revisions, all[i].Gaps = l.revisions, c.gaps
+		all[i].restored = c.completed == 0
 	}
 	return all, nil
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -51,6 +52,8 @@ type rig struct {
 	hooks sync.Map
 	// paneTime is how long the aggregator takes for each pane.
 	paneTime time.Duration
+	// sources is what it reports of each shard.
+	sources census.Report
 }
 
 // before has f run when a method is next called. All its calls wait for that.
@@ -113,7 +116,7 @@ func (r *rig) listen(ctx context.Context, host string) wire.Server {
 func (r *rig) serveShards(p *plan.Plan) {
 	server, raw := r.listen(r.t.Context(), "aggregator"), r.store.Client(wire.Aggregator, "aggregator")
 	pull.ShardChanges.Handle(server, func(ctx context.Context, request pull.ShardChangesRequest) (pull.ShardChangesReply, error) {
-		reply := pull.ShardChangesReply{Cursor: request.AtLeast, Clock: time.Now().UnixMilli()}
+		reply := pull.ShardChangesReply{Cursor: request.AtLeast, Clock: time.Now().UnixMilli(), Sources: r.sources}
 		if request.After == nil {
 			return reply, nil
 		}
@@ -199,6 +202,7 @@ type outcome struct {
 	value    float64
 	warnings []string
 	asOf     time.Time
+	behind   int
 }
 
 func (e running) ask(request query.Request) (outcome, error) {
@@ -209,7 +213,7 @@ func (e running) ask(request query.Request) (outcome, error) {
 		return outcome{}, err
 	}
 	defer answer.Close()
-	got := outcome{asOf: time.UnixMilli(answer.AsOf)}
+	got := outcome{asOf: time.UnixMilli(answer.AsOf), behind: answer.SourcesBehind}
 	got.warnings, _ = answer.Notes(total)
 	switch value := query.Plain(answer.Value).(type) {
 	case promql.Vector:

@@ -81,11 +81,14 @@ func (c *collector) round(ctx context.Context) error {
 	absent := census.New(reports...)
 	c.update(func() {
 		c.asOf = began.Add(shift).UnixMilli()
+		if c.completed == 0 {
+			c.landedBefore = c.asOf // Panes from the disk landed in an earlier life.
+		}
 		c.completed = number
 		c.through = through
 		c.cut = cut
 		c.reopenBundles()
-		c.recordCensus(datedCensus{c.asOf, through, absent})
+		c.recordCensus(datedCensus{asOf: c.asOf, through: through, Census: absent, shards: reports})
 		c.closeGaps(knownGaps, heads)
 		c.expireLandings()
 		c.confirm()
@@ -216,10 +219,7 @@ func (c *collector) trim(through int64) {
 		c.mu.Lock()
 		l.drop(pane.Span{From: math.MinInt64 / 2, To: before - 1})
 		l.revisions = l.revisions.from(before)
-		for _, lost := range c.store.Lost(l.summary.Key) {
-			l.drop(lost)
-			c.reopenBundles()
-		}
+		c.dropLost(l)
 		c.mu.Unlock()
 		c.store.Trim(l.summary, before)
 	}

@@ -86,6 +86,9 @@ func (e *extent) missing() bool {
 // damage is a failure to read back what was stored.
 type damage struct{ error }
 
+// IsDamage reports whether a read failed because of what was on the disk. The store has then forgotten those panes: see Lost.
+func IsDamage(err error) bool { return errors.As(err, new(damage)) }
+
 var errChecksum = damage{errors.New("a checksum does not match")}
 
 // read fills buf, resized to n, from an offset in the extent.
