@@ -184,7 +184,7 @@ func (e *Engine) writtenSince(ctx context.Context, suspects []pane.Progress, sin
 func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last datedCensus) datedCensus {
 	key, now := fmt.Sprint(selectors), e.clock.now()
 	taken, ok := e.rawCensuses.Get(key)
-	if ok && taken.asOf > last.asOf {
+	if ok && taken.asOf > last.asOf && taken.asOf <= now.Add(clockSlack).UnixMilli() {
 		last = taken
 	}
 	if now.UnixMilli()-last.asOf < rawCensusLife.Milliseconds() || e.rechecks.Enter(ctx) != nil {

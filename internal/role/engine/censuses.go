@@ -77,8 +77,8 @@ func (c *collector) censusAt(asOf int64) datedCensus {
 	found := datedCensus{Census: emptyCensus}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, kept := range c.censuses {
-		if !kept.restored && (found.Census == emptyCensus || kept.asOf <= asOf) {
+	for i, kept := range c.censuses {
+		if !kept.restored && (i == 0 || kept.asOf <= asOf) {
 			found = kept
 		}
 	}

@@ -55,6 +55,9 @@ func (c *collector) confirm() {
 // confirmSoon has a round follow a live landing. A late host has panes land after every round, so a lane
 // asks only once for each new pane. The caller holds the lock.
 func (l *lane) confirmSoon(f *paneFetch) {
+	if l.confirmedThrough > l.through { // The clock has been set back.
+		l.confirmedThrough = 0
+	}
 	if newest := f.ledger.summary.Grid.Floor(f.span.To); l.age == live && newest > l.confirmedThrough && f.ledger.confirmation.wanted() {
 		l.confirmedThrough = newest
 		time.AfterFunc(confirmAfter, l.roundSoon)

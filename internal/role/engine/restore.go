@@ -37,7 +37,8 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 	for id, cursor := range saved.Shards {
 		c.shards[id] = &shard{cursor: cursor}
 	}
-	if saved.Round != nil {
+	// An as_of in the future shows that one of the two runs has a wrong clock.
+	if saved.Round != nil && saved.Round.AsOf <= c.clock.now().UnixMilli() {
 		c.restoreRound(saved.Round)
 	}
 }
@@ -66,8 +67,19 @@ func (c *collector) load(s *plan.Summary) *ledger {
 	held := c.restored.Fresh[i]
 	l.fresh = loaded.Intersect(held.Spans)
 	for _, run := range held.Stale {
-		l.stale = addRun(l.stale, loaded.Intersect(run.Spans), run.AsOf)
+		l.stale = addRun(l.stale, loaded.Intersect(run.Spans), min(run.AsOf, c.asOf))
 	}
 	l.savedLandings = held.Landings
 	return l
+}
+
+// forgetSavedStamps is for the end of the first round. From then on, no answer depends on the clock of an earlier run.
+// The caller holds the lock.
+func (c *collector) forgetSavedStamps() {
+	c.landedBefore = c.asOf
+	c.censuses = slices.DeleteFunc(slices.Clone(c.censuses), func(kept datedCensus) bool { return kept.restored })
+	for l := range c.ledgers {
+		l.stale = addRun(nil, spansOf(l.stale), 0)
+		l.savedLandings = nil
+	}
 }

@@ -54,7 +54,11 @@ type rig struct {
 	paneTime time.Duration
 	// sources is what it reports of each shard.
 	sources census.Report
+	// skew is how far the clocks of the aggregator and the engines are ahead.
+	skew atomic.Int64
 }
+
+func (r *rig) now() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
 
 // before has f run when a method is next called. All its calls wait for that.
 func (r *rig) before(method string, f func()) {
@@ -116,7 +120,7 @@ func (r *rig) listen(ctx context.Context, host string) wire.Server {
 func (r *rig) serveShards(p *plan.Plan) {
 	server, raw := r.listen(r.t.Context(), "aggregator"), r.store.Client(wire.Aggregator, "aggregator")
 	pull.ShardChanges.Handle(server, func(ctx context.Context, request pull.ShardChangesRequest) (pull.ShardChangesReply, error) {
-		reply := pull.ShardChangesReply{Cursor: request.AtLeast, Clock: time.Now().UnixMilli(), Sources: r.sources}
+		reply := pull.ShardChangesReply{Cursor: request.AtLeast, Clock: r.now().UnixMilli(), Sources: r.sources}
 		if request.After == nil {
 			return reply, nil
 		}
@@ -173,7 +177,7 @@ func (r *rig) start(id, dir string) running {
 	n := &node.Node{ID: id, URL: "http://" + id, Peers: r.listen(ctx, id), Transport: transport, Log: log, Metrics: prometheus.NewRegistry()}
 	e := New(n, Env{
 		Follower: catalog.NewFollower(&controlapi.Client{Transport: transport, URLs: []string{"http://controller"}}, raw, saved, log),
-		Store:    raw, Panes: panes, Checkpoint: statefile.File[Checkpoint](filepath.Join(dir, checkpointFile)), Clock: time.Now,
+		Store:    raw, Panes: panes, Checkpoint: statefile.File[Checkpoint](filepath.Join(dir, checkpointFile)), Clock: r.now,
 	}, Config{Memory: units.GiB})
 	var ran sync.WaitGroup
 	ran.Go(func() { e.Run(ctx) })

@@ -68,7 +68,7 @@ func (c *collector) round(ctx context.Context) error {
 	if pull.IsLost(err) {
 		return err
 	}
-	shift := c.clock.vote(offsets)
+	shift := c.voteOnClock(offsets)
 	if shift.Abs() > clockSlack {
 		c.roundSoon()
 		return fmt.Errorf("this engine's clock was %v off the cluster's; correcting for it", -shift.Round(time.Millisecond))
@@ -82,7 +82,7 @@ func (c *collector) round(ctx context.Context) error {
 	c.update(func() {
 		c.asOf = began.Add(shift).UnixMilli()
 		if c.completed == 0 {
-			c.landedBefore = c.asOf // Panes from the disk landed in an earlier life.
+			c.forgetSavedStamps()
 		}
 		c.completed = number
 		c.through = through
