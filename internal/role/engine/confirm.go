@@ -45,6 +45,9 @@ func (c *collector) confirm() {
 		held, _ := c.holdingOf(l)
 		held.panes = l.panes
 		l.confirmation.held, l.confirmation.from = &held, c.through-keepReplaced.Milliseconds()
+		if held.whole {
+			l.damage = nil
+		}
 		if held.whole && !l.confirmation.wasWhole {
 			l.confirmation.wasWhole = true
 			c.follower.Nudge()

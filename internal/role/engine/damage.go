@@ -22,6 +22,7 @@ func (c *collector) noteReadError(id summaryID, err error) error {
 		c.update(func() {
 			l.panes = c.store.Pin(id.Key)
 			l.confirmation.held = nil
+			l.damage = err
 			c.dropLost(l)
 		})
 	}

@@ -143,6 +143,8 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 			time.UnixMilli(l.forgottenBefore).UTC().Format(time.RFC3339))
 	case !h.whole && c.completed > 0 && c.asOf < since:
 		h.Coverage.Problem = "no round has ended lately; see terrace status"
+	case !h.whole && l.damage != nil:
+		h.Coverage.Problem = fmt.Sprintf("some saved panes were damaged (%v), and are being pulled again", l.damage) + adviceToWait
 	case !h.whole:
 		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
 	}
