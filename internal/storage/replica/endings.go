@@ -66,32 +66,100 @@ func endings(copies []*copyOf, picks []pick) []pick {
 			if isLive(s) {
 				continue
 			}
+			if end, found := c.endsAtOmittedRound(i, copies); found && shownAt(picks, end) {
+				markers = append(markers, pick{Sample: marker(end)})
+				if last, _ := lastAt(picks, s.T); last.T < end {
+					continue
+				}
+			}
 			last, found := lastAt(picks, s.T)
 			if fills := last.copy == c && c.line.at(last.T).replica != c.replica; fills || !found {
 				markers = append(markers, pick{Sample: s, copy: c})
 				continue
 			}
-			due := s.T + lag
-			if i > 0 && c.samples[i-1].T >= s.T-lookback {
-				// A marker may come at any moment after the last sample, and the replicas' intervals may differ.
-				interval := max(s.T-c.samples[i-1].T, c.samples[:i].intervalAt(s.T))
-				if last.copy != nil {
-					interval = cmp.Or(last.copy.intervalAt(s.T), interval)
-				}
-				patience := interval * 5 / 4
-				if c.acrossTargets {
-					patience = 2 * interval // After an empty disk, a rule waits for a scrape.
-				} else if next, made := last.nextRound(interval); made {
-					patience = next - last.T
-				}
-				due = max(s.T, min(last.T+patience, s.T+interval*3/2))
-			}
+			due := c.markerCountsAt(i, last)
 			if shownAt(picks, due) && !anyLive(copies, s.T, due) {
 				markers = append(markers, pick{Sample: marker(due)})
 			}
 		}
 	}
 	return markers
+}
+
+// markerCountsAt returns when the copy's marker with an index ends a series that nobody has had since, given the last pick before it.
+func (c *copyOf) markerCountsAt(i int, last pick) int64 {
+	end := c.samples[i].T
+	if i == 0 || c.samples[i-1].T < end-lookback {
+		return end + lag
+	}
+	// A marker may come at any moment after the last sample, and the replicas' intervals may differ.
+	interval := max(end-c.samples[i-1].T, c.samples[:i].intervalAt(end))
+	if last.copy != nil {
+		interval = cmp.Or(last.copy.intervalAt(end), interval)
+	}
+	due := last.T + interval*5/4
+	if next, made := last.nextRound(interval); made {
+		due = next
+	}
+	switch {
+	case c.acrossTargets:
+		due = last.T + 2*interval // After an empty disk, a rule waits for a scrape.
+	case interval > lag:
+		due = min(due, max(end, last.T+flush)+interval) // Any successor fills in at the copy's next round.
+	}
+	return max(end, min(due, end+interval*3/2))
+}
+
+// endsAtOmittedRound returns the time of the leader's round between the copy's marker with an index and its sample before,
+// if that round has neither a sample of the series nor a marker. The leader has then forgotten the series in a restart,
+// or its queue is late, and the same round shows any successor.
+func (c *copyOf) endsAtOmittedRound(i int, copies []*copyOf) (t int64, found bool) {
+	if i == 0 || !isLive(c.samples[i-1]) || c.samples[i-1].T < c.samples[i].T-lookback {
+		return 0, false
+	}
+	last, end := c.samples[i-1].T, c.samples[i].T
+	for _, leader := range copyOfEach(c.line, copies) {
+		if leader == c {
+			continue
+		}
+		t, found := leader.omittedRound(c, last, end-last)
+		if found && t > last && t >= end-backdate && t < end && c.line.at(t).replica == leader.replica {
+			return t, true
+		}
+	}
+	return 0, false
+}
+
+// copyOfEach returns a copy for each replica of a target. It is empty if the replica lacks the series.
+func copyOfEach(line *timeline, copies []*copyOf) []*copyOf {
+	var all []*copyOf
+	for _, w := range line.witnesses {
+		all = append(all, copyIn(copies, line, w.replica))
+	}
+	return all
+}
+
+// omittedRound returns the time of the replica's first round of the series after a follower's last, if the copy has nothing of it.
+func (c *copyOf) omittedRound(follower *copyOf, last, interval int64) (t int64, found bool) {
+	w, followers := c.witness(), follower.between(last-lookback, last).intervalAt(last)
+	own, known := c.newest(last-max(interval, lag), last)
+	switch {
+	case known && !isLive(own):
+		return 0, false
+	case known && own.T >= last-interval:
+		t, found = w.beatNear(own.T + interval)
+		// A marker that is stamped between two rounds tells no interval.
+		isRegular := isNear(interval, cmp.Or(c.shortIntervalAt(last), followers, interval))
+		return t, found && isRegular && len(c.between(last+1, own.T+interval+jitter)) == 0
+	default:
+		t, found = w.roundAfter(last, interval)
+		return t, found && isNear(interval, followers) && len(c.between(last+1, t+jitter)) == 0
+	}
+}
+
+// isNear reports whether two intervals differ only by jitter. An unknown one is 0.
+func isNear(interval, other int64) bool {
+	return other > 0 && max(interval-other, other-interval) <= 2*jitter
 }
 
 // nextRound returns the time of the beat that a pick's replica has an interval after it, if there is one and it leads then.

@@ -87,9 +87,17 @@ func TestAnEvaluationThatAQuickRestartCostsIsFilledIn(t *testing.T) {
 	assert.Equal(t, "1@875 1@905 1@935", s.shows("x", seconds(870, 940)))
 }
 
-func TestAScrapedSeriesThatOnlyAFollowerHasShowsAfterALag(t *testing.T) {
+func TestAScrapedSeriesThatOnlyAFollowerHasShowsFromItsSecondSample(t *testing.T) {
 	s := healthyPair(t, 3)
 	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_500_000, 10_000, 1)...)
 	s.write(`x{instance="i",__replica__="b"}`, rounds(903_000, 1_500_000, 10_000, 1)...)
-	assert.Equal(t, "1@993", s.shows("x", seconds(900, 1000)))
+	assert.Equal(t, "1@913", s.shows("x", seconds(900, 920)))
+}
+
+func TestANewLabelOfAFollowerWhoseClockIsBehindWaitsForTheLeader(t *testing.T) {
+	s := healthyPair(t, 3)
+	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_500_000, 10_000, 1)...)
+	s.write(`x{instance="i",__replica__="b"}`, rounds(903_000, 1_500_000, 10_000, 1)...)
+	s.write(`x{instance="i",__replica__="a"}`, rounds(930_000, 1_500_000, 10_000, 1)...)
+	assert.Equal(t, "1@930", s.shows("x", seconds(900, 935)))
 }

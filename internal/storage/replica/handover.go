@@ -16,20 +16,19 @@ import (
 func copyIn(copies []*copyOf, line *timeline, replica string) *copyOf {
 	i := slices.IndexFunc(copies, func(c *copyOf) bool { return c.line == line && c.replica == replica })
 	if i < 0 {
-		return &copyOf{}
+		return &copyOf{replica: replica, line: line}
 	}
 	return copies[i]
 }
 
-// bridges returns the heirs' samples from just before their terms, where the former leader's next would come too late.
+// bridges returns the heirs' samples from just before their terms, where the former leader's next does not come in time.
 func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	var picks []pick
 	for _, t := range line.reachingInto(span) {
 		heir := copyIn(copies, line, t.replica)
 		for _, s := range heir.between(max(t.earliest, t.since), t.from-1) {
 			former := copyIn(copies, line, line.at(s.T).replica)
-			interval := former.shortIntervalAt(s.T)
-			if isLive(s) && interval > 0 && former.samples[former.last(s.T)].T+interval >= t.from {
+			if isLive(s) && former.shortIntervalAt(s.T) > 0 && len(former.between(s.T, t.from-1)) == 0 {
 				picks = append(picks, pick{Sample: s, copy: heir})
 			}
 		}
@@ -46,7 +45,8 @@ func (p pick) isReplacedIn(t term, heir *copyOf) bool {
 	interval := p.copy.shortIntervalAt(p.T)
 	next := heir.between(t.from, min(t.from+lag, p.T+backdate))
 	if len(next) == 0 {
-		return interval <= lag && t.from-p.T < interval/2
+		goesOn := p.copy.liveBetween(t.partial+1, min(t.from+lag, p.T+backdate))
+		return !goesOn && interval <= lag && t.from-p.T < interval/2
 	}
 	return next[0].T-p.T < interval/2
 }

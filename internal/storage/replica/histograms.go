@@ -215,20 +215,20 @@ func (r round) isPartOf(replica string) bool {
 
 // expects reports whether a replica has a bucket as the round is made. The round's own replica may have owed it for a lookback.
 func (r round) expects(b bucket, replica string) bool {
-	reach := min(max(r.pause, b[replica].shortIntervalAt(r.t))+flush, longestRound)
+	interval := cmp.Or(b[replica].intervalAt(r.t), r.pause, longestRound)
+	reach := min(max(r.pause, interval)+flush, longestRound)
 	if replica == r.replica {
 		reach = max(reach, lookback)
 	}
-	recent := b[replica].between(r.t-reach, r.t)
-	return len(recent) > 0 && isLive(recent[len(recent)-1])
+	last, found := b[replica].newest(r.t-reach, r.t)
+	return found && isLive(last)
 }
 
 // hasDropped reports whether the replica has lately ended one of its buckets, and gone on with others.
 func (r round) hasDropped(own samples) bool {
-	recent := own.between(r.t-fillReach, r.t)
-	if len(recent) == 0 || isLive(recent[len(recent)-1]) {
+	end, found := own.newest(r.t-fillReach, r.t)
+	if !found || isLive(end) {
 		return false
 	}
-	end := recent[len(recent)-1].T
-	return slices.ContainsFunc(r.buckets, func(b bucket) bool { return b[r.replica].liveBetween(end, end) })
+	return slices.ContainsFunc(r.buckets, func(b bucket) bool { return b[r.replica].liveBetween(end.T, end.T) })
 }

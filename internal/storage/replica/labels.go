@@ -115,6 +115,11 @@ func targetLabels(stored labels.Labels) []string {
 // keyOf returns a map key for a set of labels.
 func keyOf(set labels.Labels) string { return string(set.Bytes(nil)) }
 
+// beatsOf returns the labels of the beats of a copy's replica and target.
+func beatsOf(stored labels.Labels) labels.Labels {
+	return labels.NewBuilder(TargetOf(stored)).Set(model.MetricNameLabel, BeatName).Set(Label, stored.Get(Label)).Labels()
+}
+
 // Beats returns the beats to store with some series: one for each target, replica and time that has a sample.
 // Staleness markers get none. A beat's value is always 1, so repeats never conflict.
 func Beats(kept []series.Series) []series.Series {
@@ -128,8 +133,7 @@ func Beats(kept []series.Series) []series.Series {
 		key := [2]string{keyOf(target), replica}
 		if _, found := places[key]; !found {
 			places[key] = len(beats)
-			name := labels.NewBuilder(target).Set(model.MetricNameLabel, BeatName).Set(Label, replica).Labels()
-			beats = append(beats, series.Series{Labels: name})
+			beats = append(beats, series.Series{Labels: beatsOf(s.Labels)})
 		}
 		beat := &beats[places[key]]
 		for _, sample := range s.Samples {

@@ -51,7 +51,8 @@ func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
 	for _, c := range copies {
 		own := c.between(span.From, span.To)
 		unled := len(own) > 0 && (own[0].T < terms[0].from || own[len(own)-1].T >= terms[0].to)
-		if c.line != line || unled || c != leader && (c.acrossTargets || slices.ContainsFunc(own, series.Sample.Stale)) {
+		ends := slices.ContainsFunc(c.between(span.From, widen(span, 0, backdate).To), series.Sample.Stale)
+		if c.line != line || unled || c != leader && (c.acrossTargets || ends) {
 			return nil
 		}
 		if c != leader && !leader.keepUpWith(own) {
@@ -127,14 +128,14 @@ func borrow(picks []pick, c *copyOf) {
 	}
 }
 
-// unreplicated returns the plain samples at which no copy has had the series for a lag.
+// unreplicated returns the plain samples at which no copy has had the series for a lag, or for its interval.
 //
 // Where copies take over, it does hold's job from the other side: the last plain samples read no higher than the first
 // of a new replica that is catching up with them. So a plain sample affects no other, and reads and writes without replicas need no wider span.
 func unreplicated(plain samples, copies []*copyOf) []pick {
 	var picks []pick
 	for _, s := range plain {
-		if anyLive(copies, s.T-lag, s.T) {
+		if slices.ContainsFunc(copies, func(c *copyOf) bool { return c.covers(s.T) }) {
 			continue
 		}
 		for _, c := range copies {
@@ -146,6 +147,12 @@ func unreplicated(plain samples, copies []*copyOf) []pick {
 		picks = append(picks, pick{Sample: s})
 	}
 	return picks
+}
+
+// covers reports whether a time is within a lag of a sample of the copy, or within a round that is no longer than nearReach.
+func (c *copyOf) covers(t int64) bool {
+	last, found := c.newest(t-nearReach, t)
+	return c.liveBetween(t-lag, t) || found && isLive(last) && t-last.T <= c.intervalAt(last.T)
 }
 
 // shownAt reports whether PromQL would find a sample at a time.

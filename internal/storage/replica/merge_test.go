@@ -227,3 +227,12 @@ func TestAnHeirThatLeadsFromItsFirstScrapeAddsNoSample(t *testing.T) {
 	s.write(`x{instance="i",__replica__="b"}`, scrapes(92, 142, 0)...)
 	assert.Equal(t, "70@70 80@80 92@92 102@102", s.shows("x", seconds(70, 105)))
 }
+
+func TestAnImportOfAnotherReplicaAddsNothingToASlowSeries(t *testing.T) {
+	for _, interval := range []int64{2 * minute, 5 * minute, 10 * minute} {
+		s, span := newTestStore(t), pane.Span{From: hour, To: 2 * hour}
+		s.write(`x`, rounds(interval-10_000, 3*hour, interval, 1)...)
+		s.write(`x{__replica__="a"}`, rounds(0, 3*hour, interval, 1)...)
+		assert.Equal(t, s.shows(`x{__replica__="a"}`, span), s.shows("x", span))
+	}
+}

@@ -26,6 +26,7 @@ type reign struct {
 	young bool
 	// rivals has the last beats of the other replicas, while none is young.
 	rivals map[string]samples
+	roster roster
 }
 
 // reignFrom returns the reign that begins at a time, or nil if there is none. The witnesses must have all their later beats.
@@ -40,7 +41,7 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 		return nil
 	}
 
-	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}}
+	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}, roster: line.rosterFrom(from)}
 	for _, w := range witnesses {
 		open := slices.IndexFunc(w.beats, func(b beat) bool { return b.until() >= from })
 		if open < 0 {
@@ -87,6 +88,7 @@ func (r *reign) extend(votes []series.Series) bool {
 	firstNew := len(r.beats)
 	for _, s := range votes {
 		leads := replicaOf(s.Labels) == r.leader
+		r.roster.replicas = withName(r.roster.replicas, replicaOf(s.Labels))
 		if !IsBeat(s.Labels) {
 			if leads && samples(s.Samples).fail() {
 				return false

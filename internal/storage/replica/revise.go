@@ -32,9 +32,11 @@ type Watch struct {
 	sweepAt int
 }
 
-// ballot is a write's beats and `up` of one target.
+// ballot is a write's beats and `up` of one target. It has none if the write has only markers of other series.
 type ballot struct {
 	target labels.Labels
+	// stored is the labels of any of its copies.
+	stored labels.Labels
 	votes  []series.Series
 }
 
@@ -47,11 +49,17 @@ func IsVote(stored labels.Labels) bool {
 func ballotsOf(write []series.Series) map[string]ballot {
 	ballots := map[string]ballot{}
 	for _, s := range write {
-		if IsVote(s.Labels) {
-			target := TargetOf(s.Labels)
-			key := keyOf(target)
-			ballots[key] = ballot{target, append(ballots[key].votes, s)}
+		isVote := IsVote(s.Labels)
+		if !isVote && (!slices.ContainsFunc(s.Samples, series.Sample.Stale) || !IsCopy(s.Labels)) {
+			continue
 		}
+		target := TargetOf(s.Labels)
+		key := keyOf(target)
+		b := ballot{target: target, stored: s.Labels, votes: ballots[key].votes}
+		if isVote {
+			b.votes = append(b.votes, s)
+		}
+		ballots[key] = b
 	}
 	return ballots
 }
@@ -61,7 +69,25 @@ func ballotsOf(write []series.Series) map[string]ballot {
 //
 // The write must have its beats, and span must cover its samples. The store must lack it as yet, and take no other write
 // of these targets until it has taken this one. If it does not take all the votes, the answer is void, and it must call Forget.
-func (w *Watch) Revises(ctx context.Context, store storage.Queryable, write []series.Series, span pane.Span) (revises bool, err error) {
+func (w *Watch) Revises(ctx context.Context, store storage.Queryable, tail Tail, write []series.Series, span pane.Span) (bool, error) {
+	elected := map[string]roster{}
+	revises, err := w.revisesTerms(ctx, store, write, span, elected)
+	if revises || err != nil {
+		return revises, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return edgesRevise(tail, write, func(target string) (roster, bool) {
+		if r := w.reigns[target]; r != nil && span.From >= r.from {
+			return r.roster, true
+		}
+		r, found := elected[target]
+		return r, found
+	}), nil
+}
+
+// revisesTerms is Revises for all but the edges of series. It adds to elected the targets that needed an election.
+func (w *Watch) revisesTerms(ctx context.Context, store storage.Queryable, write []series.Series, span pane.Span, elected map[string]roster) (revises bool, err error) {
 	ballots := ballotsOf(write)
 	if len(ballots) == 0 || span.To-span.From > lookback { // A backlog touches many panes anyway.
 		w.Forget(write...)
@@ -79,7 +105,7 @@ func (w *Watch) Revises(ctx context.Context, store storage.Queryable, write []se
 	}
 	defer func() { err = errors.Join(err, q.Close()) }()
 	if len(ballots) > 0 {
-		revises, err = w.electAgain(ctx, q, ballots, span.From, young)
+		revises, err = w.electAgain(ctx, q, ballots, span.From, young, elected)
 	}
 	if revises || err != nil || len(young) == 0 {
 		return revises || err != nil, err
@@ -125,7 +151,7 @@ func (w *Watch) extendReigns(ballots map[string]ballot, oldest int64) targetSet 
 }
 
 // electAgain reports whether some ballots change any term before their write's oldest sample. It adds to young.
-func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[string]ballot, oldest int64, young targetSet) (revises bool, _ error) {
+func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[string]ballot, oldest int64, young targetSet, elected map[string]roster) (revises bool, _ error) {
 	targets := targetSet{}
 	for key, b := range ballots {
 		targets[key] = b.target
@@ -138,7 +164,7 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 		return true, err
 	}
 	for key, b := range ballots {
-		before := stored.of(b.votes[0].Labels)
+		before := stored.of(b.stored)
 		if len(before.stored) > mostVoters {
 			revises = true
 			continue
@@ -149,6 +175,7 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 			return true, errors.Join(errBefore, errAfter)
 		}
 		is := elect(witnesses)
+		elected[key] = is.rosterFrom(oldest)
 		revises = revises || !slices.Equal(was.clipped(past), is.clipped(past)) || is.awaitsSeries(oldest)
 		if is.hasStartSince(past.From - lookback) {
 			young[key] = b.target
@@ -201,9 +228,12 @@ func (l *timeline) clipped(span pane.Span) []term {
 	return append(terms, l.reachingInto(span)...)
 }
 
-// awaitsSeries reports whether a leader that took over by a time is so new that later samples can change how it is joined.
-// See continuesIn, isReplacedIn and wasSpike.
+// awaitsSeries reports whether a leader took over so near a time that samples from then on can change how it is joined.
+// See bridges, continuesIn, isReplacedIn and wasSpike.
 func (l *timeline) awaitsSeries(t int64) bool {
+	if len(l.reachingInto(pane.Span{From: t, To: t})) > 0 {
+		return true
+	}
 	recent := l.overlapping(t-lag-lookback, t)
 	return len(recent) > 1 && slices.ContainsFunc(recent[1:], func(later term) bool { return later.from+lag >= t })
 }

@@ -29,6 +29,15 @@ func (s samples) between(from, to int64) samples {
 	return s[first:]
 }
 
+// newest returns the last sample from one time to another, if there is one.
+func (s samples) newest(from, to int64) (_ series.Sample, found bool) {
+	s = s.between(from, to)
+	if len(s) == 0 {
+		return series.Sample{}, false
+	}
+	return s[len(s)-1], true
+}
+
 // liveBetween reports whether there is a sample other than a staleness marker from one time to another.
 func (s samples) liveBetween(from, to int64) bool {
 	return slices.ContainsFunc(s.between(from, to), isLive)

@@ -69,6 +69,32 @@ func (w *witness) beatAt(t int64) (b beat, found bool) {
 	return w.beats[n-1], true
 }
 
+// beatNear returns the time of the last beat that differs from a time only by jitter.
+func (w *witness) beatNear(t int64) (_ int64, found bool) {
+	n := w.beatsThrough(t + jitter)
+	if n == 0 || w.beats[n-1].t < t-jitter {
+		return 0, false
+	}
+	return w.beats[n-1].t, true
+}
+
+// roundAfter returns the first beat within an interval after another replica's round that keeps to that interval, and to no shorter one.
+// There is none if the replicas make their rounds at the same times.
+func (w *witness) roundAfter(t, interval int64) (_ int64, found bool) {
+	if _, isInPhase := w.beatAt(t); isInPhase {
+		return 0, false
+	}
+	for _, b := range w.beats[w.beatsThrough(t):w.beatsThrough(t+interval)] {
+		_, keepsInterval := w.beatNear(b.t - interval)
+		_, keepsPeriod := w.beatNear(b.t - b.period)
+		isFaster := keepsPeriod && b.period > 0 && b.period < interval-2*jitter
+		if keepsInterval && !isFaster {
+			return b.t, true
+		}
+	}
+	return 0, false
+}
+
 func isFailure(up series.Sample) bool { return up.H == nil && up.F == 0 }
 
 // fail reports whether any sample of an `up` series is of a failed scrape.

@@ -145,10 +145,11 @@ func distance(a, b int64) int64 { return max(a-b, b-a) }
 func describe(s *segment, keepsPast bool, traitsAt func(index uint32, ref seriesRef) traits) (written pane.Changes, revised pane.Spans) {
 	lateTimes, _ := slices.BinarySearch(s.times, s.span().To-spanJoin)
 	var metrics, late pane.Metrics
-	hasCopy := false
+	hasCopy, hasMarkers := false, false
 	for index, ref := range s.refs() {
 		d := traitsAt(index, ref)
 		hasCopy = hasCopy || d.isCopy
+		hasMarkers = hasMarkers || d.isCopy && mayHaveMarker(s.cellsAt(index), len(s.times))
 		metrics = appendMetric(metrics, d.metric)
 		if lateTimes > 0 && firstSkip(s.find(ref)) < uint64(lateTimes) {
 			late = appendMetric(late, d.metric)
@@ -156,7 +157,7 @@ func describe(s *segment, keepsPast bool, traitsAt func(index uint32, ref series
 	}
 	all := pane.Change{Spans: spansOf(s.times), Metrics: metricSet(metrics)}
 	if hasCopy {
-		revised = revisedBy(all.Spans, keepsPast)
+		revised = revisedBy(all.Spans, keepsPast, hasMarkers)
 	}
 	late = metricSet(late)
 	if len(late) == 0 || slices.Equal(late, all.Metrics) {

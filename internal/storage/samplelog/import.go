@@ -214,7 +214,7 @@ func (all importedSources) note(source plan.Source, name labels.Labels, times pa
 func (s *importedSource) update(name plan.Source) update {
 	u := update{source: name, written: pane.Changes{{Spans: s.spans, Metrics: metricSet(slices.Collect(maps.Keys(s.metrics)))}}}
 	if s.hasCopy {
-		u.revised = revisedBy(s.spans, false)
+		u.revised = revisedBy(s.spans, false, true)
 	}
 	return u
 }

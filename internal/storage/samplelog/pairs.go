@@ -2,7 +2,10 @@ package samplelog
 
 import (
 	"context"
+	"math"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -13,13 +16,13 @@ import (
 // This file has the times at which a write of an HA replica changes what reads show.
 
 // revisedBy returns the times at which samples of an HA replica can change what a read shows.
-// keepsPast says that they change nothing before the oldest of them.
-func revisedBy(spans pane.Spans, keepsPast bool) pane.Spans {
+// keepsPast says that a watch found no change before the oldest of them, and hasMarkers that one of them may be a staleness marker.
+func revisedBy(spans pane.Spans, keepsPast, hasMarkers bool) pane.Spans {
 	touched := make([]pane.Span, len(spans))
 	for i, span := range spans {
 		touched[i] = replica.Touched(span)
 		if keepsPast {
-			touched[i].From = max(touched[i].From, spans[0].From)
+			touched[i].From = max(touched[i].From, spans[0].From-replica.Unwatched(hasMarkers))
 		}
 	}
 	return pane.Set(touched...)
@@ -49,9 +52,51 @@ func (l *Log) keepsPast(ctx context.Context, w *Write, t *transaction) bool {
 		}
 		return l.snapshot().Only(a.name).Querier(from, to)
 	})
-	revises, err := a.watch.Revises(ctx, stored, t.withBeats, series.Hull(t.withBeats))
+	revises, err := a.watch.Revises(ctx, stored, tailOfCopies{t}, t.withBeats, series.Hull(t.withBeats))
 	if err != nil {
 		a.watch = nil
 	}
 	return err == nil && !revises
+}
+
+// tailOfCopies is the replica.Tail of a transaction's source, before the transaction.
+type tailOfCopies struct{ t *transaction }
+
+func (c tailOfCopies) Latest(stored labels.Labels) (int64, bool) {
+	at, found := c.t.appender.find(c.t.keys.of(stored))
+	if !found {
+		return 0, false
+	}
+	known := &c.t.appender.series[at]
+	return known.latest, !math.IsNaN(known.base)
+}
+
+func (c tailOfCopies) Samples(stored labels.Labels, span pane.Span) (samples []series.Sample, wholeFrom int64) {
+	t := c.t
+	wholeFrom = t.view.source.latestInBlocks + 1
+	at, found := t.appender.find(t.keys.of(stored))
+	if !found {
+		return nil, wholeFrom
+	}
+	var err error
+	t.cells, err = t.appender.tailCells(t.cells[:0], t.view, &t.appender.series[at], span)
+	if err != nil {
+		return nil, math.MaxInt64 // A read of these samples reports the damage.
+	}
+	for _, cell := range t.cells {
+		samples = append(samples, series.Sample{T: cell.time, F: cell.float})
+	}
+	return samples, wholeFrom
+}
+
+// mayHaveMarker reports whether one series' cells in a segment have a staleness marker, or cannot be read.
+func mayHaveMarker(data []byte, times int) bool {
+	for len(data) > 0 {
+		c, _, size := readCell(data, 0, times)
+		if size == 0 || value.IsStaleNaN(c.float) {
+			return true
+		}
+		data = data[size:]
+	}
+	return false
 }

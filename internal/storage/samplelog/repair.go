@@ -93,7 +93,7 @@ func (l *Log) invalidatePanes(ctx context.Context, times pane.Spans) error {
 				}
 				u.written = mergeChanges(u.written, pane.Changes{change})
 				if len(e.revised) > 0 {
-					u.revised = joinSpans(u.revised.Union(revisedBy(change.Spans, false)))
+					u.revised = joinSpans(u.revised.Union(revisedBy(change.Spans, false, true)))
 				}
 			}
 		}

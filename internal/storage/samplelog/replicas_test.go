@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -112,5 +113,48 @@ func TestNoLimitRefusesTheReplicasOfASeriesThatWasImportedWithoutThem(t *testing
 		must(w.Import(w.ctx, stream(floats(`x{host="h"}`, 1, now()-10*minute))))
 		w.put("a", copyOf(`x{host="h",replica="a"}`, 1, now()), copyOf(`x{host="h",replica="b"}`, 1, now()))
 		require.Equal(w.t, []series.RefusalKind{series.KindLimit}, kinds(w.write(copyOf(`y{host="h",replica="a"}`, 1, now()))))
+	})
+}
+
+func TestTheHeaderCoversWhatTheEdgeOfASeriesChangesBeforeIt(t *testing.T) {
+	t.Run("just before", func(t *testing.T) { requireEdgesCovered(t, 3*second) })
+	t.Run("long before", func(t *testing.T) { requireEdgesCovered(t, 20*second) })
+}
+
+// requireEdgesCovered has a leader forget one series, and lose the start of another. Its follower scrapes a phase later.
+func requireEdgesCovered(t *testing.T, phase int64) {
+	const interval = 30 * second
+	stale := math.Float64frombits(value.StaleNaN)
+	inWorld(t, manual, func(w *world) {
+		start, changedPast := now()-hour, 0
+		write := func(name string, at int64, all ...series.Series) {
+			before := w.shown()
+			receipt := w.put("a", append(all, copyOf(`up{host="h",replica="`+name+`"}`, 1, at))...)
+			changed := differences(before, w.shown())
+			w.requireCovered(w.headersAfter(receipt.Previous), changed)
+			if len(changed) > 0 && series.Hull(changed).From < at {
+				changedPast++
+			}
+		}
+		for round := range int64(50) {
+			at := start + round*interval
+			var first, other []series.Series
+			if round < 30 {
+				first = append(first, copyOf(`forgotten{host="h",replica="a"}`, 1, at))
+				other = append(other, copyOf(`forgotten{host="h",replica="b"}`, 1, at+phase))
+			}
+			if round == 30 {
+				other = append(other, copyOf(`forgotten{host="h",replica="b"}`, stale, at+phase))
+			}
+			if round >= 40 {
+				other = append(other, copyOf(`lost{host="h",replica="b"}`, 1, at+phase))
+			}
+			if round >= 42 {
+				first = append(first, copyOf(`lost{host="h",replica="a"}`, 1, at))
+			}
+			write("a", at, first...)
+			write("b", at+phase, other...)
+		}
+		require.Positive(w.t, changedPast)
 	})
 }

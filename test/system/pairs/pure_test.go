@@ -126,8 +126,7 @@ func requireRevisionsAreTold(t *testing.T, trace Trace) {
 	t.Helper()
 	// One target of each kind is enough, and many times quicker.
 	trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t0" || s.Labels.Get("shard") > "0" })
-	eachWrite(t, trace, func(before, after *store, span pane.Span, revises bool) {
-		past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
+	eachWrite(t, trace, cutTail, func(before, after *store, past pane.Span, revises bool) {
 		for _, metric := range []string{"state", "name:state", "shard:requests", "lat_bucket"} {
 			if !revises {
 				require.Equal(t, read(t, before, past, metric), read(t, after, past, metric), "%s at %d", metric, after.now)
@@ -139,15 +138,14 @@ func requireRevisionsAreTold(t *testing.T, trace Trace) {
 func TestWhatAWatchRemembersHidesNoRevision(t *testing.T) {
 	eachTrace(t, 4, func(t *testing.T, trace Trace, _ *rand.Rand) {
 		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Labels.Get("name") > "t1" || s.Labels.Has("le") })
-		eachWrite(t, trace, func(*store, *store, pane.Span, bool) {})
+		eachWrite(t, trace, cutTail, func(*store, *store, pane.Span, bool) {})
 	})
 }
 
 func TestTheWriteThatShowsADeathRevisesThePast(t *testing.T) {
 	revisions := 0
 	death := story{set: func(_ *world, a, _ *server, at int64) { a.dies(at) }}
-	eachWrite(t, play(death, *first), func(before, after *store, span pane.Span, revises bool) {
-		past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
+	eachWrite(t, play(death, *first), wholeTail, func(before, after *store, past pane.Span, revises bool) {
 		if revises && !reflect.DeepEqual(read(t, before, past, "up"), read(t, after, past, "up")) {
 			revisions++
 		}
@@ -156,13 +154,13 @@ func TestTheWriteThatShowsADeathRevisesThePast(t *testing.T) {
 }
 
 func TestNoWriteOfAHealthyPairRevisesThePast(t *testing.T) {
-	eachWrite(t, play(stories[0], *first), func(_, after *store, _ pane.Span, revises bool) {
+	eachWrite(t, play(stories[0], *first), wholeTail, func(_, after *store, _ pane.Span, revises bool) {
 		require.False(t, revises && after.now > 10*minute, after.now)
 	})
 }
 
-// eachWrite visits the writes of a trace, with the store before and after each.
-func eachWrite(t *testing.T, trace Trace, visit func(before, after *store, span pane.Span, revises bool)) {
+// eachWrite visits the writes of a trace, with the store before and after each. Past is what its header covers only if it revises.
+func eachWrite(t *testing.T, trace Trace, tailOf func(*store) replica.Tail, visit func(before, after *store, past pane.Span, revises bool)) {
 	t.Helper()
 	rest := trace.stored()
 	st, watch := newStore(rest), new(replica.Watch)
@@ -172,12 +170,14 @@ func eachWrite(t *testing.T, trace Trace, visit func(before, after *store, span 
 		write := seriesOf(rest[:n])
 		rest = rest[n:]
 		span := series.Hull(write)
-		revises, err := watch.Revises(t.Context(), st.asOf(now-1), write, span)
+		revises, err := watch.Revises(t.Context(), st.asOf(now-1), tailOf(st.asOf(now-1)), write, span)
 		require.NoError(t, err)
-		afresh, err := new(replica.Watch).Revises(t.Context(), st.asOf(now-1), write, span)
+		afresh, err := new(replica.Watch).Revises(t.Context(), st.asOf(now-1), tailOf(st.asOf(now-1)), write, span)
 		require.NoError(t, err)
 		require.False(t, afresh && !revises, "what the watch remembers misleads it at %d", now)
-		visit(st.asOf(now-1), st.asOf(now), span, revises)
+		hasMarkers := slices.ContainsFunc(write, func(s series.Series) bool { return slices.ContainsFunc(s.Samples, series.Sample.Stale) })
+		past := pane.Span{From: replica.Touched(span).From, To: span.From - replica.Unwatched(hasMarkers) - 1}
+		visit(st.asOf(now-1), st.asOf(now), past, revises)
 	}
 }
 
