@@ -27,6 +27,7 @@ import (
 const (
 	pairInterval = 5 * time.Second
 	pairSeries   = 20
+	pairWindow   = 5 * time.Minute
 	// The second replica stamps its scrapes a second after the first, with values that are a second older than the first's.
 	// So a mix of the two has a reset at every other sample.
 	secondPhase, secondDelay = time.Second, 2 * time.Second
@@ -45,9 +46,11 @@ var pairAgents = [][2]int{{1, 1}, {4, 5}}
 var pairQueries = []struct {
 	name, expr      string
 	want, tolerance float64
+	// wantAfterChange is for a window whose first sample is 6 s after its start. PromQL's rate then extrapolates over only 2.5 of them.
+	wantAfterChange float64
 }{
-	{"pair_rate", "sum by (host) (rate(paired_total[5m]))", pairSeries, 0.01 * pairSeries},
-	{"pair_samples", "sum by (host) (count_over_time(paired_total[5m]))", 60 * pairSeries, 3 * pairSeries},
+	{"pair_rate", "sum by (host) (rate(paired_total[5m]))", pairSeries, 0.01 * pairSeries, pairSeries * (300 - 3.5) / 300},
+	{"pair_samples", "sum by (host) (count_over_time(paired_total[5m]))", 60 * pairSeries, 3 * pairSeries, 60 * pairSeries},
 }
 
 // replica is one sender of a pair.
@@ -142,11 +145,26 @@ func (s *soak) askAboutPairs(random *rand.Rand) error {
 		return fmt.Errorf("%s has %d series", asked, len(answer.Data.Result))
 	}
 	for _, one := range answer.Data.Result {
-		if !(math.Abs(one.Value.V-q.want) <= q.tolerance) {
-			return fmt.Errorf("%s is %v for %v; want %v", asked, one.Value.V, one.Metric, q.want)
+		isNear := func(want float64) bool { return math.Abs(one.Value.V-want) <= q.tolerance }
+		if isNear(q.want) || isNear(q.wantAfterChange) && s.beginsWithAChange(engine, one.Metric["host"], at) {
+			continue
 		}
+		return fmt.Errorf("%s is %v for %v; want %v", asked, one.Value.V, one.Metric, q.want)
 	}
 	return nil
+}
+
+// beginsWithAChange reports whether a pair shows the first replica's scrape just before the window that ends at a time,
+// and then the second replica's scrape of the next round.
+func (s *soak) beginsWithAChange(engine, host string, at time.Time) bool {
+	start := at.Add(-pairWindow)
+	next := start.Add(pairInterval + secondPhase)
+	answer, err := s.Trial.Ask(engine, load.Instant(fmt.Sprintf(`paired_total{host=%q,series="0"}[7s]`, host), next))
+	if err != nil || len(answer.Data.Result) != 1 {
+		return false
+	}
+	shown := answer.Data.Result[0].Values
+	return len(shown) == 2 && shown[0].T == start.UnixMilli() && shown[1].T == next.UnixMilli()
 }
 
 // auditReplica checks that the store has exactly the samples that a replica had acknowledged.
