@@ -11,7 +11,6 @@ A model testing the console saw these in a browser.
 | "has not answered for 7s" after 85 s | A probe's limit, stated as the outage's length | "7s or more" |
 | "History held 0%", "No aggregator in use" | Both count only what is up to date | The labels say that |
 | More "active series" than `count` gives | Only a hover said that it is the last hour's | The label says so |
+| `vector(1)` as a built-in alert's expression | A placeholder, which the API needs | "built in" |
 
-**Test.** `TestAGraphSaysThatTheStoreTakesNoWrites` checks the first and third rows, and was seen to fail with the old bundle. The other rows have no test.
-
-**Left.** The Rules page shows `vector(1)` as the expression of the built-in alerts, which have none.
+**Test.** `TestAGraphSaysThatTheStoreTakesNoWrites` checks the first and third rows, and was seen to fail with the old bundle. `TestOwnersAndTheirRules` checks the last. The others have no test.

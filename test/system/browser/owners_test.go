@@ -96,4 +96,8 @@ func TestOwnersAndTheirRules(t *testing.T) {
 	b.do(chromedp.Reload())
 	b.expect(".top", "0 late")
 	b.expect(".empty", "No rules are evaluated")
+
+	t.Log("Terrace's own alerts have no expression.")
+	b.visit("#/rules?rule=TerraceRawStoreDown")
+	b.expect("tr:only-child [data-column=Expression]", "built in")
 }

@@ -61,9 +61,13 @@ const ruleColumns: Column<Row>[] = [
     kind: "wide",
     cell: (r) => (
       <>
-        <a href={href("query", { expr: r.query })}>
-          <code>{r.query}</code>
-        </a>
+        {r.group.owner ? (
+          <a href={href("query", { expr: r.query })}>
+            <code>{r.query}</code>
+          </a>
+        ) : (
+          <span class="muted">built in</span>
+        )}
         {r.lastError && <p class="muted">{r.lastError}</p>}
       </>
     ),
