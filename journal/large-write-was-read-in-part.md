@@ -12,7 +12,7 @@ A write or scrape that needed over 32 MiB, and found no room, was stored as seve
 3. Each log gets one call, whose body is those bodies joined. If that is too large for its owner, it is halved between sources, and never within one.
 4. The agent adds the pieces to its copy while no evaluation can begin to read. It then syncs the copy, and leaves the write-ahead log out, since a start decodes each record of that whole.
 
-A record and a call may now have 256 MiB, and not 64, since one source can fill a whole request.
+A record and its call may now have 256 MiB, and not 64, since one source can fill a whole request.
 
 **Rejected.** Cutting only between sources would give vmagent's block of one host its 413 again. Holding one decoded copy, and not three,
 would by estimate not fit beside the series themselves on an agent of 128 MiB. Parts of a record that are staged in the log would need a new format, and rules for takeovers.

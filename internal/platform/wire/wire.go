@@ -24,8 +24,10 @@ import (
 const (
 	prefix      = "/peer/v2/"
 	contentType = "application/cbor"
-	// maxRequest bounds a request's body. The largest requests carry a plan, or one source's part of a write.
-	maxRequest = 256 << 20
+	// maxRequest bounds a request's body. The largest requests carry a plan.
+	maxRequest = 64 << 20
+	// maxAppend takes its place for a write, of which one source's part cannot be split.
+	maxAppend = 256 << 20
 	// maxAgentReply bounds what an agent, the least trusted of nodes, can make its caller hold. maxReply bounds the rest.
 	maxAgentReply, maxReply = 256 << 20, 2<<30 - 1
 	// maxShortReply bounds a ping's reply, and an error.
@@ -168,6 +170,13 @@ func (t HTTPTransport) Open(ctx context.Context, to Peer, method, query string, 
 	return nil, &failure
 }
 
+func requestLimit(method string) int64 {
+	if method == "raw/append" {
+		return maxAppend
+	}
+	return maxRequest
+}
+
 func replyLimit(method string) int64 {
 	switch {
 	case method == Ping.Name:
@@ -198,7 +207,7 @@ type HTTPServer struct{ Mux *http.ServeMux }
 // Serve implements Server.
 func (s HTTPServer) Serve(method string, handler Handler) {
 	s.ServeOpen(method, func(w http.ResponseWriter, r *http.Request) error {
-		request, err := readBody(r.Body, r.ContentLength, maxRequest, "the request")
+		request, err := readBody(r.Body, r.ContentLength, requestLimit(method), "the request")
 		if err != nil {
 			return err
 		}
