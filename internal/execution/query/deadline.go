@@ -48,12 +48,27 @@ func (r *request) isWithinHistory() bool {
 
 // refuseAt ends the attempt with errOverdue at some time, if the first limit holds for it by then and stop has not been called.
 func (r *rawReader) refuseAt(due time.Time, drawn bool) (stop func() bool) {
+	isLimited := func() bool { return !r.hasTimeout && (drawn || r.withinHistory.Load()) }
+	r.isOverdueAt = func(t time.Time) bool { return t.After(due) && isLimited() }
 	timer := time.AfterFunc(time.Until(due), func() {
-		if !r.hasTimeout && (drawn || r.withinHistory.Load()) {
+		if isLimited() {
 			r.cancel(errOverdue)
 		}
 	})
 	return timer.Stop
+}
+
+// lackOfTime returns the error that would end the request within some time, or nil.
+func (r *rawReader) lackOfTime(ctx context.Context, needed time.Duration) error {
+	end := time.Now().Add(needed)
+	deadline, limited := ctx.Deadline()
+	switch {
+	case r.isOverdueAt != nil && r.isOverdueAt(end):
+		return errOverdue
+	case limited && end.After(deadline):
+		return errTimedOut
+	}
+	return whyEnded(ctx)
 }
 
 // patience returns the schedule.Work.Patience of a request that has already waited so long in the same queue.

@@ -15,7 +15,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T) {
@@ -62,7 +61,6 @@ func largest(which int) *histogram.FloatHistogram {
 }
 
 func TestOneStepOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
-	xfail.OnRequest(t, "the engine adds native histograms in quadratic time, and does not look at its context within a step")
 	var all []series.Series
 	for i := range 200 {
 		all = append(all, series.Series{
@@ -72,9 +70,35 @@ func TestOneStepOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
 	store := memstore.New()
 	_, err := store.Write(t.Context(), all)
 	require.NoError(t, err)
-	began := time.Now()
-	_, _ = New(nil, store, Limits{Timeout: 2 * time.Second}, nil).Query(t.Context(), Request{Query: `histogram_quantile(0.5, sum by (group) (h))`})
-	require.Less(t, time.Since(began), 4*time.Second)
+	for _, operand := range []string{`sum by (group) (h)`, `avg without (which) (h)`, `h{which="0"} - on (group) h{which="1"}`} {
+		began := time.Now()
+		_, _ = New(nil, store, Limits{Timeout: 2 * time.Second}, nil).Query(t.Context(), Request{Query: "histogram_quantile(0.5, " + operand + ")"})
+		t.Log(operand, time.Since(began))
+		require.Less(t, time.Since(began), 4*time.Second, operand)
+	}
+}
+
+func TestARehearsedQueryHasItsAnswer(t *testing.T) {
+	var all []series.Series
+	for which := range 2 {
+		h := largest(which)
+		h.Count, h.PositiveSpans, h.PositiveBuckets = 3000, h.PositiveSpans[:3000], h.PositiveBuckets[:3000]
+		all = append(all, series.Series{Labels: labels.FromStrings("__name__", "h", "which", fmt.Sprint(which)), Samples: []series.Sample{{T: 1, H: h}, {T: 2, H: h}}})
+	}
+	store := memstore.New()
+	_, err := store.Write(t.Context(), all)
+	require.NoError(t, err)
+	for text, count := range map[string]float64{
+		`sum(h)`: 6000, `avg(h)`: 3000, `sum(sum_over_time(h[1m]))`: 12_000, `sum(h + h @ 1)`: 12_000, `sum(h @ 1) - sum(h{which="0"})`: 3000,
+		`sum(h + on () group_left sum(h))`: 18_000, `last_over_time(sum(h)[1m:1s])`: 6000,
+	} {
+		answer, err := New(nil, store, Limits{}, nil).Query(t.Context(), Request{Query: text, Start: 2000, End: 4000, Step: 1000})
+		require.NoError(t, err, text)
+		points := answer.Value.(promql.Matrix)[0].Histograms
+		require.Len(t, points, 3, text)
+		require.InDelta(t, count, points[2].H.Count, 0, text)
+		answer.Close()
+	}
 }
 
 func TestAQueryOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {

@@ -15,12 +15,15 @@ var addsHistograms = map[string]bool{"rate": true, "increase": true, "delta": tr
 // interrupter rides behind a call's one argument, as an observer does.
 type interrupter struct {
 	parser.Expr
-	check func() error
+	check StepCheck
 }
+
+// StepCheck is shown the native histograms that a function is about to be given.
+type StepCheck func(function string, window []promql.HPoint) error
 
 // Interrupt changes expr so that it calls check before each step that adds native histograms. An error ends the query.
 // The tree must already be preprocessed.
-func Interrupt(expr parser.Expr, check func() error) {
+func Interrupt(expr parser.Expr, check StepCheck) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if e, ok := node.(*parser.Call); ok && addsHistograms[strings.TrimPrefix(e.Func.Name, levelName)] {
 			e.Args = parser.Expressions{e.Args[0], interrupter{check: check}}[:1]
@@ -37,7 +40,7 @@ func init() {
 		) (promql.Vector, annotations.Annotations) {
 			if cap(args) > 1 && len(window) > 0 && len(window[0].Histograms) > 0 {
 				if rider, ok := args[:2][1].(interrupter); ok {
-					if err := rider.check(); err != nil {
+					if err := rider.check(name, window[0].Histograms); err != nil {
 						panic(err) // The engine returns an error that is raised like this.
 					}
 				}
