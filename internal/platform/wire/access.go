@@ -147,7 +147,7 @@ func callersOf(method string) []Role {
 		return []Role{Controller, Aggregator, Engine, Admin}
 	case "raw/catalog-append", "raw/catalog-snapshot":
 		return []Role{Controller}
-	case "raw/panes", "raw/changes":
+	case "raw/panes2", "raw/changes":
 		return []Role{Engine}
 	case "raw/weigh", "raw/share":
 		return []Role{Raw}

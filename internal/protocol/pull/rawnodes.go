@@ -21,7 +21,7 @@ import (
 
 // The methods by which an engine has a log's owner evaluate a query.
 var (
-	LogPanes   = storeapi.Method[LogPanesRequest, LogPanesReply]{Name: "raw/panes"}
+	LogPanes   = storeapi.Method[LogPanesRequest, LogPanesReply]{Name: "raw/panes2"}
 	LogChanges = storeapi.Method[LogChangesRequest, LogChangesReply]{Name: "raw/changes"}
 )
 

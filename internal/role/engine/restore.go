@@ -27,7 +27,7 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 		c.trackPositions(saved.Reflects...)
 	}
 	// An older manifest may lack writes behind the cursors, and a newer one may reflect positions that are not kept.
-	if c.store.Stamp() != saved.Stamp {
+	if c.store.Stamp() != saved.Stamp || saved.Plans != plan.Version {
 		return
 	}
 	saved.Previous = nil

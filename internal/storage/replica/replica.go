@@ -8,7 +8,7 @@
 // whatever the span and the matchers of its read. View applies them to a store.
 //
 // The panes of one generation must all follow the same rules, so plan.Version must rise with any change that can alter
-// what a read shows.
+// what a read shows. The calls that carry panes then need new names, so that nodes of two releases exchange none.
 package replica
 
 import (
