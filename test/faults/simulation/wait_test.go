@@ -143,3 +143,20 @@ func TestAStartingEngineHoldsQueriesUntilItCanAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitOutlastsAnUnmendedGap(t *testing.T) {
+	tell(t, func(s *story) {
+		agent, engine := s.all("agent")[0], s.all("engine")[0]
+		s.burst(0, 0)
+		before := s.copyStore()
+		s.writeOne(agent, s.late(0, 1))
+		s.pause(true, agent)
+		goingBack["restore"](s, before)
+		time.Sleep(3 * time.Minute)
+		require.ErrorContains(s.t, s.wait(engine), "have yet to mend")
+
+		s.pause(false, agent)
+		require.NoError(s.t, s.wait(engine))
+		require.NoError(s.t, s.askRecent(engine, query.FromSummary))
+	})
+}
