@@ -10,4 +10,14 @@ A raw node that is running meanwhile exits once, and says to start it again.
 **Test.** `TestARawNodeServesABackupThatIsRestoredOverItsEmptyStore`.
 
 **What remains.** If the admin deletes the empty store first, and keeps the node's `store-id`, the node needs the flag that it names.
-So does a second upgrade of a backup from before the first. That makes a store with other logs and positions, so sharing an id would be wrong. The manual now gives the step.
+
+## A backup from before the upgrade did not start
+
+A second upgrade makes a store with other logs and positions, so it cannot share the first one's id. The other nodes refused it.
+
+**Fix.** `terrace up` moves its nodes to the new store, if the old files had no receipt of an upgrade. A wrong `--bucket` or a missing `store` leaves that receipt, and is still refused.
+
+**Test.** `TestTerraceUpStartsOnABackupFromBeforeItsUpgrade`.
+
+**What remains.** Nodes on several machines need `--replace-store`, as the manual says. They cannot tell this store from a trial upgrade of a copy, which they must refuse.
+So does a `terrace up` that is killed between the upgrade and its nodes' start.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
@@ -107,6 +108,29 @@ func upgradeOldCluster(ctx context.Context, dir, rawDir string, raw store.Config
 	}
 	progress("Upgrading %s from an earlier release. It is safe to interrupt this.", dir)
 	return c.run(ctx, from)
+}
+
+// replacementAfterUpgrade returns the id of a store that an upgrade has just made, if a node in dir belongs to another.
+// A backup from before an earlier upgrade has then been put back, in the place of the store that the node knows.
+func replacementAfterUpgrade(ctx context.Context, dir, where string) (string, error) {
+	objects, err := location.Visit(ctx, where)
+	if err != nil {
+		return "", err
+	}
+	defer objects.Close()
+	made, err := objectlog.Open(ctx, objects)
+	if err != nil {
+		return "", err
+	}
+	nodes, err := os.ReadDir(dir)
+	for _, node := range nodes {
+		binding, unreadable := storeapi.LoadBinding(filepath.Join(dir, node.Name()), "")
+		if unreadable == nil && binding.ID() != "" && binding.ID() != made.ID() {
+			progress("The store %s takes the place of the store %s. Agents resend their last 50 hours.", made.ID(), binding.ID())
+			return string(made.ID()), nil
+		}
+	}
+	return "", err
 }
 
 // checkUpgraded fails with upgrade.ErrNeeded unless there is a store, and it has all that some folders have.

@@ -68,6 +68,12 @@ func checkReceipt(ctx context.Context, b bucket.Bucket, dir string) error {
 	return nil
 }
 
+// IsUntouched reports whether a folder has an embedded store that no upgrade has finished with, as a backup from before the first one does.
+func IsUntouched(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, receiptFile))
+	return blockimport.IsEmbedded(dir) && errors.Is(err, fs.ErrNotExist)
+}
+
 // receiptFor changes if the earlier release runs on the folder again, since each start begins a segment of its log.
 func receiptFor(dir string, store objectlog.StoreID) (string, error) {
 	_, segment, err := wlog.Segments(filepath.Join(dir, "tsdb", "wal"))

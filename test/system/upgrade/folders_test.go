@@ -258,3 +258,23 @@ func TestALossIsMendedBeforeTheUpgradeOrWarnedOfAfterIt(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTerraceUpStartsOnABackupFromBeforeItsUpgrade(t *testing.T) {
+	long(t)
+	s, backup := newSite(t, trial.Released(t, peers.ThirdRelease)), t.TempDir()
+	s.start()
+	s.install(firstPlan)
+	s.writeHosts(time.Hour, 10*time.Minute)
+	s.stop()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(s.data("raw"))))
+	s.usePresentSource()
+	s.start()
+	s.writeHosts(10*time.Minute, 0)
+	s.stop()
+
+	require.NoError(t, os.RemoveAll(s.data("raw")))
+	require.NoError(t, os.CopyFS(s.data("raw"), os.DirFS(backup)))
+	s.start()
+	s.terrace("wait")
+	require.NotEmpty(t, s.requireAcknowledged(), "answers warn of what the agents may not have had")
+}

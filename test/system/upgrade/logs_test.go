@@ -3,9 +3,7 @@
 package upgrade
 
 import (
-	"errors"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/support/peers"
-	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // From the fourth release on, a store is logs and blocks, and a later release opens it as it is.
@@ -104,19 +101,7 @@ func TestAgentsResendWhatTheyTookUnderTheFourthRelease(t *testing.T) {
 	output, err := s.run("restore", "--replace", backup, store)
 	require.NoError(t, err, output)
 	s.start()
-	s.await("the agents have resent", func() error {
-		output, err := s.run("store", "clear-gap", "--all", "--dry-run", "--url", s.running.RawQuery)
-		if strings.Contains(output, "may still owe") {
-			return errors.New(output)
-		}
-		return err
-	})
-	output, err = s.run("store", "clear-gap", "--all", "--no-wait", "--url", s.running.RawQuery)
-	require.NoError(t, err, output)
-	s.await("the engines answer", func() error {
-		_, err := cluster.Get(s.running.Query[0] + "/api/v1/query?source=raw&query=jobs_total")
-		return err
-	})
+	s.terrace("wait")
 	s.requireAcknowledged()
 }
 
