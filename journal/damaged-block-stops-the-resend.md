@@ -9,5 +9,3 @@ A model following earlier leads found it. After a restore, an agent owed one lat
 **Test.** `TestADamagedBlockHoldsUpOnlyItsOwnSourceAndHour` fails without the fix. The case that first showed it is `damaged-block-stops-the-resend-of-other-hosts.py`.
 
 **Cost.** A failed batch takes up to two more calls for each of its sources.
-
-**Still open.** `clear-gap` takes a failing resend for quiet, so it can end the warning while the damaged source's own hour is owed.

@@ -49,18 +49,19 @@ func (a *Agent) resendOverflow(ctx context.Context, log int) (bool, error) {
 }
 
 // sendPart sends a part's samples of the log at some times. It returns how many records it could read.
-func (r *resend) sendPart(ctx context.Context, part overflowPart, owed pane.Spans) (records int, _ error) {
-	out := seriesBatcher{take: func(batch []series.Series) error { return r.send(ctx, joinRepeated(batch)) }}
-	for number := part.First; number < part.End; number++ {
-		err := r.overflow.visitFile(number, func(all []series.Series, _ []header.Receipt) error {
+func (r *resend) sendPart(ctx context.Context, part overflowPart, owed pane.Spans) (records int, err error) {
+	sends := r.newPipeline(ctx)
+	out := seriesBatcher{take: func(batch []series.Series) error { return sends.start(joinRepeated(batch)) }}
+	for number := part.First; number < part.End && err == nil; number++ {
+		err = r.overflow.visitFile(number, func(all []series.Series, _ []header.Receipt) error {
 			records++
 			return r.addOwed(&out, all, owed)
 		})
-		if err != nil {
-			return 0, err
-		}
 	}
-	return records, out.flush()
+	if err == nil {
+		err = out.flush()
+	}
+	return records, cmp.Or(sends.wait(), err)
 }
 
 func (r *resend) addOwed(out *seriesBatcher, all []series.Series, owed pane.Spans) error {

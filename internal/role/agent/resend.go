@@ -256,7 +256,7 @@ type resend struct {
 	held map[plan.Source]*holding
 	// ofOverflow takes the place of held if the samples are from the overflow.
 	ofOverflow *holding
-	// failures has why the log did not take a source's samples.
+	// failures has why the log did not take a source's samples. mu guards it while batches are under way.
 	failures map[plan.Source]error
 }
 
@@ -280,7 +280,8 @@ func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures)
 	for _, spans := range owed {
 		all = pane.Set(all.Union(spans).Hull())
 	}
-	out := seriesBatcher{take: func(batch []series.Series) error { return r.send(ctx, batch) }}
+	sends := r.newPipeline(ctx)
+	out := seriesBatcher{take: sends.start}
 	err := a.local.use(func(store Samples) error {
 		return eachSeries(ctx, store, all.Hull(), func(s storage.Series) error {
 			spans := owed[a.layout.SourceLabels.Of(s.Labels())]
@@ -293,6 +294,7 @@ func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures)
 	if err == nil {
 		err = out.flush()
 	}
+	err = cmp.Or(sends.wait(), err)
 	if err != nil {
 		return false, err
 	}
@@ -336,9 +338,12 @@ func (h *holdings) newestOwed(log int, now int64, except map[plan.Source]pane.Sp
 func (r *resend) send(ctx context.Context, batch []series.Series) error {
 	bySource := map[plan.Source][]series.Series{}
 	var rest []series.Series
+	r.mu.Lock()
+	failed := maps.Clone(r.failures)
+	r.mu.Unlock()
 	for _, s := range batch {
 		source := r.layout.SourceLabels.Of(s.Labels)
-		if r.failures[source] == nil {
+		if failed[source] == nil {
 			bySource[source] = append(bySource[source], s)
 			rest = append(rest, s)
 		}
@@ -353,6 +358,8 @@ func (r *resend) send(ctx context.Context, batch []series.Series) error {
 	}
 	sources := slices.Sorted(maps.Keys(bySource))
 	if len(sources) == 1 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		r.failures[sources[0]] = failure
 		return nil
 	}

@@ -1,12 +1,14 @@
 package agent_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 )
 
@@ -56,5 +58,28 @@ func TestAnAgentThatWipesDuringAResendVouchesForNothingItLacks(t *testing.T) {
 		pass(2 * idleCall)
 		require.Greater(t, len(w.stored("one")), 80)
 		m.requireLevel("one")
+	})
+}
+
+func TestAResendDoesNotWaitForEachBatchInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		restore := w.store.Backup()
+		var sent []series.Series
+		for series.Bytes(sent...) < 6<<20 {
+			s := run("one", ago(50*time.Minute), now())
+			s.Labels = point("flood", "one", 0, 0, "n", fmt.Sprint(len(sent))).Labels
+			sent = append(sent, s)
+		}
+		m.write(sent...)
+		want := w.storedOfFlood()
+		m.stop()
+		restore()
+		m.setIntercept(slowAppends)
+		m.boot()
+		pass(30 * time.Second)
+		got := w.storedOfFlood()
+		pass(idleCall)
+		require.Equal(t, want, got)
 	})
 }
