@@ -44,6 +44,8 @@ type Envelope[Request any] struct {
 	Unheard bool `cbor:",omitempty"`
 	// Replaces says that the caller was told to take this store in the place of a lost one. A log of samples then has a gap first.
 	Replaces bool `cbor:",omitempty"`
+	// Clock is the caller's, in Unix milliseconds. It is 0 in a raw node's calls, which may be to itself.
+	Clock int64 `cbor:",omitempty"`
 }
 
 // Method is a call of the store.
@@ -269,6 +271,8 @@ type LogStatus struct {
 	ImportRoomBytes int64 `cbor:"import_room_bytes" json:"-"`
 	// Offenders are those that a limit has refused in the last 5 minutes.
 	Offenders cardinality.Offenders `json:"offenders,omitempty"`
+	// ClockLead is how far the owner's clock is ahead of all its callers'. Status shows it as a problem.
+	ClockLead time.Duration `cbor:"clock_lead,omitempty" json:"-"`
 	// Certificates are those that the owner has found near their end. Status shows them as a problem, and not for each log.
 	Certificates []certs.Ending `cbor:"certificates,omitempty" json:"-"`
 }

@@ -208,6 +208,9 @@ func callHeld[Request, Reply any](ctx context.Context, c *Client, method Method[
 		defer exchange.end()
 		return exchange.await(held, func() error {
 			envelope := Envelope[Request]{Store: layout.Store, Log: log, Request: request, Unheard: !c.hearsOwner(log), Replaces: c.replaces(layout)}
+			if c.config.Local == nil {
+				envelope.Clock = time.Now().UnixMilli()
+			}
 			reply, err = method.Call(exchange.ctx, c.transport, owner, envelope)
 			return err
 		})

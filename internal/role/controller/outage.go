@@ -101,3 +101,23 @@ func describeSilence(logs []admin.Log, failure error) string {
 	}
 	return fmt.Sprintf("%s (%v)", text, failure)
 }
+
+// wrongClock is the error from which a raw node's clock is a problem.
+const wrongClock = time.Minute
+
+// describeClocks names each raw node whose clock differs from those of all its callers.
+func (f storeFacts) describeClocks(status *admin.Status) {
+	named := map[string]bool{}
+	for _, log := range f.logs {
+		if log.Down || log.ClockLead.Abs() < wrongClock || named[log.Owner.ID] {
+			continue
+		}
+		named[log.Owner.ID] = true
+		direction := "ahead of"
+		if log.ClockLead < 0 {
+			direction = "behind"
+		}
+		problem(status, "raw_clock", "Set that machine's clock. While it is over 10 minutes behind, writes to its logs get a 503.",
+			"the clock of %s is %v %s those of the nodes that call it", log.Owner.ID, log.ClockLead.Abs().Round(time.Second), direction)
+	}
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+)
+
+const (
+	// A caller's clock counts for one or two clockWindows after its call.
+	clockWindow = 30 * time.Second
+	// clockSlack is the error that is put down to the time that calls take.
+	clockSlack = 5 * time.Second
+)
+
+// callerClocks corrects a node whose clock differs from those of all its callers. No single caller can move it: that
+// takes one that reads heads, which no agent may, and one that writes or confirms. Its zero value has heard of none.
+type callerClocks struct {
+	mu sync.Mutex
+	// recent began within a clockWindow of the last call, and earlier is the window before it.
+	recent, earlier clockReadings
+}
+
+// clockReadings is what callers have said in one window.
+type clockReadings struct {
+	began time.Time
+	// slowest and fastest are what their clocks read at began. The node's monotonic clock gives that, so no step changes it.
+	slowest, fastest     time.Time
+	hasReader, hasWriter bool
+}
+
+// note takes the clock of a call, in Unix milliseconds, or 0.
+func (c *callerClocks) note(method string, clock int64) {
+	isReader := method == storeapi.Head.Name
+	isWriter := method == storeapi.Append.Name || method == storeapi.Confirm.Name
+	if clock == 0 || !isReader && !isWriter {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reading := time.UnixMilli(clock)
+	if time.Since(c.recent.began) > clockWindow {
+		c.earlier, c.recent = c.recent, clockReadings{began: time.Now(), slowest: reading, fastest: reading}
+	}
+	reading = reading.Add(-time.Since(c.recent.began))
+	c.recent = c.recent.with(clockReadings{began: c.recent.began, slowest: reading, fastest: reading, hasReader: isReader, hasWriter: isWriter})
+}
+
+func (r clockReadings) with(other clockReadings) clockReadings {
+	shift := r.began.Sub(other.began)
+	if slowest := other.slowest.Add(shift); slowest.Before(r.slowest) {
+		r.slowest = slowest
+	}
+	if fastest := other.fastest.Add(shift); fastest.After(r.fastest) {
+		r.fastest = fastest
+	}
+	r.hasReader = r.hasReader || other.hasReader
+	r.hasWriter = r.hasWriter || other.hasWriter
+	return r
+}
+
+// lead returns how far the node's clock is ahead of all its callers'. It is negative if that is behind them all.
+func (c *callerClocks) lead() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heard := c.recent
+	if time.Since(c.earlier.began) <= 2*clockWindow {
+		heard = heard.with(c.earlier)
+	}
+	age := time.Since(heard.began)
+	if age > 2*clockWindow || !heard.hasReader || !heard.hasWriter {
+		return 0
+	}
+	ahead, behind := time.Since(heard.fastest.Add(age)), time.Until(heard.slowest.Add(age))
+	switch {
+	case ahead > clockSlack:
+		return ahead
+	case behind > clockSlack:
+		return -behind
+	}
+	return 0
+}
+
+func (c *callerClocks) now() time.Time { return time.Now().Add(-c.lead()) }
