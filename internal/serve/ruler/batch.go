@@ -113,6 +113,10 @@ func (b *batch) flush(ctx context.Context) {
 	for b.err == nil && len(b.pending) > 0 {
 		b.err = b.writeSome(ctx, refused)
 	}
+	for len(b.pending) > 0 {
+		_, write := b.takeSome()
+		b.ruler.unstored.add(write)
+	}
 	for r, given := range b.given {
 		outcome := b.err
 		if b.err == nil {
@@ -146,10 +150,8 @@ func (r *rule) judge(refused map[string]error) error {
 	return clashed
 }
 
-// writeSome takes one write's worth out of what is pending, and notes the series that the store refuses.
-func (b *batch) writeSome(ctx context.Context, refused map[string]error) error {
-	var keys []string
-	var write []series.Series
+// takeSome takes one write's worth out of what is pending.
+func (b *batch) takeSome() (keys []string, write []series.Series) {
 	bytes := 0
 	for key, s := range b.pending {
 		keys, write = append(keys, key), append(write, s)
@@ -159,10 +161,15 @@ func (b *batch) writeSome(ctx context.Context, refused map[string]error) error {
 			break
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	refusals, err := b.ruler.env.Store.Write(ctx, write)
+	return keys, write
+}
+
+// writeSome makes one write, and notes the series that the store refuses.
+func (b *batch) writeSome(ctx context.Context, refused map[string]error) error {
+	keys, write := b.takeSome()
+	refusals, err := b.ruler.write(ctx, write)
 	if err != nil {
+		b.ruler.unstored.add(write)
 		return fmt.Errorf("the results were not stored: %w", err)
 	}
 	for _, refusal := range refusals {

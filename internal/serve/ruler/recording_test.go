@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -64,5 +65,19 @@ func TestNoSumThatAnAlertReadsIsRecordedWithoutALostRegion(t *testing.T) {
 		w.set(faults{})
 		time.Sleep(2 * time.Minute)
 		w.requireRecorded("total", time.Time{}, 12)
+	})
+}
+
+func TestAResultThatOnlySomeLogsTookIsCompleted(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(4)
+		w.install(time.Minute, groupOf("g", `{record: copy, expr: up}`))
+		w.set(faults{tearsWrites: true})
+		time.Sleep(scrapeInterval)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		for host := range 4 {
+			require.Equal(w.t, w.samples()[`{__name__="copy", host="0"}`], w.samples()[fmt.Sprintf(`{__name__="copy", host="%d"}`, host)])
+		}
 	})
 }

@@ -88,6 +88,7 @@ type Ruler struct {
 	outages  outages
 	catchUp  catchUp
 	mirror   mirror
+	unstored unstored
 	// saves is nil if the engine has no disk.
 	saves *saves
 	room  room
@@ -135,9 +136,10 @@ func New(env Env, settings Settings, notifier Notifier) *Ruler {
 	r := &Ruler{
 		env: env, settings: settings, notifier: notifier, builtIn: builtIn(), listing: await.NewGate(1),
 		started: time.Now(), health: health{Mute: true, Started: time.Now().UnixNano()}, ranUntil: map[string]time.Time{},
-		mirror:  mirror{limit: partOf(env.Memory, mirrorShare), lastSent: map[uint64]time.Time{}, byRule: map[string]map[uint64]*mirrored{}, untold: map[*mirrored]bool{}},
-		room:    room{limit: partOf(env.Memory, roomShare)},
-		byOwner: map[string][]*definition{}, running: map[string]*group{}, heard: map[string]heard{},
+		mirror:   mirror{limit: partOf(env.Memory, mirrorShare), lastSent: map[uint64]time.Time{}, byRule: map[string]map[uint64]*mirrored{}, untold: map[*mirrored]bool{}},
+		room:     room{limit: partOf(env.Memory, roomShare)},
+		unstored: unstored{limit: partOf(env.Memory, unstoredShare)},
+		byOwner:  map[string][]*definition{}, running: map[string]*group{}, heard: map[string]heard{},
 		metrics: metrics{
 			evaluations: with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_evaluations_total", Help: "Evaluations of rules."}),
 			failures:    with.NewCounter(prometheus.CounterOpts{Name: "terrace_rule_failures_total", Help: "Times that a rule could not be evaluated, or its result not stored."}),
@@ -205,6 +207,7 @@ func (r *Ruler) Run(ctx context.Context, disk *Disk) {
 	r.jobs.Go(func() { r.watch(ctx) })
 	r.jobs.Go(func() { r.eachTick(ctx, r.countHosts) })
 	r.jobs.Go(func() { r.eachTick(ctx, r.checkBacklogs) })
+	r.jobs.Go(func() { r.eachTick(ctx, r.repeatWrites) })
 	var last, lastClock time.Time
 	for await.Sleep(ctx, step) {
 		if !r.hasRules() {

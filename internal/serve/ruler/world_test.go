@@ -50,6 +50,8 @@ type faults struct {
 	// stalled keeps the hosts' samples in their queues.
 	stalled  bool
 	writeErr error
+	// tearsWrites has each store its first series, and fail.
+	tearsWrites bool
 	// fullSince is when the store says that it last took a write.
 	fullSince time.Time
 	// queryTakes is how long each does.
@@ -152,6 +154,10 @@ func (w *world) Write(ctx context.Context, all []series.Series) ([]series.Refusa
 	w.writes++
 	if w.faults.storeDown || w.faults.writeErr != nil {
 		return nil, errors.Join(errDown, w.faults.writeErr)
+	}
+	if w.faults.tearsWrites {
+		_, _ = w.store.Write(ctx, all[:1])
+		return nil, errDown
 	}
 	refusals, err := w.store.Write(ctx, all)
 	for i := range refusals {
