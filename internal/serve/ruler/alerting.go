@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -34,16 +35,18 @@ const (
 // alerting is an alerting rule.
 type alerting struct {
 	// text is never evaluated, and has no alerts.
-	text  *rules.AlertingRule
-	id    string
-	ruler *Ruler
+	text      *rules.AlertingRule
+	id        string
+	ruler     *Ruler
+	isBuiltIn bool
 	*tracker
 }
 
 func (r *Ruler) newAlerting(s *spec) *alerting {
 	text := rules.NewAlertingRule(s.Alert, s.expr, time.Duration(s.For), time.Duration(s.KeepFiringFor),
 		s.labels, labels.FromMap(s.Annotations), labels.EmptyLabels(), "", true, r.env.Log)
-	return &alerting{text: text, id: s.id, ruler: r, tracker: &tracker{alerts: alertSet{}, delays: map[uint64]delay{}, share: share{room: &r.room}}}
+	state := &tracker{alerts: alertSet{}, delays: map[uint64]delay{}, share: share{room: &r.room}}
+	return &alerting{text: text, id: s.id, ruler: r, isBuiltIn: slices.Contains(r.builtIn.specs, s), tracker: state}
 }
 
 func (a *alerting) periods() periods { return periods{a.text.HoldDuration(), a.text.KeepFiringFor()} }

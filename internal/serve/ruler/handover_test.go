@@ -182,3 +182,26 @@ func TestAnEngineThatCrashesAsItResolvesAnAlertDoesNotPageAgain(t *testing.T) {
 		w.requirePages("Broken 0 resolved")
 	})
 }
+
+func TestASeriesThatAnEditDropsDuringATakeoverIsEnded(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.work(2)
+		w.install(time.Minute, groupOf("g", `{record: copy, expr: up}`))
+		w.stop(w.status("g").Engine)
+		w.install(time.Minute, groupOf("g", `{record: copy, expr: 'up{host="0"}'}`))
+		require.Regexp(w.t, "NaN\n$", w.samples()[`{__name__="copy", host="1"}`])
+	})
+}
+
+func TestTheBuiltInAlertOfACutOffEngineIsResolvedWhenItReturns(t *testing.T) {
+	for _, id := range []string{"0", "1"} {
+		inWorld(t, 2, func(w *world) {
+			w.install(time.Minute, groupOf("g", watchdog))
+			w.engines[id].alone.Store(true)
+			time.Sleep(2 * time.Minute)
+			w.engines[id].alone.Store(false)
+			time.Sleep(30 * time.Second)
+			w.requirePages("Watchdog", "TerraceRawStoreDown resolved")
+		})
+	}
+}

@@ -280,14 +280,15 @@ func (r *Ruler) tellSent(ctx context.Context) {
 	peers.Wait()
 }
 
-// takeMirrored takes up what other engines have sent of a rule, until this one has evaluated it.
+// takeMirrored takes up what other engines have sent of a rule, until this one has evaluated it. The store has
+// nothing of a built-in rule, so that goes on doing so.
 // It returns when the first of the firing alerts would expire, or else a time after any.
 func (a *alerting) takeMirrored() (expires time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.ruler.env.Now()
 	expires = now.Add(validFor)
-	if a.evaluated {
+	if a.evaluated && !a.isBuiltIn {
 		return expires
 	}
 	needed := a.alerts.bytes()

@@ -34,7 +34,7 @@ import (
 //
 // The test allows these differences, which docs/tasks/alert.md states:
 //   - Prometheus is run at the engines' times, and in their order of groups.
-//   - A removed rule's alerts are resolved at once, and its series end at another time.
+//   - A removed rule's alerts are resolved at once, and its series end at another time. If no engine is up, both expire.
 //   - A fault may cost evaluations and delay notices, and a rule that reads another then sees an older point.
 //
 // TERRACE_TEST_RULE_SEEDS runs more seeds.
@@ -71,6 +71,8 @@ type comparison struct {
 	levels [12]atomic.Int64
 	files  [3][]randomRule
 	made   int
+	// expired is when nothing is left of the rules that were edited while no engine was up.
+	expired time.Time
 	// These have the times of the points that edits and faults may have touched.
 	edited, disturbed pane.Spans
 }
@@ -94,7 +96,7 @@ func (c *comparison) step() {
 		time.Sleep(time.Until(start.Add(after)))
 		acts[after]()
 	}
-	time.Sleep(holdAfter + 2*time.Minute)
+	time.Sleep(max(holdAfter+2*time.Minute, time.Until(c.expired)))
 }
 
 // around returns the times whose evaluations may fall between two moments, and the next.
@@ -175,6 +177,10 @@ func (c *comparison) installRules() {
 	c.t.Log(time.Now(), groups)
 	c.install(0, groups...)
 	c.theirs.install(groups)
+	if len(c.engines) == 1 && c.engines["0"].down.Load() {
+		c.expired = time.Now().Add(dialect.Lookback + time.Minute)
+		c.edited = c.edited.Union(around(time.Now(), c.expired))
+	}
 	c.edited = c.edited.Union(around(time.Now().Add(-30*time.Second), time.Now()))
 }
 

@@ -192,6 +192,15 @@ func (g *group) restoreWritten(ctx context.Context, r *rule, at time.Time, resul
 	}
 	for t := range times {
 		maps.Copy(r.written, g.ruler.seriesGiven(ctx, g.definition, r.spec, time.UnixMilli(t)))
+		for _, expr := range r.spec.formerExprs {
+			former := *r.spec
+			former.expr = expr
+			for key, name := range g.ruler.seriesGiven(ctx, g.definition, &former, time.UnixMilli(t)) {
+				if last[key] == t {
+					r.written[key] = name
+				}
+			}
+		}
 	}
 	for _, sample := range result {
 		r.written.add(sample.Metric)

@@ -26,6 +26,8 @@ type spec struct {
 	labels labels.Labels
 	// chained is set if it may read what an earlier rule of its group writes.
 	chained bool
+	// formerExprs are the last few that it had before, the newest first. It may still have to end their series.
+	formerExprs []parser.Expr
 }
 
 // specsOf takes a valid group, and the number of each rule among its namesakes. Without those it goes by their order.
@@ -46,6 +48,24 @@ func specsOf(key string, group rulefmt.RuleGroup, numbers []int) (all []*spec) {
 		all = append(all, s)
 	}
 	return all
+}
+
+// noteEdits gives the rules of a new install their former expressions.
+func noteEdits(before, after []*spec) {
+	const kept = 3
+	byID := map[string]*spec{}
+	for _, s := range before {
+		byID[s.id] = s
+	}
+	for _, s := range after {
+		switch old := byID[s.id]; {
+		case old == nil:
+		case old.Expr == s.Expr:
+			s.formerExprs = old.formerExprs
+		default:
+			s.formerExprs = append([]parser.Expr{old.expr}, old.formerExprs[:min(len(old.formerExprs), kept-1)]...)
+		}
+	}
 }
 
 // metrics returns those that the rule writes.

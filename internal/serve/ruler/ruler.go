@@ -166,6 +166,7 @@ func (r *Ruler) Install(owner string, groups []plan.RuleGroup, at time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteRemovals(owner, r.byOwner[owner], defined)
+	noteEdits(specsIn(r.byOwner[owner]), specsIn(defined))
 	r.byOwner[owner] = defined
 	r.defined = nil
 	r.health.Installed = max(r.health.Installed, at.UnixMilli())
