@@ -24,7 +24,8 @@ type patience struct{ hedge, limit time.Duration }
 const planningPerMiB = 15 * time.Second
 
 // A controller makes up to so many calls in a row to the raw store, for a call that plans and for any other.
-const planningStoreCalls, otherStoreCalls = 6, 2
+// An install makes four, and begins again for each step of a rollout that overtakes it: three for each of two plans.
+const planningStoreCalls, otherStoreCalls = 4 * (1 + 3*2), 2
 
 func (c *Client) patienceFor(method string, requestBytes int) patience {
 	slack := c.store.Load().Slack()
