@@ -86,7 +86,7 @@ func TestAFullAgentRefusesNothingAndItsSourcesAreStillSummarised(t *testing.T) {
 		}
 		cluster.Write(0, batch...)
 	}
-	require.Contains(t, readFile(t, filepath.Join(cluster.Config.Dir, "data", "logs", "agent-0.log")), "in the raw store alone")
+	require.Contains(t, readFile(t, filepath.Join(cluster.Config.Dir, "data", "logs", "agent-0.log")), "kept only for resending")
 	for _, series := range []prompb.TimeSeries{repeat, Steady(at, at, "__name__", "slow", "host", "b"), Steady(at, at, "__name__", "last", "host", "a")} {
 		status, text := postOnce(t, cluster.Agents[0].Write, series)
 		require.Equal(t, http.StatusNoContent, status, text)
