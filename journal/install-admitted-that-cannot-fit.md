@@ -12,4 +12,4 @@ back a query, if anyone has installed since.
 
 **Cost.** Such an abort takes as long as a plan, and can be refused.
 
-**Still open, and not tried.** Sizes that were guessed, skew, and plans that cannot keep up are admitted. Two marked tests show the guesses.
+**The rest of 5.9** is in [guessed sizes](guessed-install-became-active.md) and [skew](skew-was-not-measured.md). Plans that cannot keep up are still admitted, and that was not tried.

@@ -40,6 +40,8 @@ type Owner struct {
 	Reached uint64 `json:"reached,string,omitempty"`
 	// Unfit is set if the small plan could not take its new queries, which then wait for a fold.
 	Unfit bool `json:"unfit,omitempty"`
+	// Rejected says why the controller took back the install before Install, which was admitted on guessed sizes.
+	Rejected string `json:"rejected,omitempty"`
 	// Lost is a later one that the catalog had lost and an engine has handed back, unless the owner has installed any since.
 	Lost Install `json:"lost,omitzero"`
 }

@@ -36,6 +36,8 @@ type Size struct {
 	// Values samples the labels of the groups. Spread is that of the measured summary's SplitBy, if it has one.
 	Values Values `cbor:",omitempty"`
 	Spread Spread `cbor:",omitempty"`
+	// Skew is that of the groups' labels.
+	Skew Skew `cbor:",omitzero"`
 	// Runs are those of the worst contributor.
 	Runs Runs `cbor:",omitempty"`
 	// AgentDisk is the smallest disk budget of the agents that have the input, or 0 if none has said.
@@ -61,6 +63,7 @@ func (b *Block) Size(spread string) Size {
 	b.sizeValues(&size, spread)
 	if b.ranking != nil {
 		size.AgentGroups, size.Census = int64(distinct.Estimate()), b.census()
+		size.Skew = Skew{} // Its keys are series, and not groups.
 	} else {
 		b.sizeCells(&size)
 	}
@@ -162,7 +165,7 @@ func (m *SizeMerger) Add(o Size) {
 		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
 		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets), Undecided: s.Undecided || o.Undecided,
 		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))), Census: s.Census.merge(o.Census),
-		Values: s.Values.merge(o.Values), Spread: s.Spread.merge(o.Spread), Runs: s.Runs.merge(o.Runs),
+		Values: s.Values.merge(o.Values), Spread: s.Spread.merge(o.Spread), Runs: s.Runs.merge(o.Runs), Skew: s.Skew.merge(o.Skew),
 		AgentDisk: min(cmp.Or(s.AgentDisk, o.AgentDisk), cmp.Or(o.AgentDisk, s.AgentDisk)),
 	}
 	m.distinct.add(o.Distinct)
@@ -173,7 +176,8 @@ func (m *SizeMerger) Add(o Size) {
 // Size returns the size over all that were added.
 func (m *SizeMerger) Size() Size {
 	s := m.counts
-	s.Values, s.Spread = Values(nil).merge(s.Values), s.Spread.trimmed()
+	s.Values, s.Spread = Values(nil).merge(s.Values), s.Spread.trimmed(widestKept)
+	s.Skew = s.Skew.trimmed()
 	s.Distinct, s.Cells, s.RollUp = m.distinct.encode(), m.cells.encode(), m.rollUp.encode()
 	return s
 }

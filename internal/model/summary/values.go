@@ -67,9 +67,9 @@ func (s Spread) Widest() []string {
 	return slices.SortedFunc(maps.Keys(s), func(a, b string) int { return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a, b)) })
 }
 
-// trimmed returns a copy of s with at most widestKept values.
-func (s Spread) trimmed() (kept Spread) {
-	for _, value := range s.Widest()[:min(len(s), widestKept)] {
+// trimmed returns a copy of s with at most so many values.
+func (s Spread) trimmed(values int) (kept Spread) {
+	for _, value := range s.Widest()[:min(len(s), values)] {
 		kept = kept.merge(Spread{value: s[value]})
 	}
 	return kept
@@ -78,16 +78,22 @@ func (s Spread) trimmed() (kept Spread) {
 // sizeValues samples the labels of b's groups, and counts the values of one of them unless that is empty.
 func (b *Block) sizeValues(size *Size, spread string) {
 	size.Values = Values{}
-	counts := Spread{}
+	counts, candidates := Spread{}, map[string]candidateValues{}
 	for i := range b.Len() {
 		b.GroupKey(i).each(func(name, value string) {
-			size.Values.add(name, uint32(xxhash.Sum64String(value)))
+			hash := uint32(xxhash.Sum64String(value))
+			size.Values.add(name, hash)
+			if candidates[name] == nil {
+				candidates[name] = candidateValues{}
+			}
+			candidates[name].add(hash)
 			if name == spread {
 				counts[value]++
 			}
 		})
 	}
-	size.Spread = counts.trimmed()
+	size.Spread = counts.trimmed(widestKept)
+	size.Skew = skewOf(b.Len(), candidates)
 }
 
 // Runs says, for each label of a grouping, how often its value changes from one input series to the next in an agent's store.

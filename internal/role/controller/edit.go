@@ -86,6 +86,7 @@ func (c *controller) admit(ctx context.Context, a *attempt, queries []plan.Query
 		return admin.Planned{}, err
 	}
 	g.running = nil
+	a.Guessed = len(g.notes) > 0
 	d, err := c.draft(ctx, g, rules.Intent{Queries: queries})
 	if err != nil || !d.Fits {
 		return d.Planned, err

@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAnInstallSaysWhoWasNotMeasured(t *testing.T) {
@@ -29,15 +27,6 @@ func TestAnAgentThatIsSlowToMeasureStillCounts(t *testing.T) {
 	servingOnDisks(t, 1<<30, func(c *cluster) {
 		c.script(func() { c.groups["x"], c.measuringTakes = 100_000, 40*time.Second })
 		require.False(c, ask(c, admin.InstallMethod, summing("x")).Fits)
-	})
-}
-
-func TestAPlanIsNotAdmittedForAnAgentThatCannotBeMeasured(t *testing.T) {
-	xfail.Always(t, "if neither an agent nor its stand-in is measured in a minute, a plan that does not fit is admitted on guessed sizes")
-	serving(t, func(c *cluster) {
-		c.script(func() { c.groups["x"], c.measuringTakes = 100_000, 50*time.Second })
-		planned, err := controlapi.Ask(c.Context(), c.client, admin.InstallMethod, summing("x"))
-		require.False(c, err == nil && planned.Fits)
 	})
 }
 

@@ -71,7 +71,9 @@ func (c *controller) recordNodes(ctx context.Context, heard []plan.Node, silent 
 func (c *controller) advanceRollout(ctx context.Context, track plan.Track) error {
 	stepOf := func(s *rules.State) func(*rules.Change) {
 		return s.Step(track, func(number uint64) rules.Assessment {
-			return rules.Assess(s.Installed(number).Plan, s.Catalog(), c.reports.within(recent))
+			a := rules.Assess(s.Installed(number).Plan, s.Catalog(), c.reports.within(recent))
+			a.Unchecked = c.awaitsCheck(s, track)
+			return a
 		})
 	}
 	state := c.catalogCopy.current()

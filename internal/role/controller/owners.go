@@ -90,6 +90,10 @@ func describeOwners(status *admin.Status, state *rules.State) {
 	lost := 0
 	for _, o := range state.Catalog().Owners {
 		status.Owners = append(status.Owners, admin.Owner{Owner: o, Queries: len(state.Wanted(o.Install.ID).Queries)})
+		if o.Rejected != "" {
+			problem(status, "install_rejected", "Its earlier queries and rules are installed again. Narrow the query or add room, then install again.",
+				"the last install of the owner %q was admitted on guessed sizes, and does not fit: %s", o.Name, o.Rejected)
+		}
 		if o.Lost.ID != 0 {
 			losers = append(losers, o.Name)
 			lost = lost + len(state.Wanted(o.Lost.ID).Queries)

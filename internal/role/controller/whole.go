@@ -27,6 +27,7 @@ func (c *controller) installWhole(ctx context.Context, a *attempt) (admin.Planne
 		return admin.Planned{}, rules.ErrOvertaken
 	}
 	g.reusable = a.reusable()
+	a.Guessed = len(g.notes) > 0
 	d, err := c.draft(ctx, g, intent)
 	if err != nil {
 		return admin.Planned{}, err

@@ -299,3 +299,9 @@ func TestWhileTheStoreIsDownGraphsAreDatedAndTheRestIsRefusedSoon(t *testing.T) 
 		require.Empty(t, got.warnings)
 	})
 }
+
+func TestOnlyAWaitThatBeganBeforeARejectionFails(t *testing.T) {
+	catalog := &plan.Catalog{Owners: []plan.Owner{{Name: "red", Install: plan.Install{Number: 3}, Rejected: "it is too large"}}}
+	require.ErrorContains(t, rejectedSince(catalog, 2), "it is too large")
+	require.NoError(t, rejectedSince(catalog, 3))
+}

@@ -88,6 +88,7 @@ func (c *Change) Install(e Edit) error {
 	}
 	w.Previous = c.previous(w.Before, &w)
 	w.Overtaken = c.underWay(owner)
+	w.Guessed = w.Guessed || last.Guessed && !owner.Active // Only its new queries may have been measured.
 	return c.record(e.Owner, e.ID, w)
 }
 
@@ -270,6 +271,7 @@ func (c *Change) takeBack(name string, named, id uint64) (aborted uint64, _ erro
 	given := c.Wanted(owner.Install.ID)
 	back := *c.Wanted(c.before(owner))
 	back.Before, back.Overtaken = c.before(owner), nil
+	back.Guessed = false
 	err := c.record(name, id, back)
 	if err != nil {
 		return 0, err

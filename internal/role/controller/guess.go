@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+// A node that is down must not block an install, so one is admitted even if a part of the fleet could not be measured.
+// Once its generation is built, every shard has answered. It is then measured again, and becomes active only if it fits.
+
+// checkGuesses is the duty that does so for a track.
+func (c *controller) checkGuesses(ctx context.Context, track plan.Track) {
+	for await.Sleep(ctx, replanCheckEvery) {
+		state, leads := c.leading()
+		if !leads || !c.awaitsCheck(state, track) {
+			continue
+		}
+		staged := state.Newest(track)
+		if !rules.Assess(staged.Plan, state.Catalog(), c.reports.within(recent)).Coarse() {
+			continue
+		}
+		err := guard.Run(func() error { return c.checkStaged(ctx, state, track) })
+		if !errors.Is(err, rules.ErrOvertaken) {
+			c.warn(ctx, "Cannot measure an install that was admitted on guessed sizes", err)
+		}
+	}
+}
+
+// awaitsCheck reports whether a track's staged generation must be measured before it becomes active.
+func (c *controller) awaitsCheck(state *rules.State, track plan.Track) bool {
+	checked, _ := c.checkedPlans.Load(track)
+	return len(state.Guessers(track)) > 0 && checked != state.Newest(track).Plan.ID
+}
+
+// checkStaged rejects one install of a track's staged generation, or else lets that become active.
+func (c *controller) checkStaged(ctx context.Context, state *rules.State, track plan.Track) error {
+	ctx, end, err := c.beginPlan(ctx, c.planning[track])
+	if err != nil {
+		return err
+	}
+	defer end()
+	owner, reason, err := c.findUnfit(ctx, state, track)
+	if err != nil {
+		return err
+	}
+	if reason == "" {
+		c.checkedPlans.Store(track, state.Newest(track).Plan.ID)
+		return nil
+	}
+	err = c.change(ctx, func(ch *rules.Change) error { return ch.Reject(owner, newID(), fmt.Sprintf("%.1000s", reason)) })
+	if err != nil {
+		return err
+	}
+	c.metrics.plans.WithLabelValues("rejected").Inc()
+	c.log.Warn("Rejected an install that was admitted on guessed sizes", "owner", owner.Name, "reason", reason)
+	return nil
+}
+
+// findUnfit returns a guessed install that does not fit, with the reason. The reason is empty if there is none.
+func (c *controller) findUnfit(ctx context.Context, state *rules.State, track plan.Track) (_ plan.Owner, reason string, _ error) {
+	guessers := state.Guessers(track)
+	for _, owner := range guessers {
+		reason = state.WhyDemoted(state.Newest(track), owner)
+		if reason != "" {
+			return owner, reason, nil
+		}
+	}
+	if len(rules.Engines(state.Catalog())) < len(state.Newest(track).Engines) {
+		return plan.Owner{}, "", nil // The loss of an engine must not reject an install.
+	}
+	// The installs are left out from the last on. The one to blame is that without which the rest first fit.
+	var blamed plan.Owner
+	for kept := len(guessers); kept >= 0; kept-- {
+		fits, whyNot, err := c.fitsWithout(ctx, state, guessers[kept:])
+		if err != nil || fits {
+			return blamed, reason, err
+		}
+		blamed, reason = guessers[max(kept-1, 0)], whyNot
+	}
+	return plan.Owner{}, "", nil // A query that is active has grown, which must not reject another.
+}
+
+// fitsWithout plans all queries, but for the last installs of some owners.
+func (c *controller) fitsWithout(ctx context.Context, state *rules.State, owners []plan.Owner) (fits bool, whyNot string, err error) {
+	newest := state.Newest(plan.Large)
+	for _, owner := range owners {
+		state, err = state.After(func(ch *rules.Change) error { return ch.Reject(owner, newID(), "") })
+		if err != nil {
+			return false, "", err
+		}
+	}
+	intent := state.Intent()
+	intent.Inherit(newest)
+	whole, err := c.checkWhole(ctx, intent)
+	return whole.Fits, whole.Reason, err
+}

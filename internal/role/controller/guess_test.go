@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+)
+
+func (c *cluster) requireRejected(owner, metric string) {
+	c.Helper()
+	for _, g := range c.catalog().Generations {
+		for _, s := range c.state().Installed(g.Number).Plan.Summaries {
+			require.False(c, s.Input == metric && g.State != plan.Aborted, "generation %d is %s", g.Number, g.State)
+		}
+	}
+	require.NotContains(c, c.owned(owner), metric)
+	require.Zero(c, c.catalog().Unserved)
+	require.Equal(c, []string{"install_rejected"}, problemCodes(c.status()))
+	require.Contains(c, c.status().Problems[0].Message, metric)
+}
+
+func TestAGuessedInstallIsMeasuredBeforeItBecomesActive(t *testing.T) {
+	for name, installed := range map[string][]string{"few queries": {"a", "b"}, "many queries": many} {
+		t.Run(name, func(t *testing.T) {
+			servingOnDisks(t, 1<<30, func(c *cluster) {
+				c.installAs("", installed...)
+				time.Sleep(3 * time.Second)
+				c.holdBack(plan.Large, plan.Small)
+				c.script(func() { c.leftOut = 1 })
+				c.installAs("blue", "huge")
+				c.installAs("red", "modest")
+				c.script(func() { c.leftOut, c.groups["huge"] = 0, 100_000 })
+				c.stop("c0")
+				c.holdBack()
+				time.Sleep(takeoverAfter + 20*time.Second)
+				c.requireRejected("blue", "huge")
+				require.True(c, c.catalog().Owner("red").Active)
+				require.Equal(c, []string{"modest"}, c.owned("red"))
+
+				c.installAs("blue", "smaller")
+				require.Empty(c, c.status().Problems)
+			})
+		})
+	}
+}
+
+func TestAPlanThatNoAgentCanMeasureIsRejectedByItsBuild(t *testing.T) {
+	servingOnDisks(t, 1<<30, func(c *cluster) {
+		c.script(func() {
+			c.groups["huge"], c.measuringTakes = 100_000, 50*time.Second
+			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
+				if s.Input == "huge" {
+					return controlapi.SummaryReport{Disk: 1 << 30, Problem: wire.Errorf(wire.OverBudget, "it has outgrown its disk")}
+				}
+				return controlapi.SummaryReport{Ready: true}
+			}
+		})
+		c.installAs("", "huge")
+		time.Sleep(10 * time.Minute)
+		c.requireRejected(plan.DefaultOwner, "huge")
+		require.Equal(c, []string{"a", "b"}, c.served(plan.Large))
+	})
+}
+
+func TestAGuessedInstallIsNotRejectedForWhatItCannotHelp(t *testing.T) {
+	for name, then := range map[string]func(c *cluster){
+		"an agent stays unmeasured": func(*cluster) {},
+		"another's query has grown": func(c *cluster) { c.leftOut, c.groups["a"] = 0, 100_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			servingOnDisks(t, 1<<30, func(c *cluster) {
+				c.script(func() { c.leftOut = 1 })
+				c.installAs("red", "modest")
+				c.script(func() { then(c) })
+				time.Sleep(5 * time.Second)
+				require.Contains(c, c.served(plan.Large), "modest")
+			})
+		})
+	}
+}
