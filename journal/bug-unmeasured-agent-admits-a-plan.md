@@ -1,6 +1,6 @@
 # A plan is admitted when its largest agent cannot be measured
 
-**Found by** a rerun of the field trials, on four cores that a dozen other clusters shared. **Open.**
+**Found by** a rerun of the field trials, on four cores that a dozen other clusters shared. Such an install is now [measured before it becomes active](guessed-install-became-active.md), and its test is replaced.
 
 **How it showed.** `plan check` refused the plan for 250,000 groups on one agent, and `plan install` then admitted it. It outgrew its reservations three times in four minutes, and never served. Alone on those cores, the install refused it.
 

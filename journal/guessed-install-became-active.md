@@ -11,6 +11,9 @@ If the plan does not fit, and fits without the install, the install is taken bac
 Refusing at once was not chosen, though the marked test asked for it. One agent in 40,000 that is never measured would then block every install.
 `TestAPlanThatNoAgentCanMeasureIsRejectedByItsBuild` replaces that test.
 
+The first version made a rollout a minute longer beside an aggregator that could not read the store, and failed `TestAnAggregatorWithoutTheStoreHandsOverAShardWhosePanesNeedIt`.
+That aggregator was asked twice for each measurement. The second, longer try now goes to each shard's next aggregator.
+
 **Tests.** That one, `TestAGuessedInstallIsMeasuredBeforeItBecomesActive` and `TestAGuessedInstallIsNotRejectedForWhatItCannotHelp`.
 
 **Cost.** Such a generation becomes active one measurement later. Every wait that is under way fails at a rejection, whoever began it.

@@ -37,7 +37,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
 		ask := func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-			reply, err := measureWithRetry(ctx, t, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
+			reply, err := measureWithRetry(ctx, t, catalog, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
 			if err == nil {
 				total.Add(reply)
 			}
@@ -70,9 +70,9 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 
 // measureWithRetry asks one aggregator to measure its shards.
 //
-// An aggregator that runs out of time for some agents is asked again with more. The slowest agent to
+// If it runs out of time for some agents, the shards are measured again with more. The slowest agent to
 // measure is the one with the most series, which is the one that a plan is least likely to fit.
-func measureWithRetry(ctx context.Context, t wire.Transport, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catalog, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
 	began := time.Now()
 	reply, err := measureAt(ctx, t, to, request)
 	ranOutOfTime := err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime
@@ -80,11 +80,47 @@ func measureWithRetry(ctx context.Context, t wire.Transport, to wire.Peer, reque
 		return reply, err
 	}
 	request.Patient = true
-	again, err := measureAt(ctx, t, to, request)
+	again, err := measureElsewhere(ctx, t, catalog, to.ID, request)
 	if err == nil && again.LeftOut <= reply.LeftOut {
 		return again, nil
 	}
 	return reply, nil
+}
+
+// measureElsewhere has each shard measured by its next aggregator that is up, or else by the same one again.
+// The one that ran out of time may be what is slow, as when it cannot read the raw store.
+func measureElsewhere(ctx context.Context, t wire.Transport, catalog *plan.Catalog, slow string, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+	isOther := func(id string) bool {
+		n, known := catalog.Node(id)
+		return known && !n.Down && id != slow
+	}
+	shardsOf := map[string][]int{}
+	for _, s := range catalog.Shards {
+		if !slices.Contains(request.Shards, s.ID) {
+			continue
+		}
+		id, next := slow, slices.IndexFunc(s.Aggregators, isOther)
+		if next > 0 { // Otherwise the first has failed already.
+			id = s.Aggregators[next]
+		}
+		shardsOf[id] = append(shardsOf[id], s.ID)
+	}
+	total := pull.NewMeasurement(len(request.Summaries))
+	ask := func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+		own := request
+		own.Shards = shardsOf[to.ID]
+		reply, err := measureAt(ctx, t, to, own)
+		if err == nil {
+			total.Add(reply)
+		}
+		return wire.Empty{}, err
+	}
+	for _, a := range askEach(ctx, catalog, shardsOf, len(request.Summaries), request.Time()+slackFor(request.Summaries), ask) {
+		if a.err != nil {
+			return pull.MeasureReply{}, a.err
+		}
+	}
+	return total.Reply(), nil
 }
 
 // slackFor adds to measureSlack the time in which an aggregator reads many candidates, and adds up and sends their sizes.
