@@ -18,3 +18,6 @@ until the next generation was built. So a generation also stays if its successor
 **Still open.** Another owner's edit waits behind a slow build that is wanted: `TestASlowEditHoldsUpNoOtherOwner`.
 Moving the slow edit to a fold was considered and not built. On a large fleet every edit is slow, so any two at once would rebuild
 the whole plan. A fix needs a small plan for each owner, or summaries that become active one by one.
+
+A second small plan was weighed later, and not built. Two slow edits would block the rest as before, and `terrace wait` waits for all owners' installs anyway.
+It would also change the digest of the rollout in each record, which nodes of 0.4.0 compare with their own.

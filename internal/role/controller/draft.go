@@ -187,7 +187,7 @@ func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Inte
 	case report.Fits:
 		report.Plan.SetGeneration(c.catalogCopy.current().Next())
 		report.Plan.SetID(newID())
-		veto, unasked := prepare(ctx, c.node.Transport, g.catalog, report.Plan)
+		veto, unasked := prepare(ctx, c.node.Transport, g.catalog, report.Plan, prepareTimeout+c.store.Slack())
 		notes = slices.Concat(notes, unasked)
 		if veto != "" {
 			report.Fits, report.Reason = false, veto

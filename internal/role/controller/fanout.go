@@ -139,7 +139,7 @@ func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request pull
 }
 
 // prepare is the first phase of an install. It returns a node's veto, or else a note on those that were not heard.
-func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *plan.Plan) (veto string, notes []string) {
+func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *plan.Plan, timeout time.Duration) (veto string, notes []string) {
 	request := pull.PrepareRequest{Plan: p, DryRun: true}
 	for _, g := range catalog.Generations {
 		if g.State == plan.Active {
@@ -153,7 +153,7 @@ func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *pl
 		}
 	}
 	var unheard []answer[wire.Empty]
-	for _, a := range askEach(ctx, catalog, shardsOf, len(p.Summaries), prepareTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+	for _, a := range askEach(ctx, catalog, shardsOf, len(p.Summaries), timeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
 		return pull.ShardPrepare.Call(ctx, t, to, pull.ShardPrepareRequest{Shards: shardsOf[to.ID], PrepareRequest: request})
 	}) {
 		// Invalid is a node that could never run the plan, for instance because it is an older version.
