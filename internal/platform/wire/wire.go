@@ -73,7 +73,7 @@ type Method[Request, Reply any] struct{ Name string }
 // Call invokes m on a peer.
 func (m Method[Request, Reply]) Call(ctx context.Context, t Transport, to Peer, request Request) (Reply, error) {
 	var reply Reply
-	body, err := cbor.Marshal(request)
+	body, err := Marshal(request)
 	if err == nil {
 		body, err = t.RoundTrip(ctx, to, m.Name, body)
 	}
@@ -90,7 +90,7 @@ func (m Method[Request, Reply]) Handle(s Server, f func(context.Context, Request
 		if err != nil {
 			return nil, err
 		}
-		return cbor.Marshal(reply)
+		return Marshal(reply)
 	})
 }
 
@@ -130,13 +130,41 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 	}
 	body := progressReader{resp.Body, func() { Progress(ctx) }}
 	if resp.ContentLength < 0 || resp.ContentLength > replyLimit(method) {
-		return readBody(body, resp.ContentLength, replyLimit(method), "the reply to "+method)
+		charged := &chargedReply{Reader: body, account: t.Account}
+		defer charged.close()
+		return readBody(charged, resp.ContentLength, replyLimit(method), "the reply to "+method)
 	}
 	// The account has allowed for this length, so the reply can be read in place.
 	reply := make([]byte, resp.ContentLength)
 	_, err = io.ReadFull(body, reply)
 	return reply, err
 }
+
+// chargedReply charges a reply of no stated length as it arrives.
+type chargedReply struct {
+	io.Reader
+	account *memory.Account
+	share   memory.Share
+	bytes   int64
+}
+
+func (r *chargedReply) Read(into []byte) (int, error) {
+	n, err := r.Reader.Read(into)
+	r.bytes += int64(n)
+	if r.bytes <= maxShortReply {
+		return n, err
+	}
+	if r.share.Hold == nil {
+		r.share.Hold = r.account.Open(memory.Upkeep, func(error) {})
+	}
+	refusal := r.share.Cover(replyCopies * r.bytes)
+	if refusal != nil {
+		return 0, Errorf(MemoryCode(refusal), "a streamed reply: %v", refusal)
+	}
+	return n, err
+}
+
+func (r *chargedReply) close() { r.share.Hold.Close() }
 
 // Open makes a call whose request or reply is too long to hold, with a query for its URL. It returns a reply that has
 // begun well, whose body the caller must close.

@@ -20,16 +20,26 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 // Encode returns series as the body of a Remote Write 1.0 request. Metadata is sent once for each family.
 // A series without samples adds only its metadata.
 func Encode(all []series.Series) []byte {
+	var bodies [][]byte
+	families := map[string]bool{}
+	start, size := 0, 0
+	for i, s := range all {
+		if size >= pieceBytes {
+			bodies = append(bodies, encodePiece(all[start:i], size, families))
+			start, size = i, 0
+		}
+		size += 64 + int(s.Labels.ByteSize()) + 18*len(s.Samples)
+	}
+	return Join(append(bodies, encodePiece(all[start:], size, families)))
+}
+
+// encodePiece encodes series of about some size, with the metadata of the families that it has to add to those given.
+func encodePiece(all []series.Series, size int, families map[string]bool) []byte {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	// Growing step by step would make five times as much garbage whenever the pool has been emptied.
-	size := 0
-	for _, s := range all {
-		size += 64 + int(s.Labels.ByteSize()) + 18*len(s.Samples)
-	}
 	b := slices.Grow((*buf)[:0], size+s2.MaxEncodedLen(size))
 	var one []byte
-	var families map[string]bool
 	var described []byte
 	for _, s := range all {
 		if len(s.Samples) > 0 {
@@ -38,9 +48,6 @@ func Encode(all []series.Series) []byte {
 		}
 		if s.Metadata.IsEmpty() || families[s.Family()] {
 			continue
-		}
-		if families == nil {
-			families = map[string]bool{}
 		}
 		families[s.Family()] = true
 		described = appendMessage(described, 3, &prompb.MetricMetadata{

@@ -8,8 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
@@ -28,7 +26,7 @@ var errDamaged = errors.New("damaged")
 
 // appendFrame appends a value with its length and checksum.
 func appendFrame[T any](file []byte, value T) ([]byte, error) {
-	body, err := cbor.Marshal(value)
+	body, err := wire.Marshal(value)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,23 @@ func (n *Node) append(ctx context.Context, log *samplelog.Log, request storeapi.
 	}
 	reply.Outcomes, reply.Refs = pending.Outcomes, relayed.ByOrigin(pending.Refs)
 	reply.Refusals = relayed.Refusals(reply.Refusals)
-	return reply, nil
+	return reply, chargeAppendReply(ctx, reply)
+}
+
+// receiptBytes is about what a receipt and its outcome take in a reply, besides their source.
+const receiptBytes = 256
+
+// chargeAppendReply never fails with wire.TooLarge, which would say that the write was not stored.
+func chargeAppendReply(ctx context.Context, reply storeapi.AppendReply) error {
+	bytes := 0
+	for _, receipt := range reply.Receipts {
+		bytes += receiptBytes + 2*len(receipt.Source)
+	}
+	err := chargeReply(ctx, bytes)
+	if err != nil {
+		return wire.Errorf(wire.NoRoom, "the reply to a write: %v", err)
+	}
+	return nil
 }
 
 // errNoGap is not final, since the gap may be yet to come, and an agent never resends a sample that was refused.

@@ -9,7 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
-// definitions is the labels of some series, with each distinct label spelled out once. Written out in full, series that
+// definitions is the labels of some series, with a number for each label that was spelled out before. Written out in full, series that
 // share a long label would take many times the memory that they do in a dictionary.
 type definitions struct {
 	count   int
@@ -19,26 +19,41 @@ type definitions struct {
 // definitionWriter makes definitions. Its zero value is ready.
 type definitionWriter struct {
 	definitions
-	// numbers counts the distinct labels from 1.
-	numbers map[labels.Label]int
+	// spelled counts the labels that have been spelled out. long has the numbers of all long ones, from 1, and short those of the latest others.
+	spelled     int
+	long, short map[labels.Label]int
 }
 
+// A short label takes many times its size in a map. So after maxShortLabels they are forgotten, and spelled out again.
+const shortLabelBytes, maxShortLabels = 128, 1 << 16
+
 func (w *definitionWriter) add(series labels.Labels) {
-	if w.numbers == nil {
-		w.numbers = map[labels.Label]int{}
-	}
 	w.count++
 	w.encoded = appendCount(w.encoded, series.Len())
-	series.Range(func(l labels.Label) {
-		number := w.numbers[l]
-		w.encoded = appendCount(w.encoded, number)
-		if number == 0 {
-			// Without the copies, a key would keep all of its series' labels alive.
-			w.numbers[labels.Label{Name: strings.Clone(l.Name), Value: strings.Clone(l.Value)}] = len(w.numbers) + 1
-			w.encoded = appendBytes(w.encoded, l.Name)
-			w.encoded = appendBytes(w.encoded, l.Value)
-		}
-	})
+	series.Range(w.addLabel)
+}
+
+func (w *definitionWriter) addLabel(l labels.Label) {
+	numbers := &w.short
+	if len(l.Name)+len(l.Value) > shortLabelBytes {
+		numbers = &w.long
+	}
+	number := (*numbers)[l]
+	w.encoded = appendCount(w.encoded, number)
+	if number != 0 {
+		return
+	}
+	if *numbers == nil {
+		*numbers = map[labels.Label]int{}
+	}
+	if len(w.short) == maxShortLabels {
+		clear(w.short)
+	}
+	w.spelled++
+	// Without the copies, a key would keep all of its series' labels alive.
+	(*numbers)[labels.Label{Name: strings.Clone(l.Name), Value: strings.Clone(l.Value)}] = w.spelled
+	w.encoded = appendBytes(w.encoded, l.Name)
+	w.encoded = appendBytes(w.encoded, l.Value)
 }
 
 // each calls use with the labels of each series, in a slice that it reuses. It reports whether all are well formed.

@@ -64,12 +64,27 @@ func (r *Run) layout(work string, left, right []labels.Labels, build func() *lay
 	l, ok := r.layouts.cache.Get(key)
 	if !ok {
 		l = build()
-		r.layouts.cache.Put(key, l, 512+len(work)+bytesPerSeries*(len(left)+len(right)))
+		r.layouts.cache.Put(key, l, 512+len(work)+bytesPerSeries*(len(left)+len(right))+l.ownLabelBytes(left))
 	}
 	if l == nil {
 		return nil, ErrDeclined
 	}
 	return l, nil
+}
+
+// ownLabelBytes returns the size of the layout's series, unless they are its operand's.
+func (l *layout) ownLabelBytes(operand []labels.Labels) int {
+	if l == nil || identityOf(l.series) == identityOf(operand) {
+		return 0
+	}
+	return labelBytes(l.series)
+}
+
+func labelBytes(series []labels.Labels) (bytes int) {
+	for _, s := range series {
+		bytes += int(s.ByteSize())
+	}
+	return bytes
 }
 
 // Intern returns a slice equal to series that layouts may already be known for. A table that came from
@@ -88,7 +103,7 @@ func (r *Run) Intern(series []labels.Labels) []labels.Labels {
 		return l.series
 	}
 	for _, key := range []layoutKey{byIdentity, byContent} {
-		r.layouts.cache.Put(key, &layout{series: series}, 512+bytesPerSeries/2*len(series))
+		r.layouts.cache.Put(key, &layout{series: series}, 512+(bytesPerSeries*len(series)+labelBytes(series))/2)
 	}
 	return series
 }

@@ -45,11 +45,30 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
+// maxPooledText keeps one large chunk from pinning its scratch.
+const maxPooledText = 8 << 20
+
+func (s *scratch) recycle() {
+	if cap(s.text) <= maxPooledText {
+		scratches.Put(s)
+	}
+}
+
+// ChunkBytes returns about the most that NewChunk holds for some rows of t at so many steps.
+func ChunkBytes(t *table.Table, rows []int32, steps int) int64 {
+	const valueBytes, copies = 16, 3
+	bytes := int64(valueBytes * steps * len(rows))
+	for _, row := range rows {
+		bytes += int64(t.Series[row].ByteSize())
+	}
+	return copies * bytes
+}
+
 // NewChunk renders the given rows of t, in that order, at the steps from up to, and not including, to. They must be
 // evenly spaced. It may round each value by the share tolerance of its size, and returns the largest share that it did.
 func NewChunk(t *table.Table, rows []int32, from, to int, tolerance float64) (c *Chunk, rounded float64) {
 	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
+	defer s.recycle()
 	c = &Chunk{first: t.Times[from], steps: to - from, series: make([]labels.Labels, 0, len(rows)), marks: make([]int, 0, len(rows))}
 	if c.steps > 1 {
 		c.step = t.Times[from+1] - c.first
