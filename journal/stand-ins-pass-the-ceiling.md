@@ -9,6 +9,8 @@ The other, by long names, was a known issue.
 read already names its sources to the store, which hides all others. So past 32 KiB of names, its selectors leave them out.
 One selector for each long name was not tried, since each read would carry all the names again.
 
-**Test.** `TestSelectorsOfLongNamesTakeLittleMemory`, which now goes through the evaluator as a stand-in does.
+**Waiting wants.** A merge is now charged 512 bytes, an estimate, for each want that it has put to a contributor. With no room, it waits for earlier contributors before it asks the next.
 
-**Still open, and not tried.** No budget counts the wants that wait in an aggregator's caches. One source's series are still held at once.
+**Tests.** `TestSelectorsOfLongNamesTakeLittleMemory`, `TestAStandInNamesLongSourcesOnlyInItsScope` and `TestTheWantsThatWaitForChildrenKeepToTheCeiling`.
+
+**Still open, and not tried.** A census still holds one source's series at once.
