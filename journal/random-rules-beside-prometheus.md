@@ -12,3 +12,4 @@ It found these bugs, besides [two in the fix of 4.11](a-cut-off-engine-reopened-
 | In 1 of 300, a cut-off engine's `TerraceRawStoreDown` was left to expire. | The engine that ran the built-in group no longer read the mirror. | It always does. | `TestTheBuiltInAlertOfACutOffEngineIsResolvedWhenItReturns` |
 
 One more seed edited a rule while the only engine was down, and its series was not ended. A Prometheus that was down would do the same, so the manual now says so and the test allows it.
+Of the next 400 seeds, two failed by faults of the test: it ran a cycle of groups in another order, and it expected a sample that a 5 s outage of the store had made late.
