@@ -10,4 +10,7 @@ Never believing it would cost two requests for each sample of a backlog that is 
 
 **Tests.** `TestAHoleThatIsFilledTooLateCostsNoOtherSeries`, seen to fail, and `TestABackfillThatIsTooOldIsGivenUpInFewRequests`. The script gets 6,120.
 
+A model testing the fix stopped the export in mid-backlog, which leaves the cursor behind what was sent: 60 samples were given up. The saved
+ledger now counts too (`TestAHoleBehindAHalfSentBacklogCostsNoOtherSeries`, seen to fail). **Left:** a crash in mid-backlog saves no ledger.
+
 **Assumes** that the receiver has a series' newer samples only from this export, and that it takes in-order samples for an hour, as by default.

@@ -379,3 +379,21 @@ func TestSamplesOfAnyTypesStayInOrder(t *testing.T) {
 		require.Less(s, s.check(), 100)
 	})
 }
+
+// The cursor is then before samples that the receiver has.
+func TestAHoleBehindAHalfSentBacklogCostsNoOtherSeries(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		s.to.onlyReason = "too old sample"
+		s.to.delay.Store(int64(time.Second))
+		s.write(eachMinute(130*time.Minute, 100*time.Minute, "host", "0", "hole", "1"))
+		s.start()
+		time.Sleep(2500 * time.Millisecond)
+		s.stop()
+		s.to.delay.Store(0)
+		s.raw.Write(eachMinute(150*time.Minute, 135*time.Minute, "host", "0", "hole", "1"))
+		s.write(eachMinute(150*time.Minute, 135*time.Minute, "host", "0"))
+		s.start()
+		s.check()
+	})
+}

@@ -31,7 +31,7 @@ func (r refusal) says(phrases ...string) bool {
 }
 
 // isForAge reports whether the receiver takes no sample of any series that is as old as a batch's oldest.
-func (r refusal) isForAge(ctx context.Context, oldest int64, from *feed) (bool, error) {
+func (r refusal) isForAge(ctx context.Context, oldest int64, from *batcher) (bool, error) {
 	if time.Since(time.UnixMilli(oldest)) <= leastRefusedAge {
 		return false, nil
 	}
@@ -39,7 +39,8 @@ func (r refusal) isForAge(ctx context.Context, oldest int64, from *feed) (bool, 
 		return r.says("out of bounds"), nil
 	}
 	// A receiver counts ages from its newest sample, which is old too if the export has been away.
-	newest, err := from.newestBeforeBacklog(ctx)
+	newest, err := from.feed.newestBeforeBacklog(ctx)
+	newest = max(newest, from.sent.newestBeforeStart(from.feed.source)) // A stop in mid-backlog leaves the cursor behind.
 	mayBeOutOfOrder := oldest <= newest && newest-oldest <= leastRefusedAge.Milliseconds()
 	return !mayBeOutOfOrder, err
 }

@@ -51,7 +51,7 @@ func (s *sender) deliver(ctx context.Context, all []series.Series, from *batcher
 		return err
 	}
 	span := series.Hull(all)
-	forAge, err := refused.isForAge(ctx, span.From, from.feed)
+	forAge, err := refused.isForAge(ctx, span.From, from)
 	if err != nil {
 		return err
 	}
