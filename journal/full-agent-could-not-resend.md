@@ -18,7 +18,13 @@ If a resend finds fewer, the agent tells the log. The gap then stays unmended, a
 
 **Tests.** `TestAFullAgentResendsWhatItHadNoMemoryFor`, `TestAnAgentThatCannotResendItsOverflowSaysSo` and `TestTheOverflowIsDeletedOnceItIsTooOldToResend`.
 
-**Cost.** A flooded agent may use 4 GiB more disk, by default. Each log's resend reads the files of the owed times for itself.
+**What failed.** A model testing the first version found two faults in it.
+
+- Each log read the files for itself. With 16 logs, an agent of 128 MiB took 313. One reading now serves all: `TestOneReadingOfTheOverflowServesAllLogs`.
+- A failed append was only counted. A restart on a full disk thus lost samples, and a write that got 503 made the agent call itself short.
+  A checkpoint now first writes the part again from the write-ahead log: `TestTheOverflowOutlastsAFailingDisk`.
+
+**Cost.** A flooded agent may use 4 GiB more disk, by default.
 
 The agent's disk is now in version 4. That also covers key 7 of the holdings, which [an earlier fix](emptied-agent-refills.md) had added with no new version.
 Version 3 is read as it is: see `TestAgentsResendWhatTheyTookUnderTheFourthRelease`. An agent that goes back to 0.4.0 deletes its copy.

@@ -12,22 +12,24 @@ A model testing the operator's tools found it. After a restore, a rival sender's
 
 **Fix, for any other writer.** The log reserves the times that an awaited agent may owe, and answers 503 to another writer's new sample at those times. Repeats pass.
 
-- Until the agent has said which times it owes, they are all before the gap. It then says so after each hour that it resends, newest first.
-- A source is exempt if the log knows the writer as one of its own, and not that agent.
+- Until the agent has said which sources and times it owes, they are all before the gap. It then says so after each hour that it resends, newest first.
+- An import waits, where a write is refused.
 - An agent that has written to this owner, and was told of no loss, gets no reservation.
 - A reservation ends if its agent does not call within 45 s, or later falls silent for 2 minutes.
 
 An idle agent now calls every 15 s, where it called each minute, so that the first wait can be short.
 
 **Tests.** `TestALostValueKeepsItsPlaceAtAnotherAgent` and `TestALostValueOfANewSourceKeepsItsPlaceDuringASlowResend`.
-`TestADeadAgentHoldsUpOnlyABacklogOfItsSourcesAndNotForLong` bounds the cost.
+`TestADeadAgentHoldsUpOnlyBacklogsAndNotForLong` bounds the cost.
 `TestRandomFaults` required the store to take at once a direct write that could replace a lost value. It now repeats the write after that one error.
 
-**Cost.** After a loss, the backlog of a host that is new, or has changed agents, can wait for 45 s. A sample at a time that is owed waits for that hour's resend.
+**Cost.** After a loss, a log's backlogs wait until all its agents have called, or for 45 s if one is down. A sample at a time that is owed waits for that hour's resend.
 
 **What failed.** A first attempt reserved all times before the gap for the whole resend, and for every agent on the roster.
 A host that had moved could then not write, and two tests failed though their agents owed nothing. It was undone.
 The second attempt at first waited 2 minutes for a silent agent. `TestAnAgentMendsWhatOnlyItHas` allows a write one.
+It also exempted a source if the log knew the writer as one of its own, and not the awaited agent. A model testing the fix got past that with one fresh sample, and with a host that had moved.
+It got past with an import too, and through a full agent: see `TestAnImportWaitsForALostValue` and `TestALostValueKeepsItsPlaceAtAFullAgent`.
 
 **What no fix can do.** While the agent with the only copy is down, a second value and a backlog look alike. The store must take both, or hold every backlog until an admin acts.
 It takes them after 45 s, and at once if their times are after the gap was found. Letting the resend replace the second value would break that one's acknowledgement instead.

@@ -41,6 +41,8 @@ type holding struct {
 	ahead []link
 	// losses counts the times that Have has shrunk, which voids the fetches that are under way.
 	losses uint64
+	// debts counts the times that the log has lost some of the samples, which voids a resend of the overflow.
+	debts uint64
 	// wanted is the times that have been asked for, and are to be fetched in the background.
 	wanted pane.Spans
 	// written counts the samples that the agent has written in this period and in the one before.
@@ -69,6 +71,11 @@ func (h *holding) inDoubt() pane.Spans {
 		}
 	}
 	return times
+}
+
+// mayOwe reports whether the log may lack samples of the copy at some times. The holding may be nil.
+func (h *holding) mayOwe(times []pane.Span) bool {
+	return h != nil && !h.isConsistent() && len(h.inDoubt().Intersect(pane.Set(times...))) > 0
 }
 
 // applyReceipt takes in one of the agent's own records, once the copy has its samples.
@@ -164,6 +171,7 @@ func (h *holding) applyVerdicts(contained map[objectlog.Position]bool) (lost boo
 	for _, e := range h.Journal {
 		if lacks(e.Position) {
 			lost = true
+			h.debts++
 			h.Owed = h.Owed.Union(e.Spans)
 			continue
 		}

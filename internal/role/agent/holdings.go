@@ -198,6 +198,7 @@ func (h *holdings) oweRepairedBlocks(log int, gaps []objectlog.Gap) {
 		h.era++
 		h.settled[log] = slices.DeleteFunc(slices.Clone(h.settled[log]), func(id string) bool { return id == gap.ID })
 		for held := range h.inLog(log) {
+			held.debts++
 			held.Owed = held.Owed.Union(held.Journal.spans().Intersect(pane.Spans{{From: gap.From, To: gap.To}}))
 		}
 	}
@@ -218,8 +219,22 @@ func (h *holdings) debtTo(log int, agent string) header.Debt {
 	for held := range h.inLog(log) {
 		times = append(times, held.inDoubt()...)
 	}
+	debt.Sources = h.hashesInDoubt(log)
 	debt.Times = coarsen(pane.Set(times...), header.MaxOwedSpans)
 	return debt
+}
+
+// hashesInDoubt returns a Debt's Sources.
+func (h *holdings) hashesInDoubt(log int) (hashes []uint32) {
+	sources := h.sourcesInLog(log, func(held *holding) bool { return !held.isConsistent() })
+	ofOverflow := h.Overflow.Logs[log]
+	if len(sources) > storeapi.MaxListed || ofOverflow != nil && !ofOverflow.isConsistent() {
+		return nil
+	}
+	for _, source := range sources {
+		hashes = append(hashes, header.HashSource(source))
+	}
+	return hashes
 }
 
 // count returns how many holdings pass a test.

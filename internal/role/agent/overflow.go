@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -16,6 +19,8 @@ import (
 // Its files are like the write-ahead log's, and only a resend reads them.
 
 const overflowPrefix = "overflow-"
+
+var errOverflowBroken = errors.New("the disk did not take some samples that had found no room in memory")
 
 // overflow describes those files. It is saved with the holdings.
 type overflow struct {
@@ -30,6 +35,8 @@ type overflow struct {
 
 	// isOpen says that the last part takes more records, and is not synced yet.
 	isOpen bool
+	// isBroken says that an append or a sync of the open part has failed.
+	isBroken bool
 }
 
 // overflowPart is the records between two checkpoints. It outlasts its files, so that their loss is noticed.
@@ -60,7 +67,7 @@ func (o *overflow) resume(layout storeapi.Layout) {
 	if o.Short == nil {
 		o.Short = map[int]bool{}
 	}
-	maps.DeleteFunc(o.Logs, func(_ int, held *holding) bool { return held == nil })
+	maps.DeleteFunc(o.Logs, func(log int, held *holding) bool { return held == nil || log < 0 || log >= layout.Logs })
 	for log, held := range o.Logs {
 		held.log = log
 	}
@@ -100,7 +107,7 @@ func (o *overflow) expire(writtenBefore int64) {
 		o.Parts = o.Parts[1:]
 	}
 	if len(o.Parts) == 0 {
-		o.isOpen = false
+		o.isOpen, o.isBroken = false, false
 		clear(o.Logs)
 	}
 }
@@ -131,14 +138,14 @@ func (o *overflow) needs(number uint64) bool {
 
 // addToOverflow keeps those of a write's series that have receipts. confirms is as for addWritten. The caller holds changing.
 //
-// It cannot fail, since an agent must start on a full disk. A record that it cannot write is missed at a resend.
+// It cannot fail, since an agent must start on a full disk. The next checkpoint makes up for a failure.
 func (a *Agent) addToOverflow(leftOut []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) {
 	leftOut = slices.DeleteFunc(leftOut, func(s series.Series) bool { return replica.IsBeat(s.Labels) })
 	if len(leftOut) == 0 {
 		return
 	}
 	first, bytesBefore := a.overflow.next, a.overflow.bytes
-	_, _ = a.overflow.append(leftOut, nil)
+	_, err := a.overflow.append(leftOut, nil)
 	_, stats := statsBySource(a.layout.SourceLabels, leftOut)
 
 	a.mu.Lock()
@@ -149,6 +156,7 @@ func (a *Agent) addToOverflow(leftOut []series.Series, receipts []header.Receipt
 		o.isOpen = true
 	}
 	part := &o.Parts[len(o.Parts)-1]
+	o.isBroken = o.isBroken || err != nil
 	part.End = a.overflow.next
 	part.Records++
 	part.Bytes += int64(a.overflow.bytes - bytesBefore)
@@ -174,15 +182,57 @@ func (a *Agent) syncOverflow() error {
 	if o.isOpen {
 		part = o.Parts[len(o.Parts)-1]
 	}
-	o.isOpen = false
+	isBroken := o.isBroken
 	a.mu.Unlock()
-	err := a.overflow.syncFiles(part.First, part.End)
-	if err != nil {
-		// A second sync would prove nothing. Loading writes the part again from the write-ahead log.
-		a.local.unusable.Store(true)
-		a.checkpointer.Send()
+	if isBroken {
+		// This call fails either way. It may be for a large write, which the write-ahead log lacks.
+		return cmp.Or(a.rewriteOverflow(part), errOverflowBroken)
 	}
+	err := a.overflow.syncFiles(part.First, part.End)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	o.isBroken = err != nil // A second sync would prove nothing.
+	o.isOpen = o.isBroken
 	return err
+}
+
+// rewriteOverflow gives a broken part new files. They have all of the write-ahead log, which does not say what found no room.
+func (a *Agent) rewriteOverflow(broken overflowPart) error {
+	a.mu.Lock()
+	firstWAL := a.holdings.NextWAL
+	a.mu.Unlock()
+	part := overflowPart{First: a.overflow.next, Times: broken.Times, Written: broken.Written}
+	err := a.wal.replay(firstWAL, func(kept []series.Series, receipts []header.Receipt) error {
+		part.Records++
+		_, err := a.overflow.append(a.withReceipts(kept, receipts), nil)
+		return err
+	})
+	part.End, part.Bytes = a.overflow.next, int64(a.overflow.bytes)
+	a.overflow.cut()
+	if err != nil {
+		return errors.Join(err, a.removeOverflowPart(part))
+	}
+	a.mu.Lock()
+	o := &a.holdings.Overflow
+	o.Parts[len(o.Parts)-1], o.isBroken = part, false
+	for _, held := range o.Logs {
+		held.debts++ // A resend that is under way would miss the old files.
+	}
+	a.mu.Unlock()
+	return a.removeOverflowPart(broken)
+}
+
+func (a *Agent) removeOverflowPart(part overflowPart) error {
+	return a.overflow.removeUnless(func(number uint64) bool { return number < part.First || number >= part.End })
+}
+
+// withReceipts drops the series of a write whose logs did not answer.
+func (a *Agent) withReceipts(all []series.Series, receipts []header.Receipt) []series.Series {
+	answered := map[plan.Source]bool{}
+	for _, receipt := range receipts {
+		answered[receipt.Source] = true
+	}
+	return slices.DeleteFunc(all, func(s series.Series) bool { return !answered[a.layout.SourceLabels.Of(s.Labels)] })
 }
 
 // trimOverflow keeps the overflow within the disk budget, and halves it if the disk is nearly full. The caller holds changing.

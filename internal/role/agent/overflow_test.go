@@ -2,9 +2,13 @@ package agent_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +18,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 )
 
@@ -132,4 +137,83 @@ func TestAnAgentThatCannotResendItsOverflowSaysSo(t *testing.T) {
 			})
 		})
 	}
+}
+
+// overflowFaults fails the appends or the syncs of the overflow's files.
+type overflowFaults struct {
+	agent.Disk
+	appends, syncs *atomic.Bool
+}
+
+func (d overflowFaults) Append(name string, data []byte) error {
+	if d.appends.Load() && strings.HasPrefix(name, "overflow-") {
+		return syscall.ENOSPC
+	}
+	return d.Disk.Append(name, data)
+}
+
+func (d overflowFaults) Sync(name string) error {
+	if d.syncs.Load() && strings.HasPrefix(name, "overflow-") {
+		return errors.Join(syscall.EIO, d.Remove(name))
+	}
+	return d.Disk.Sync(name)
+}
+
+func TestTheOverflowOutlastsAFailingDisk(t *testing.T) {
+	for _, fault := range []string{"an append", "a sync", "an append at a start"} {
+		t.Run(fault, func(t *testing.T) {
+			simulate(t, func(t *testing.T, w *world) {
+				var appends, syncs atomic.Bool
+				m := w.smallMachine(0)
+				m.stop()
+				m.wrapDisk = func(d agent.Disk) agent.Disk { return overflowFaults{d, &appends, &syncs} }
+				m.boot()
+				restore := w.store.Backup()
+				appends.Store(fault == "an append")
+				syncs.Store(fault == "a sync")
+				m.write(manySources()...)
+				if fault == "an append at a start" {
+					m.killOnFolder()
+					appends.Store(true)
+					m.boot()
+				}
+				pass(6 * time.Minute)
+				restore()
+				pass(idleCall)
+				appends.Store(false)
+				syncs.Store(false)
+				require.NoError(t, w.awaitMending())
+				require.Len(t, manySources(), w.storedOfFlood())
+			})
+		})
+	}
+}
+
+// countedReads counts the reads of the overflow's files.
+type countedReads struct {
+	agent.Disk
+	reads *atomic.Int64
+}
+
+func (d countedReads) Read(name string) ([]byte, error) {
+	if strings.HasPrefix(name, "overflow-") {
+		d.reads.Add(1)
+	}
+	return d.Disk.Read(name)
+}
+
+func TestOneReadingOfTheOverflowServesAllLogs(t *testing.T) {
+	simulateWith(t, store.Config{Logs: 4}, func(t *testing.T, w *world) {
+		var reads atomic.Int64
+		m := w.smallMachine(0)
+		restore := w.store.Backup()
+		m.write(manySources()...)
+		m.stop()
+		m.wrapDisk = func(d agent.Disk) agent.Disk { return countedReads{d, &reads} }
+		m.boot()
+		restore()
+		require.NoError(t, w.awaitMending())
+		require.Len(t, manySources(), w.storedOfFlood())
+		require.EqualValues(t, 1, reads.Load())
+	})
 }

@@ -3,71 +3,149 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// resendOverflow appends again all that the overflow owes to a log, newest first. It reports whether that was anything.
-func (a *Agent) resendOverflow(ctx context.Context, log int) (bool, error) {
-	a.mu.Lock()
-	held := a.holdings.Overflow.Logs[log]
-	if held == nil || len(held.Owed) == 0 {
-		a.mu.Unlock()
-		return false, nil
-	}
-	owed, parts := held.Owed, slices.Clone(a.holdings.Overflow.Parts)
-	a.mu.Unlock()
+// overflowPass is one reading of the overflow. It serves all the logs that are owed samples, since the files mix theirs.
+type overflowPass struct {
+	*Agent
+	logs  map[int]*overflowDebt
+	parts []overflowPart
+}
 
-	r := &resend{Agent: a, log: log, ofOverflow: held, failures: map[plan.Source]error{}}
-	isShort := false
-	for _, part := range slices.Backward(parts) {
-		if len(part.Times.Intersect(owed)) == 0 {
+// overflowDebt is what a pass sends to one log.
+type overflowDebt struct {
+	*resend
+	// owed and debts are the holding's as the pass began.
+	owed  pane.Spans
+	debts uint64
+	// err is why the log has dropped out of the pass. Agent.mu guards it.
+	err error
+}
+
+// runOverflowResends appends again whatever the overflow owes to the logs.
+func (a *Agent) runOverflowResends(ctx context.Context) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.overflowResender:
+		}
+		if len(a.newOverflowPass().logs) == 0 {
 			continue
 		}
-		records, err := r.sendPart(ctx, part, owed)
-		if err != nil {
-			return false, err
+		a.checkOverflowLogs(ctx)
+		err := a.newOverflowPass().run(ctx)
+		if err != nil && ctx.Err() == nil {
+			complaints.Do(func() { a.opts.Log.Warn("could not resend samples that had found no room in memory", "err", err) })
+			await.Sleep(ctx, retryPause)
+			a.overflowResender.Send()
+		}
+	}
+}
+
+// checkOverflowLogs gives the other logs a moment to show the same loss, so that one pass is enough.
+func (a *Agent) checkOverflowLogs(ctx context.Context) {
+	a.mu.Lock()
+	for log, watcher := range a.watchers {
+		if a.holdings.Overflow.Logs[log] != nil {
+			watcher.Send()
+		}
+	}
+	a.mu.Unlock()
+	await.Sleep(ctx, retryPause)
+}
+
+func (a *Agent) newOverflowPass() *overflowPass {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := &overflowPass{Agent: a, logs: map[int]*overflowDebt{}}
+	var owed pane.Spans
+	for log, held := range a.holdings.Overflow.Logs {
+		if len(held.Owed) > 0 {
+			r := &resend{Agent: a, log: log, ofOverflow: held, failures: map[plan.Source]error{}}
+			p.logs[log] = &overflowDebt{resend: r, owed: held.Owed, debts: held.debts}
+			owed = owed.Union(held.Owed)
+		}
+	}
+	for _, part := range a.holdings.Overflow.Parts {
+		if len(part.Times.Intersect(owed)) > 0 {
+			p.parts = append(p.parts, part)
+		}
+	}
+	return p
+}
+
+// run sends the parts, newest first.
+func (p *overflowPass) run(ctx context.Context) error {
+	sends := p.newPipeline(ctx, func(batch []series.Series) error { return p.send(ctx, batch) })
+	out := seriesBatcher{take: sends.start}
+	isShort, err := p.read(&out)
+	err = cmp.Or(sends.wait(), err)
+	if err != nil {
+		return err
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	o := &p.holdings.Overflow
+	if o.isBroken {
+		return errOverflowBroken
+	}
+	var failures []error
+	for log, d := range p.logs {
+		failure := cmp.Or(d.err, cmp.Or(slices.Collect(maps.Values(d.failures))...))
+		failures = append(failures, failure)
+		isCurrent := o.Logs[log] == d.ofOverflow && d.ofOverflow.debts == d.debts
+		if failure == nil && isCurrent {
+			d.ofOverflow.Owed = nil
+			o.Short[log] = o.Short[log] || isShort
+		}
+		p.watchers[log].Send()
+	}
+	return cmp.Or(failures...)
+}
+
+// read gives out all that is owed. It reports whether any record is missing from the files.
+func (p *overflowPass) read(out *seriesBatcher) (isShort bool, _ error) {
+	for _, part := range slices.Backward(p.parts) {
+		records := 0
+		for number := part.First; number < part.End; number++ {
+			err := p.overflow.visitFile(number, func(all []series.Series, _ []header.Receipt) error {
+				records++
+				return p.addOwed(out, all)
+			})
+			if err != nil {
+				return false, err
+			}
 		}
 		isShort = isShort || records < part.Records
 	}
-	if len(r.failures) > 0 {
-		return false, r.failures[slices.Min(slices.Collect(maps.Keys(r.failures)))]
-	}
-
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	held.Owed = held.Owed.Subtract(owed)
-	if isShort {
-		a.holdings.Overflow.Short[log] = true
-	}
-	return true, nil
+	return isShort, out.flush()
 }
 
-// sendPart sends a part's samples of the log at some times. It returns how many records it could read.
-func (r *resend) sendPart(ctx context.Context, part overflowPart, owed pane.Spans) (records int, err error) {
-	sends := r.newPipeline(ctx)
-	out := seriesBatcher{take: func(batch []series.Series) error { return sends.start(joinRepeated(batch)) }}
-	for number := part.First; number < part.End && err == nil; number++ {
-		err = r.overflow.visitFile(number, func(all []series.Series, _ []header.Receipt) error {
-			records++
-			return r.addOwed(&out, all, owed)
-		})
-	}
-	if err == nil {
-		err = out.flush()
-	}
-	return records, cmp.Or(sends.wait(), err)
+func (p *overflowPass) debtOf(s series.Series) *overflowDebt {
+	return p.logs[p.layout.LogOf(p.layout.SourceLabels.Of(s.Labels))]
 }
 
-func (r *resend) addOwed(out *seriesBatcher, all []series.Series, owed pane.Spans) error {
+func (p *overflowPass) addOwed(out *seriesBatcher, all []series.Series) error {
 	for _, s := range all {
-		s.Samples = slices.DeleteFunc(s.Samples, func(sample series.Sample) bool { return !owed.Has(sample.T) })
-		if isEmpty(s) || r.layout.LogOf(r.layout.SourceLabels.Of(s.Labels)) != r.log {
+		d := p.debtOf(s)
+		s.Samples = slices.DeleteFunc(s.Samples, func(sample series.Sample) bool { return d == nil || !d.owed.Has(sample.T) })
+		if isEmpty(s) {
 			continue
 		}
 		err := out.addWhole(s)
@@ -76,6 +154,44 @@ func (r *resend) addOwed(out *seriesBatcher, all []series.Series, owed pane.Span
 		}
 	}
 	return nil
+}
+
+// send deals a batch to its logs. It fails only once all of the pass's logs have.
+func (p *overflowPass) send(ctx context.Context, batch []series.Series) error {
+	byLog := map[*overflowDebt][]series.Series{}
+	for _, s := range joinRepeated(batch) {
+		d := p.debtOf(s)
+		byLog[d] = append(byLog[d], s)
+	}
+	var calls sync.WaitGroup
+	for d, some := range byLog {
+		calls.Go(func() { d.sendUnlessFailed(ctx, some) })
+	}
+	calls.Wait()
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var failures []error
+	for _, d := range p.logs {
+		if d.err == nil {
+			return nil
+		}
+		failures = append(failures, d.err)
+	}
+	return errors.Join(failures...)
+}
+
+func (d *overflowDebt) sendUnlessFailed(ctx context.Context, batch []series.Series) {
+	d.mu.Lock()
+	hasFailed := d.err != nil
+	d.mu.Unlock()
+	if hasFailed {
+		return
+	}
+	err := d.send(ctx, batch)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.err = cmp.Or(d.err, err)
 }
 
 // joinRepeated returns each of some series once, with its samples in time order.

@@ -74,7 +74,7 @@ func (a *Agent) writeLarge(ctx context.Context, w *largeWrite) ([]series.Refusal
 func (a *Agent) mayOweAny() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, held := range a.holdings.Sources {
+	for held := range a.holdings.all {
 		if !held.isConsistent() {
 			return true
 		}

@@ -22,15 +22,16 @@ func newExtraBatches(ceiling int64) *semaphore.Weighted {
 
 // pipeline sends a resend's batches side by side. A log in a bucket acknowledges only ten times a second.
 type pipeline struct {
-	resend *resend
-	sends  *errgroup.Group
-	// ctx is that of the calls. failed ends with the first error, which cancels none of them: a log may have taken those batches.
-	ctx, failed context.Context
+	send  func([]series.Series) error
+	room  *semaphore.Weighted
+	sends *errgroup.Group
+	// failed ends with the first error.
+	failed context.Context
 }
 
-func (r *resend) newPipeline(ctx context.Context) *pipeline {
+func (a *Agent) newPipeline(ctx context.Context, send func([]series.Series) error) *pipeline {
 	sends, failed := errgroup.WithContext(ctx)
-	return &pipeline{resend: r, sends: sends, ctx: ctx, failed: failed}
+	return &pipeline{send: send, room: a.extraBatches, sends: sends, failed: failed}
 }
 
 // start sends a batch in the background if there is room for that, and otherwise at once. It fails if an earlier one has.
@@ -38,13 +39,13 @@ func (p *pipeline) start(batch []series.Series) error {
 	if p.failed.Err() != nil {
 		return context.Cause(p.failed)
 	}
-	hasRoom := p.resend.extraBatches.TryAcquire(1)
+	hasRoom := p.room.TryAcquire(1)
 	if !hasRoom {
-		return p.resend.send(p.ctx, batch)
+		return p.send(batch)
 	}
 	p.sends.Go(func() error {
-		defer p.resend.extraBatches.Release(1)
-		return p.resend.send(p.ctx, batch)
+		defer p.room.Release(1)
+		return p.send(batch)
 	})
 	return nil
 }

@@ -56,14 +56,26 @@ func TestALostValueOfANewSourceKeepsItsPlaceDuringASlowResend(t *testing.T) {
 		first.setIntercept(slowAppends)
 		restore()
 
+		second.write(point("d", "one", now()+1, 2))
 		for range 6 {
 			_, err := second.agent.Write(t.Context(), []series.Series{point("d", "one", at, 2)})
 			require.ErrorContains(t, err, "waits for the agent first")
 			pass(40 * time.Second)
 		}
-		second.write(point("d", "two", ago(30*time.Minute), 2)) // The first agent has said that it owes nothing of that time.
+		second.write(point("d", "two", at, 2), point("d", "one", ago(30*time.Minute), 2)) // The first agent has said that it owes neither.
 		require.Len(t, second.verdict(point("d", "one", at, 2)), 1)
-		require.Equal(t, want, w.stored("one"))
+		require.Subset(t, w.stored("one"), want)
+	})
+}
+
+func TestALostValueKeepsItsPlaceAtAFullAgent(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m, at := w.smallMachine(0), now()
+		restore := w.store.Backup()
+		m.write(manySources()...)
+		m.write(point("c", "last", at, 1))
+		restore()
+		require.Len(t, m.verdict(point("c", "last", at, 2)), 1)
 	})
 }
 
@@ -71,7 +83,6 @@ func TestALostValueOfANewSourceKeepsItsPlaceDuringASlowResend(t *testing.T) {
 func loseValueOfDeadAgent(w *world, at int64) *machine {
 	dead, live := w.machine("dead"), w.machine("live")
 	dead.write(point("c", "one", at-1, 1))
-	live.write(point("c", "own", at-1, 1))
 	restore := w.store.Backup()
 	dead.write(point("c", "one", at, 1))
 	dead.stop()
@@ -80,11 +91,11 @@ func loseValueOfDeadAgent(w *world, at int64) *machine {
 	return live
 }
 
-func TestADeadAgentHoldsUpOnlyABacklogOfItsSourcesAndNotForLong(t *testing.T) {
+func TestADeadAgentHoldsUpOnlyBacklogsAndNotForLong(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		at := ago(time.Minute)
 		live := loseValueOfDeadAgent(w, at)
-		live.write(point("c", "own", at, 1), point("c", "one", now(), 1))
+		live.write(point("c", "one", now(), 1))
 		live.write(point("c", "one", at-1, 1))
 		pass(header.NoticeWithin)
 		live.write(point("c", "one", at+1, 1))

@@ -35,6 +35,7 @@ func (a *Agent) watchLog(ctx context.Context, log int) {
 		a.setLogFailure(log, err)
 		busy := false
 		if err == nil {
+			a.overflowResender.Send()
 			busy, err = a.resendOwed(ctx, log, &failed)
 		}
 		switch {
@@ -260,7 +261,7 @@ type resend struct {
 	failures map[plan.Source]error
 }
 
-// resendOwed appends again the newest hour of what is owed to a log, and after the last hour the overflow. It reports whether anything was.
+// resendOwed appends again the newest hour of what is owed to a log. It reports whether anything was.
 // Once only failures are left, it returns the first, and the next call tries them again.
 func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures) (bool, error) {
 	r := &resend{Agent: a, log: log, held: map[plan.Source]*holding{}, failures: map[plan.Source]error{}}
@@ -271,16 +272,15 @@ func (a *Agent) resendOwed(ctx context.Context, log int, failed *resendFailures)
 	}
 	a.mu.Unlock()
 	if len(owed) == 0 {
-		failure := failed.first
+		err := failed.first
 		*failed = resendFailures{}
-		busy, err := a.resendOverflow(ctx, log)
-		return busy, cmp.Or(failure, err)
+		return false, err
 	}
 	var all pane.Spans
 	for _, spans := range owed {
 		all = pane.Set(all.Union(spans).Hull())
 	}
-	sends := r.newPipeline(ctx)
+	sends := a.newPipeline(ctx, func(batch []series.Series) error { return r.send(ctx, batch) })
 	out := seriesBatcher{take: sends.start}
 	err := a.local.use(func(store Samples) error {
 		return eachSeries(ctx, store, all.Hull(), func(s storage.Series) error {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -102,8 +101,8 @@ func (a *Agent) mayOwe(stats map[plan.Source]sampleStats) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for source, sent := range stats {
-		held := a.holdings.Sources[source]
-		if held != nil && !held.isConsistent() && len(held.inDoubt().Intersect(pane.Set(sent.times...))) > 0 {
+		ofOverflow := a.holdings.Overflow.Logs[a.layout.LogOf(source)]
+		if a.holdings.Sources[source].mayOwe(sent.times) || ofOverflow.mayOwe(sent.times) {
 			return true
 		}
 	}

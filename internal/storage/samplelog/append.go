@@ -275,7 +275,7 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 		return v, true, nil
 	}
 	if err == nil && e.suffices() {
-		err = t.checkReservations(w.Writer.ID)
+		err = t.checkReservations()
 	}
 	mustSweep := t.atLimit && !e.swept && distance(r.now, a.sweptAt) >= sweepEvery.Milliseconds()
 	switch {

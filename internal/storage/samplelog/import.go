@@ -70,6 +70,10 @@ func (l *Log) importBlocks(ctx context.Context, all iter.Seq2[series.Series, err
 		if err != nil || len(b.blocks) == 0 {
 			return result, err
 		}
+		err = b.awaitReservations(ctx)
+		if err != nil {
+			return result, err
+		}
 		err = l.adopt(ctx, b)
 		if !errors.Is(err, errOvertaken) {
 			return result, err

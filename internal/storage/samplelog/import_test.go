@@ -127,3 +127,22 @@ func TestARestoreWarnsOfAnImportThatItLoses(t *testing.T) {
 		require.Equal(w.t, 1, w.warnings(old, old))
 	})
 }
+
+func TestAnImportWaitsForALostValue(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at := now() - hour
+		w.put("a", floats(`cpu{host="h"}`, 1, at-1))
+		backup := buckettest.NewMemory()
+		must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backup, nil))
+		w.Close()
+		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true}))
+		w.takeOver()
+
+		resend := time.AfterFunc(20*time.Second, func() {
+			w.send(Write{Writer: agent("a"), Series: []series.Series{floats(`cpu{host="h"}`, 1, at)}, Mending: true})
+		})
+		defer resend.Stop()
+		require.Equal(w.t, ImportResult{Conflicts: 1}, must(w.Import(w.ctx, stream(floats(`cpu{host="h"}`, 2, at)))))
+		w.requireStored(floats(`cpu{host="h"}`, 1, at-1, at))
+	})
+}

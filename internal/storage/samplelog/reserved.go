@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -28,6 +31,8 @@ const maxPresent = 1 << 16
 type reservation struct {
 	agent string
 	times pane.Spans
+	// sources is as in a debtor.
+	sources []uint32
 }
 
 // notePresent takes in that an agent writes, and so has heard whether the log lacks its newest position.
@@ -52,7 +57,7 @@ func (l *Log) reservationsAgainst(w Write) (all []reservation) {
 		for agent := range r.agents {
 			times := r.reservedFor(agent, l.rosters.present[agent])
 			if len(times) > 0 && agent != w.Writer.ID { // An agent holds back its own second values.
-				all = append(all, reservation{agent, times})
+				all = append(all, reservation{agent: agent, times: times, sources: r.agents[agent].sources})
 			}
 		}
 	})
@@ -75,20 +80,44 @@ func (r *roster) reservedFor(agent string, wrote time.Time) pane.Spans {
 	return pane.Set(pane.Span{From: r.gap.From, To: min(r.gap.To, r.gap.Written)})
 }
 
+func (r reservation) covers(source plan.Source) bool {
+	_, listed := slices.BinarySearch(r.sources, header.HashSource(source))
+	return listed || len(r.sources) == 0
+}
+
+func (r reservation) refusal(source plan.Source) error {
+	return fmt.Errorf("%w of %.200q, and waits for the agent %s to resend them", ErrReserved, source, r.agent)
+}
+
 // checkReservations fails if a new sample may take the place of a lost one.
-func (t *transaction) checkReservations(writer string) error {
+func (t *transaction) checkReservations() error {
 	for _, r := range t.rules.reservations {
-		// If the log knows neither as a writer of the source, the source may be newer than what the log has.
-		mayShareSource := t.view.source.hasWriter(r.agent) || !t.view.source.hasWriter(writer)
-		if mayShareSource && slices.ContainsFunc(t.kept, func(k keptSeries) bool { return anyWithin(k.samples, r.times) }) {
-			return fmt.Errorf("%w of %.200q, and waits for the agent %s to resend them", ErrReserved, t.appender.name, r.agent)
+		if r.covers(t.appender.name) && slices.ContainsFunc(t.kept, func(k keptSeries) bool { return anyWithin(k.samples, r.times) }) {
+			return r.refusal(t.appender.name)
 		}
 	}
 	return nil
 }
 
-func (s *source) hasWriter(id string) bool {
-	return slices.ContainsFunc(s.writers, func(w *writerRow) bool { return w.ID == id })
+// awaitReservations returns once none of an import's samples can take the place of a lost one.
+func (b *importBatch) awaitReservations(ctx context.Context) error {
+	for {
+		err := b.checkReservations()
+		if err == nil || !await.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+func (b *importBatch) checkReservations() error {
+	for _, r := range b.log.reservationsAgainst(Write{Writer: importer}) {
+		for source, imported := range b.sources {
+			if r.covers(source) && len(imported.spans.Intersect(r.times)) > 0 {
+				return r.refusal(source)
+			}
+		}
+	}
+	return nil
 }
 
 // anyWithin reports whether any of some rising samples is at some times.

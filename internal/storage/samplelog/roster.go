@@ -36,6 +36,8 @@ type debtor struct {
 	// spoke is when it last said so to this owner. times covers the samples, or is empty if it did not know them then.
 	spoke time.Time
 	times pane.Spans
+	// sources is the Debt's, sorted.
+	sources []uint32
 	// isShort says that it has sent all that it has, and lacks the rest.
 	isShort bool
 }
@@ -97,7 +99,7 @@ func (r *roster) note(debt header.Debt) {
 		delete(r.agents, debt.Agent)
 		r.isStored = r.isStored && !listed
 	case debt.Owes:
-		r.agents[debt.Agent] = debtor{owes: true, spoke: time.Now(), times: r.within(debt.Times)}
+		r.agents[debt.Agent] = debtor{owes: true, spoke: time.Now(), times: r.within(debt.Times), sources: slices.Sorted(slices.Values(debt.Sources))}
 		r.isStored = r.isStored && before.owes
 	}
 }

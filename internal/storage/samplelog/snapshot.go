@@ -202,7 +202,7 @@ func (s *Snapshot) row(src *source) header.Source {
 // HasWritten reports whether a writer is among the 256 that last wrote a source, repeats included.
 func (s *Snapshot) HasWritten(writerID string, name plan.Source) bool {
 	src := s.source(name)
-	return src != nil && src.hasWriter(writerID)
+	return src != nil && slices.ContainsFunc(src.writers, func(w *writerRow) bool { return w.ID == writerID })
 }
 
 // ErrAhead means that a snapshot was asked for a position that it is too old for.

@@ -1,10 +1,12 @@
 package header
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 const (
@@ -27,11 +29,16 @@ type Debt struct {
 	Owes bool `cbor:",omitempty"`
 	// Times covers those samples, in at most MaxOwedSpans.
 	Times pane.Spans `cbor:",omitempty"`
+	// Sources has the HashSource of each of their sources. If it is empty, they may be of any.
+	Sources []uint32 `cbor:",omitempty"`
 	// Settled has the ids of the open gaps for which the agent has sent back all that it has.
 	Settled []string `cbor:",omitempty"`
 	// Short says that the log has lost samples of which the agent could keep no copy.
 	Short bool `cbor:",omitempty"`
 }
+
+// HashSource shortens a source's name for a Debt.
+func HashSource(source plan.Source) uint32 { return crc32.ChecksumIEEE([]byte(source)) }
 
 // Mending is what an unmended gap waits for.
 type Mending struct {
