@@ -1,15 +1,18 @@
-# A late queue hid a pair's new label (3.6)
+# A late queue hides a pair's new label (3.6, open)
 
 **Found by** a model testing HA pairs. The leader ended the old label, and had the new one in a late queue. Neither showed for 90 s.
 
 **Cause.** A series that only a follower had waited 90 s, in case the follower was merely ahead.
 
-**Fix.** A scraped series shows from the follower's second sample, since the leader has made a round between the two. A rising series that a new leader lacks goes on in the same way.
-A follower whose clock is behind also has two samples first. So the leader's first sample takes back any of the 20 s before it, which is the largest skew that the oracle plays. The store [watches for that](bug-pair-counts-a-label-twice.md).
+**A fix that was undone.** A scraped series showed from the follower's second sample, since the leader had made a round between the two. A rising series that a new leader lacked went on in the same way.
+To allow for clocks, the leader's first sample took back any of the 20 s before it. In 10,000 worlds, those that hid a label fell from 735 to 268 with a rule's and 1 with a scrape's. Holes fell from 139 to 36.
 
-**Tests.** `TestALateQueueHidesNoNewLabelOfAScrape`, `TestAScrapedSeriesThatOnlyAFollowerHasShowsFromItsSecondSample` and `TestANewLabelOfAFollowerWhoseClockIsBehindWaitsForTheLeader`.
-In 10,000 worlds on new seeds, 735 hid a label. Now 268 hide a rule's, and 1 a scrape's. Holes fell from 139 to 36.
+A model that tested it then gave a follower new `metric_relabel_configs` a minute before its leader. A sum of 5 read 10 for 38 s, for good, with no fault. A rolling restart did the same.
+That is worse than the bug, which mostly ends when the queue catches up. `TestALabelThatReachesOneReplicaAMinuteSoonerCountsOnce` now guards against it.
 
-**What is left.** A recorded series that stands still waits 6.5 minutes, as does one of a second pair with the same target (3.10).
+**What to try next.** The new series' copies, the beats and `up` are the same in both cases. Only the old series differs: the leader has ended it, or goes on with it.
+So a fix needs the target's other series, [beats that count](bug-late-queue-tears-a-histogram.md), or a second kind of beat for rounds that have a marker. `TestAgreeingReplicasHideNoNewLabel` is marked to fail.
+
+**What no merge can do.** A recorded series that stands still waits 6.5 minutes, as does one of a second pair with the same target (3.10).
 `TestARecordedSeriesThatTheLeaderLosesLooksLikeOneThatIsGone` gives each the same stored samples as a label that a restarted follower still records, which must not show.
 In those histories the senders keep the scraped series to themselves. Where they send it, a merge that knew the rule could tell.

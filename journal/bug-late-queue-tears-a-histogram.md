@@ -19,10 +19,14 @@ The rule looks only back in time, so no write changes the past by it. An agent's
 
 The first form still tore 14 of the 3,000 worlds. The follower came back from a long outage, and the late bucket, which nobody had had for minutes, waited 90 s longer than the others. A round that was left out is now filled in at once.
 
+A model that tested the fix found two faults in it, with replicas whose settings drop a bucket one after the other. An heir with fewer buckets ended them all for 23 s, since its rounds were left out.
+And a leader that had ended a bucket lost the others to its follower after 7 minutes. The first is mended, and the second takes an hour, which is as far as the rule looks back.
+
 **Tests.** `TestAgreeingReplicasTearNoHistogram`, which was marked to fail, and histograms_test.go. The buckets in that world had the label `v`, and now have `le`.
 The tests of spans, of revisions and of the tiers now read buckets too. No world of either kind has a torn histogram.
 
 **Cost.** A read of a pair's buckets fetches 182 minutes before its span, for 121, and decodes them twice. With a matcher on `le` it fetches all the buckets.
 The newest scrape of a histogram shows only once all its buckets have come.
 
-**What is left.** `_sum` and `_count` are other metrics. Like the two sides of any ratio, they can be of two scrapes while a queue is late.
+**What is left.** `_sum` and `_count` are other metrics. Like the two sides of any ratio, they can be of two scrapes while a queue is late, and now all the buckets part from them.
+That also holds where only the leader's settings drop a bucket. Before, that one bucket was of another scrape.

@@ -4,7 +4,7 @@
 
 **Cause.** The leader sent no marker, and the follower's came after the leader's first sample of the new label. No rule could look ahead in a series, because a write [must say whether it changes the past](ha-pairs-touched-the-past.md), and the store judged that by beats alone.
 
-**Fix.** A follower's marker ends the series at the leader's round just before it, if that round lacks the series. The store's `Watch` now also looks at the edges of series: markers and first samples. It reads the other copies from the log's tail, with no I/O. Where the tail cannot tell, as just after a cut, it says that the past may change.
+**Fix.** A follower's marker ends the series at the leader's round just before it, if that round lacks the series. The store's `Watch` now also looks at markers, and at samples that are out of order. It reads the other copies from the log's tail, with no I/O. Where the tail cannot tell, as just after a cut, it says that the past may change.
 
 In a healthy pair the follower's marker often overtakes the leader's, which does change a few seconds.
 

@@ -10,9 +10,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// This file is the part of a Watch that looks at series. Two rules of the merge look ahead in one, at its edges:
-// a follower's marker ends a series at the round that the leader left out (endsAtOmittedRound), and a leader's first
-// sample takes back those that filled in just before it (isOwed).
+// This file is the part of a Watch that looks at series. One rule of the merge looks ahead in a series, at its end:
+// a follower's marker ends it at the round that the leader left out. See endsAtOmittedRound.
 
 // Tail has the newest stored samples of each copy. Its methods must not wait.
 type Tail interface {
@@ -31,72 +30,43 @@ func Unwatched(hasMarkers bool) int64 {
 	return 2 * jitter
 }
 
-// roster names the replicas of a target, and those of them that lead at a time which a write may change.
-type roster struct{ replicas, leaders []string }
-
-func (l *timeline) rosterFrom(t int64) roster {
-	var r roster
-	for _, w := range l.witnesses {
-		r.replicas = append(r.replicas, w.replica)
+// leadersFrom names the replicas that lead at any time which a write may change, given its oldest sample.
+func (l *timeline) leadersFrom(oldest int64) []string {
+	var names []string
+	for _, t := range l.overlapping(oldest-backdate, farFuture) {
+		names = append(names, t.replica)
 	}
-	for _, led := range l.overlapping(t-backdate, farFuture) {
-		r.leaders = withName(r.leaders, led.replica)
-	}
-	return r
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
-func withName(names []string, name string) []string {
-	if slices.Contains(names, name) {
-		return names
-	}
-	return append(slices.Clip(names), name)
-}
-
-// edgesRevise reports whether a marker or a first sample of a write may change the past. rosterOf reports false for an unknown target.
-func edgesRevise(tail Tail, write []series.Series, rosterOf func(target string) (roster, bool)) bool {
+// edgesRevise reports whether a write may change where a series ends in the past. leadersOf reports false for an unknown target.
+func edgesRevise(tail Tail, write []series.Series, leadersOf func(target string) ([]string, bool)) bool {
 	for _, s := range write {
-		if len(s.Samples) == 0 || !IsCopy(s.Labels) || IsBeat(s.Labels) || !hasEdge(tail, s) {
+		if len(s.Samples) == 0 || !IsCopy(s.Labels) || IsBeat(s.Labels) || !mayHaveEdge(tail, s) {
 			continue
 		}
-		r, known := rosterOf(keyOf(TargetOf(s.Labels)))
-		if !known || r.isRevisedBy(tail, s) {
+		leaders, known := leadersOf(keyOf(TargetOf(s.Labels)))
+		if !known || slices.ContainsFunc(leaders, func(leader string) bool { return mayMoveEnd(tail, s, leader) }) {
 			return true
 		}
 	}
 	return false
 }
 
-// hasEdge reports whether some new samples of a copy have a marker, or one that may not follow another within a lag.
-func hasEdge(tail Tail, s series.Series) bool {
-	before, known := tail.Latest(s.Labels)
-	for _, sample := range s.Samples {
-		if !known || sample.Stale() || sample.T <= before || sample.T > before+lag {
-			return true
-		}
-		before = sample.T
-	}
-	return false
+// mayHaveEdge reports whether some new samples of a copy have a marker, or may come before one.
+func mayHaveEdge(tail Tail, s series.Series) bool {
+	latest, known := tail.Latest(s.Labels)
+	return !known || s.Samples[0].T <= latest || slices.ContainsFunc(s.Samples, series.Sample.Stale)
 }
 
-func (r roster) isRevisedBy(tail Tail, s series.Series) bool {
-	writer := replicaOf(s.Labels)
+func mayMoveEnd(tail Tail, s series.Series, leader string) bool {
+	if leader == replicaOf(s.Labels) {
+		return false
+	}
 	span := widen(pane.Span{From: s.Samples[0].T, To: farFuture}, 2*lookback, 0)
-	own := readTail(tail, s.Labels, span)
-	for _, name := range r.replicas {
-		if name == writer {
-			continue
-		}
-		other := readTail(tail, copyBy(name, s.Labels), span)
-		for _, sample := range s.Samples {
-			if slices.Contains(r.leaders, writer) && mayTakeBack(own, other, sample.T) {
-				return true
-			}
-			if slices.Contains(r.leaders, name) && mayEndEarlier(other, own, sample) {
-				return true
-			}
-		}
-	}
-	return false
+	own, leaders := readTail(tail, s.Labels, span), readTail(tail, copyBy(leader, s.Labels), span)
+	return slices.ContainsFunc(s.Samples, func(sample series.Sample) bool { return mayEndEarlier(leaders, own, sample) })
 }
 
 // copyBy returns the labels of another replica's copy of the same series.
@@ -127,17 +97,6 @@ func (t tailOf) newest(from, to int64) (series.Sample, bool) {
 func (t tailOf) beatsAt(at int64) bool {
 	beats, _ := t.tail.Samples(beatsOf(t.stored), pane.Span{From: at, To: at})
 	return len(beats) > 0
-}
-
-// mayTakeBack reports whether a follower's sample may have filled in just before a leader's new one. See isOwed.
-func mayTakeBack(leader, follower tailOf, t int64) bool {
-	if len(leader.between(t-lag, t)) > 0 {
-		return false
-	}
-	mayFillIn := func(s series.Sample) bool {
-		return isLive(s) && (follower.wholeFrom > s.T-lag || follower.liveBetween(s.T-lag, s.T-1))
-	}
-	return follower.wholeFrom > t-skew || slices.ContainsFunc(follower.between(t-skew, t-1), mayFillIn)
 }
 
 // mayEndEarlier reports whether a follower's new sample may add or remove a marker before it. See endsAtOmittedRound.

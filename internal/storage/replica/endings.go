@@ -10,11 +10,12 @@ import (
 // This file has the staleness markers that a merge adds, so that a series does not count beside its successor.
 
 // continuesIn reports whether a new leader has the series as its term begins. One that has only just started has
-// some time in which to show it.
+// some time in which to show it. A bucket whose rounds are left out goes on, with another replica's.
 func (c *copyOf) continuesIn(t term) bool {
-	known := c.between(max(t.since, t.from-lookback), t.from)
+	start := max(t.since, t.from-lookback)
+	known := c.between(start, t.from)
 	if len(known) == 0 {
-		return len(c.between(t.from, t.since+lag)) > 0
+		return len(c.between(t.from, t.since+lag)) > 0 || c.hidesAny(start, t.from+lag)
 	}
 	newest := known[len(known)-1]
 	return newest.T == t.from || isLive(newest)

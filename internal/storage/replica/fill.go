@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"slices"
-
-	"github.com/pellucid-freight/terrace/internal/model/pane"
-)
+import "slices"
 
 // fill returns the samples of other replicas that are shown where the leaders' samples, led, lack a series.
 // Of several copies that could fill in, the first by name does.
@@ -51,28 +47,7 @@ func (o offer) isTaken() bool {
 	case o.interval() > fillReach || copyIn(o.all, o.copy.line, leading.replica).hidesAny(o.t-o.interval(), o.t):
 		return o.isAloneInRound(o.interval())
 	}
-	return o.wasMissedIn(leading) || o.isOwed(leading) || o.hasLasted()
-}
-
-// isOwed reports whether the leader has made a round between the copy's last two, and lacks the series all the same.
-// Its queue is late or was lost. A leader whose clock is ahead has the series within a skew, and so owes nothing.
-//
-// A rule may go on recording a label that is gone, or see a new one a scrape sooner. So a recorded series must have been shown, and have risen.
-func (o offer) isOwed(leading term) bool {
-	before := o.run[len(o.run)-2]
-	leader := o.copy.line.witness(leading.replica)
-	own := copyIn(o.all, o.copy.line, leading.replica)
-	lacking := pane.Span{From: o.t - lag, To: o.t + skew}
-	if o.interval() > lag {
-		lacking = pane.Span{From: before.T - skew, To: o.t}
-	}
-	hasMadeRound := leader.beatsThrough(o.t) > leader.beatsThrough(before.T)
-	reachesLess := leader.failingAtLastBeat(o.t) > o.copy.witness().failing(o.t)
-	if !hasMadeRound || reachesLess || len(own.between(lacking.From, lacking.To)) > 0 {
-		return false
-	}
-	goesOn := o.led.liveBetween(o.run[0].T, o.t) && o.run[len(o.run)-2:].everRise()
-	return (goesOn || o.isScraped()) && o.isAloneInRound(o.interval())
+	return o.wasMissedIn(leading) || o.hasLasted()
 }
 
 // failedAlone reports whether the sample is of a scrape that failed, while the leader's last ones did not.

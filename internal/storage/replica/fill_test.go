@@ -87,17 +87,26 @@ func TestAnEvaluationThatAQuickRestartCostsIsFilledIn(t *testing.T) {
 	assert.Equal(t, "1@875 1@905 1@935", s.shows("x", seconds(870, 940)))
 }
 
-func TestAScrapedSeriesThatOnlyAFollowerHasShowsFromItsSecondSample(t *testing.T) {
+func TestAScrapedSeriesThatOnlyAFollowerHasShowsAfterALag(t *testing.T) {
 	s := healthyPair(t, 3)
 	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_500_000, 10_000, 1)...)
 	s.write(`x{instance="i",__replica__="b"}`, rounds(903_000, 1_500_000, 10_000, 1)...)
-	assert.Equal(t, "1@913", s.shows("x", seconds(900, 920)))
+	assert.Equal(t, "1@993", s.shows("x", seconds(900, 1000)))
 }
 
-func TestANewLabelOfAFollowerWhoseClockIsBehindWaitsForTheLeader(t *testing.T) {
-	s := healthyPair(t, 3)
-	s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_500_000, 10_000, 1)...)
-	s.write(`x{instance="i",__replica__="b"}`, rounds(903_000, 1_500_000, 10_000, 1)...)
-	s.write(`x{instance="i",__replica__="a"}`, rounds(930_000, 1_500_000, 10_000, 1)...)
-	assert.Equal(t, "1@930", s.shows("x", seconds(900, 935)))
+func TestALabelThatReachesOneReplicaAMinuteSoonerCountsOnce(t *testing.T) {
+	t.Run("by a reload of the follower", func(t *testing.T) {
+		s := healthyPair(t, 3)
+		s.write(`up{instance="i",__replica__="b"}`, rounds(3000, 1_500_000, 10_000, 1)...)
+		s.write(`new{instance="i",__replica__="b"}`, scrapes(903, 1503, 0)...)
+		s.write(`new{instance="i",__replica__="a"}`, scrapes(960, 1500, 0)...)
+		assert.Equal(t, "960@960", s.shows("new", seconds(900, 965)))
+	})
+	t.Run("by a rolling restart", func(t *testing.T) {
+		s := newTestStore(t)
+		s.write(`old{instance="i",__replica__="a"}`, scrapes(0, 960, 0)...)
+		s.write(`new{instance="i",__replica__="b"}`, scrapes(906, 1506, 0)...)
+		assert.Equal(t, "946@946", s.shows("new", seconds(900, 950)))
+		assert.Equal(t, "940@940 stale@946", s.shows("old", seconds(940, 1000)))
+	})
 }

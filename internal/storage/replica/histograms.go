@@ -226,7 +226,7 @@ func (r round) expects(b bucket, replica string) bool {
 
 // hasDropped reports whether the replica has lately ended one of its buckets, and gone on with others.
 func (r round) hasDropped(own samples) bool {
-	end, found := own.newest(r.t-fillReach, r.t)
+	end, found := own.newest(r.t-longestRound, r.t)
 	if !found || isLive(end) {
 		return false
 	}

@@ -102,3 +102,18 @@ func TestTheSpanOfAReadChangesNoBucket(t *testing.T) {
 		require.Equal(t, strings.Fields(s.shows(`h{le="1"}`, allTimes)), pieces, "seed %d", seed)
 	}
 }
+
+func TestALeaderThatHasEndedABucketKeepsItsOthersForAnHour(t *testing.T) {
+	s := healthyPair(t, 3)
+	s.writeBuckets("a", append(scrapes(0, 400, 0), marker(410_000)), "1")
+	s.writeBuckets("a", scrapes(0, 1500, 0), "+Inf")
+	s.writeBuckets("b", scrapes(3, 1503, 0), "1", "+Inf")
+	s.assertBuckets("1400@1400 1410@1410", seconds(1400, 1415), "+Inf")
+}
+
+func TestAnHeirWithFewerBucketsEndsNoOther(t *testing.T) {
+	s := newTestStore(t)
+	s.writeBuckets("a", scrapes(0, 960, 0), "1", "+Inf")
+	s.writeBuckets("b", scrapes(906, 1506, 0), "+Inf")
+	assert.NotContains(t, s.shows(`h{le="+Inf"}`, allTimes), "stale")
+}

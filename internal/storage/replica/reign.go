@@ -26,7 +26,8 @@ type reign struct {
 	young bool
 	// rivals has the last beats of the other replicas, while none is young.
 	rivals map[string]samples
-	roster roster
+	// leaders has the leader, and any other of the minutes before the reign.
+	leaders []string
 }
 
 // reignFrom returns the reign that begins at a time, or nil if there is none. The witnesses must have all their later beats.
@@ -41,7 +42,7 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 		return nil
 	}
 
-	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}, roster: line.rosterFrom(from)}
+	r := &reign{leader: leader.replica, from: from, to: from + lookback, rivals: map[string]samples{}, leaders: line.leadersFrom(from)}
 	for _, w := range witnesses {
 		open := slices.IndexFunc(w.beats, func(b beat) bool { return b.until() >= from })
 		if open < 0 {
@@ -88,7 +89,6 @@ func (r *reign) extend(votes []series.Series) bool {
 	firstNew := len(r.beats)
 	for _, s := range votes {
 		leads := replicaOf(s.Labels) == r.leader
-		r.roster.replicas = withName(r.roster.replicas, replicaOf(s.Labels))
 		if !IsBeat(s.Labels) {
 			if leads && samples(s.Samples).fail() {
 				return false

@@ -27,8 +27,6 @@ const (
 	counterSpan = 8 * 60_000
 	// flush is how long a sample may be in a healthy sender's queue.
 	flush = 5_000
-	// skew is how far apart the replicas' clocks may be, for a new label to count once.
-	skew = 20_000
 	// backdate is how long before its election a term may begin.
 	backdate = 4 * 60_000
 	// longestRound is the longest interval at which replicas count once though their times differ: an hour, and some jitter.

@@ -70,24 +70,24 @@ func ballotsOf(write []series.Series) map[string]ballot {
 // The write must have its beats, and span must cover its samples. The store must lack it as yet, and take no other write
 // of these targets until it has taken this one. If it does not take all the votes, the answer is void, and it must call Forget.
 func (w *Watch) Revises(ctx context.Context, store storage.Queryable, tail Tail, write []series.Series, span pane.Span) (bool, error) {
-	elected := map[string]roster{}
+	elected := map[string][]string{}
 	revises, err := w.revisesTerms(ctx, store, write, span, elected)
 	if revises || err != nil {
 		return revises, err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return edgesRevise(tail, write, func(target string) (roster, bool) {
+	return edgesRevise(tail, write, func(target string) ([]string, bool) {
 		if r := w.reigns[target]; r != nil && span.From >= r.from {
-			return r.roster, true
+			return r.leaders, true
 		}
-		r, found := elected[target]
-		return r, found
+		leaders, found := elected[target]
+		return leaders, found
 	}), nil
 }
 
-// revisesTerms is Revises for all but the edges of series. It adds to elected the targets that needed an election.
-func (w *Watch) revisesTerms(ctx context.Context, store storage.Queryable, write []series.Series, span pane.Span, elected map[string]roster) (revises bool, err error) {
+// revisesTerms is Revises for all but the edges of series. It adds to elected the leaders of the targets that needed an election.
+func (w *Watch) revisesTerms(ctx context.Context, store storage.Queryable, write []series.Series, span pane.Span, elected map[string][]string) (revises bool, err error) {
 	ballots := ballotsOf(write)
 	if len(ballots) == 0 || span.To-span.From > lookback { // A backlog touches many panes anyway.
 		w.Forget(write...)
@@ -151,7 +151,7 @@ func (w *Watch) extendReigns(ballots map[string]ballot, oldest int64) targetSet 
 }
 
 // electAgain reports whether some ballots change any term before their write's oldest sample. It adds to young.
-func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[string]ballot, oldest int64, young targetSet, elected map[string]roster) (revises bool, _ error) {
+func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[string]ballot, oldest int64, young targetSet, elected map[string][]string) (revises bool, _ error) {
 	targets := targetSet{}
 	for key, b := range ballots {
 		targets[key] = b.target
@@ -175,7 +175,7 @@ func (w *Watch) electAgain(ctx context.Context, q storage.Querier, ballots map[s
 			return true, errors.Join(errBefore, errAfter)
 		}
 		is := elect(witnesses)
-		elected[key] = is.rosterFrom(oldest)
+		elected[key] = is.leadersFrom(oldest)
 		revises = revises || !slices.Equal(was.clipped(past), is.clipped(past)) || is.awaitsSeries(oldest)
 		if is.hasStartSince(past.From - lookback) {
 			young[key] = b.target

@@ -121,7 +121,7 @@ func TestTheHeaderCoversWhatTheEdgeOfASeriesChangesBeforeIt(t *testing.T) {
 	t.Run("long before", func(t *testing.T) { requireEdgesCovered(t, 20*second) })
 }
 
-// requireEdgesCovered has a leader forget one series, and lose the start of another. Its follower scrapes a phase later.
+// requireEdgesCovered has a leader forget a series. Its follower scrapes a phase later.
 func requireEdgesCovered(t *testing.T, phase int64) {
 	const interval = 30 * second
 	stale := math.Float64frombits(value.StaleNaN)
@@ -145,12 +145,6 @@ func requireEdgesCovered(t *testing.T, phase int64) {
 			}
 			if round == 30 {
 				other = append(other, copyOf(`forgotten{host="h",replica="b"}`, stale, at+phase))
-			}
-			if round >= 40 {
-				other = append(other, copyOf(`lost{host="h",replica="b"}`, 1, at+phase))
-			}
-			if round >= 42 {
-				first = append(first, copyOf(`lost{host="h",replica="a"}`, 1, at))
 			}
 			write("a", at, first...)
 			write("b", at+phase, other...)

@@ -25,7 +25,6 @@ const (
 	tornAtStop  flaw = "buckets are of two scrapes, where the beats show that a replica stopped"
 	tornUnseen  flaw = "buckets are of two scrapes, where only the other buckets show that a scrape is not whole"
 	noLabel     flaw = "no value of a changing label shows for two intervals"
-	noRuleLabel flaw = "no value of a changing label of a rule shows for two intervals"
 	twoLabels   flaw = "two values of a changing label show at once"
 	notTheFirst flaw = "the first replica never fails, and a read is not exactly its own"
 )
@@ -172,10 +171,6 @@ func (h hearing) judgeLabels(g int, interval int64) {
 		t     int64
 		label string
 	}
-	hidden := noLabel
-	if h.groups[g].rules {
-		hidden = noRuleLabel
-	}
 	var states [][]bits
 	var seen []sighting
 	for _, key := range h.keys() {
@@ -194,7 +189,7 @@ func (h hearing) judgeLabels(g int, interval int64) {
 			continue
 		}
 		if to-from >= 3*interval && countAt(states, to-2*interval)+countAt(states, to-1) == 0 {
-			h.report(hidden, g, from)
+			h.report(noLabel, g, from)
 		}
 		if countAt(states, to) > 1 {
 			h.report(twoLabels, g, to)

@@ -33,7 +33,7 @@ func TestAgreeingReplicasThatStopLoseNoRound(t *testing.T) {
 }
 
 func TestALeaderThatIsBackWithALateQueueLeavesNoHole(t *testing.T) {
-	xfail.Always(t, "a series that a new leader lacks shows late if it is recorded and level, or its replica is just back")
+	xfail.Always(t, "a series that a new leader lacks ends, and the other replica's shows only after 90 s")
 	requireNone(t, anyMishap, hole, miscount)
 }
 
@@ -47,14 +47,9 @@ func TestAgreeingReplicasTearNoHistogram(t *testing.T) {
 	requireNone(t, anyMishap, tornAtStop, tornUnseen)
 }
 
-func TestALateQueueHidesNoNewLabelOfAScrape(t *testing.T) {
-	t.Parallel()
-	requireNone(t, []mishapKind{lateQueue, death}, noLabel)
-}
-
 func TestAgreeingReplicasHideNoNewLabel(t *testing.T) {
-	xfail.Always(t, "a recorded series that only a follower has shows after 90 s or more")
-	requireNone(t, anyMishap, noLabel, noRuleLabel)
+	xfail.Always(t, "a series that only a follower has shows after 90 s or more")
+	requireNone(t, anyMishap, noLabel)
 }
 
 func TestAgreeingReplicasCountNoLabelTwice(t *testing.T) {
