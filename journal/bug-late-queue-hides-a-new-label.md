@@ -13,6 +13,7 @@ That is worse than the bug, which mostly ends when the queue catches up. `TestAL
 **What to try next.** The new series' copies, the beats and `up` are the same in both cases. Only the old series differs: the leader has ended it, or goes on with it.
 So a fix needs the target's other series, [beats that count](bug-late-queue-tears-a-histogram.md), or a second kind of beat for rounds that have a marker. `TestAgreeingReplicasHideNoNewLabel` is marked to fail.
 
-**What no merge can do.** A recorded series that stands still waits 6.5 minutes, as does one of a second pair with the same target (3.10).
+**Recorded series.** A recorded series that stands still waits 6.5 minutes, as does one of a second pair with the same target (3.10).
 `TestARecordedSeriesThatTheLeaderLosesLooksLikeOneThatIsGone` gives each the same stored samples as a label that a restarted follower still records, which must not show.
+A model that checked this found it valid only for a series that lasts under 5 minutes. A longer one could be shown from its start afterwards, so that stays open.
 In those histories the senders keep the scraped series to themselves. Where they send it, a merge that knew the rule could tell.

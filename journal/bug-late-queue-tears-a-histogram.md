@@ -26,6 +26,7 @@ And a leader that had ended a bucket lost the others to its follower after 7 min
 The tests of spans, of revisions and of the tiers now read buckets too. No world of either kind has a torn histogram.
 
 **Cost.** A read of a pair's buckets fetches 182 minutes before its span, for 121, and decodes them twice. With a matcher on `le` it fetches all the buckets.
+An agent's live pane of 10,000 buckets of a pair took 358 to 423 ms, for 99 to 103. That is `BenchmarkReplicas` with `le` added, in three alternate runs on a busy machine.
 The newest scrape of a histogram shows only once all its buckets have come.
 
 **What is left.** `_sum` and `_count` are other metrics. Like the two sides of any ratio, they can be of two scrapes while a queue is late, and now all the buckets part from them.

@@ -22,3 +22,4 @@ The short cut for a steady leader at first missed a marker just after the span.
 In 10,000 worlds on new seeds, 515 had a doubled label, and 9 still do. The five of those that were looked at have restarts, at intervals of 2 or 3 minutes.
 
 **Cost.** The log's owner looks up each series of a pair's write once more. A write with a marker touches 5 s more, and any other 50 ms.
+With this and the fix of histograms, an agent's live pane of 10,000 other series of a pair took 127 to 135 ms, for 96 to 116.

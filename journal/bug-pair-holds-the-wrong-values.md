@@ -12,6 +12,7 @@ The first form did not ask that it had never fallen. A model that tested it show
 **Tests.** `TestAChangeOfLeaderDoesNotRepeatAGaugesSpike`, `TestARecordedCounterIsLevelUntilTheHeirsNextScrape` and `TestAgreeingReplicasCountOnce`.
 
 **What is left.** A spike in the very last sample of a replica looks like a counter's rise, and is still held if that sample is shown. An heir's term usually begins minutes before it.
-A gauge that falls just as one replica stops, while the other is only just back, is likewise held for 90 s.
+A gauge that falls just as one replica stops, while the other is only just back, is likewise held for 90 s. `TestAGaugeThatFallsAsTheLeaderStopsIsNotHeld` is marked to fail.
+An argument that no merge can tell it from a counter that lags did not pass another model's check.
 
 **Cost.** The rule looks ahead in a series. So the writes of the first 90 s of a term always say that they may change the past.

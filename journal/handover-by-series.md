@@ -38,3 +38,11 @@ With `-long`, three of the oracle's stories pass their ceilings of gaps, which w
 All 31 are a `rate` over four intervals, of a histogram that vanishes for 70 s just as the lead changes. The window then has one sample.
 Seven of the eight cases were compared with the old merge. It was wrong in one, had a second sample in three because it showed a round twice, and changed replica at another scrape in three.
 Dropping the earlier sample only of a series that has run for a while mended 3 of the 31 points, and was not kept. The old bug was worse: it doubled a round in one world of five.
+
+Since [the second fix of 14.6](bug-part-scrape-before-a-new-heir.md), "rolling, empty disks" has no gap, "recorded counter" 11, and the third still 15. Only those two ceilings of gaps are marked, and the stories keep their other checks.
+
+## Gaps of over one and a half intervals
+
+The heir's sample now also stands in if the old leader's next was due before the term, and never came. In 10,000 worlds of agreeing replicas, those with such a gap fell from 538 to 420.
+Those that were looked at are of two kinds, and neither was mended. At 5 minutes, the sample that would close the gap is older than an election may reach.
+Under a late queue, it is the follower's just before the leader's first missing one. To show it, the store would have to compare both copies at every sample of every write.

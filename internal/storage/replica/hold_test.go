@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAChangeOfLeaderDoesNotRepeatAGaugesSpike(t *testing.T) {
@@ -40,4 +42,12 @@ func TestARecordedGaugeThatFellDuringARestartIsNotHeldForMinutes(t *testing.T) {
 	s.write(`x{instance="i",__replica__="b"}`, slices.Concat(
 		rounds(0, 600_000, 30_000, 0), rounds(600_000, 1_100_000, 30_000, 100), rounds(1_200_000, hour, 30_000, 0))...)
 	assert.NotContains(t, s.shows("x", seconds(1290, 3600)), "100@")
+}
+
+func TestAGaugeThatFallsAsTheLeaderStopsIsNotHeld(t *testing.T) {
+	xfail.Always(t, "a fall at a change of replica passes for a counter that lags")
+	s := newTestStore(t)
+	s.write(`x{instance="i",__replica__="a"}`, slices.Concat(rounds(0, 600_000, 30_000, 200), rounds(600_000, 1_200_000, 30_000, 100))...)
+	s.write(`x{instance="i",__replica__="b"}`, rounds(1_200_000, hour, 30_000, 0)...)
+	assert.NotContains(t, s.shows("x", seconds(1200, 3600)), "100@")
 }

@@ -56,3 +56,8 @@ func TestAgreeingReplicasCountNoLabelTwice(t *testing.T) {
 	t.Parallel()
 	requireNone(t, anyMishap, twoLabels)
 }
+
+func TestASlowPairThatRestartsCountsNoLabelTwice(t *testing.T) {
+	xfail.Always(t, "a restart can double a label at intervals of minutes")
+	require.Empty(t, drawAgreeing(76419, anyMishap...).judge(t)[twoLabels])
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // Each test here has two histories that leave the same bits in the store, and need different answers. So no merge is right in both.
-// Replicas a and b are played from what is true of the target, and their faults are only restarts, deaths and lost queues.
+// Replicas a and b are played from what is true of the target, and their faults are only restarts and lost queues.
 
 // history is what a target showed, and what two replicas stored of it.
 type history struct {
@@ -74,7 +74,7 @@ func existsBetween(from, to int64) *history {
 	}}
 }
 
-// Terrace hides the series, so that a follower's restart changes nothing.
+// Terrace hides the series, so that a follower's restart changes nothing. That excuses only a series that lasts under a lookback.
 func TestARecordedSeriesThatTheLeaderLosesLooksLikeOneThatIsGone(t *testing.T) {
 	const asked = 23 * minute
 	gone := existsBetween(20*minute+25*second, 20*minute+35*second)
@@ -97,31 +97,4 @@ func TestARecordedSeriesThatTheLeaderLosesLooksLikeOneThatIsGone(t *testing.T) {
 		require.False(t, math.IsNaN(others.value(asked)))
 		requireSameStore(t, gone, others)
 	})
-}
-
-// Terrace holds the higher value, so that no counter shows a false reset. A recorded series has no type.
-func TestARecordedGaugeThatFallsAtADeathLooksLikeACounterThatLags(t *testing.T) {
-	const death, asked = 20*minute + 10*second, 20*minute + 15*second
-	// Each replica records its last scrape every 15 s. Replica a scrapes on the minute, and b 10 s before.
-	play := func(afterDeath float64) *history {
-		h := &history{value: func(t int64) float64 {
-			switch {
-			case t < 20*minute-5*second:
-				return 0
-			case t < death || t >= 20*minute+45*second:
-				return 100
-			}
-			return afterDeath
-		}}
-		for at := minute; at < length; at += 15 * second {
-			if at < death {
-				h.send("a", "x", at, h.value(at-at%minute))
-			}
-			h.send("b", "x", at, h.value(at-(at+10*second)%minute))
-		}
-		return h
-	}
-	gauge, counter := play(0), play(100)
-	require.NotEqual(t, gauge.value(asked), counter.value(asked))
-	requireSameStore(t, gauge, counter)
 }
