@@ -12,3 +12,7 @@ That takes a caller that reads heads and one that writes or confirms, so one wro
 
 **Left.** A raw node that is over 10 minutes behind still answers writes with 503. Its records and gaps take their times from its own clock, so a later sample could be lost outside any gap.
 A raw node with no engine or controller is not corrected. Nor is one whose error some caller shares, as an agent on its own machine does.
+
+**Undone in part (20.1).** At first the corrected clock also judged samples. A model testing that put all other nodes on one machine, 20 minutes behind:
+the right raw node was overruled, and 8 of 8 good samples got 400. A 503 would lose nothing, but would stop writes that 0.4.0 takes. So samples are judged by
+the node's own clock again, and one that is ahead still admits future samples. The test now demands that write, and was seen to fail.

@@ -133,7 +133,7 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 		reply.ForgottenBefore = log.samples.ForgottenBefore()
 	}
 	reply.Nodes = n.neighbours()
-	reply.Clock = n.clocks.now().UnixMilli()
+	reply.Clock = time.Now().UnixMilli() // Callers want a second opinion, and not their own.
 	return reply, err
 }
 

@@ -39,7 +39,11 @@ func TestARawNodesClockIsOverruledOnlyByAllItsCallers(t *testing.T) {
 				assert.Equal(t, c.lead, logs[0].ClockLead.Round(time.Second))
 
 				_, err = n.writeDirectly(t.Context(), []series.Series{point("h", now(), 1)})
-				assert.Equal(t, c.lead > 0, err != nil, err)
+				assert.NoError(t, err, "the callers may all be on one wrong machine")
+
+				head, err := storeapi.Head.Call(t.Context(), transport, peer, storeapi.Envelope[wire.Empty]{Store: store})
+				require.NoError(t, err)
+				assert.InDelta(t, now(), head.Clock, 2000)
 
 				var answer struct {
 					Terrace struct {

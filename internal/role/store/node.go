@@ -259,7 +259,7 @@ func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim object
 		}
 		return &ownedLog{objects: catalog.objects, catalog: catalog, releasing: await.NewGate(1)}, nil
 	}
-	samples, err := samplelog.Open(ctx, store, claim, samplelog.Config{Resources: n.resources, MinShards: n.config.minShards, ClockLead: n.clocks.lead, Logger: n.env.Logger})
+	samples, err := samplelog.Open(ctx, store, claim, samplelog.Config{Resources: n.resources, MinShards: n.config.minShards, Logger: n.env.Logger})
 	if err != nil {
 		return nil, err
 	}

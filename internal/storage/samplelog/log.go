@@ -47,8 +47,6 @@ type Config struct {
 	Limits    Limits
 	// MinShards says how many shards a region should have in all logs together, if that is over 4.
 	MinShards func(region string) int
-	// ClockLead, if set, returns how far the node's clock is ahead of the cluster's.
-	ClockLead func() time.Duration
 	// RollUpEvery defaults to a minute, and CutEvery to half an hour.
 	RollUpEvery, CutEvery time.Duration
 	// CutBytes is the size of the tail at which it is cut sooner: 1 GiB. That bounds what a takeover must load.

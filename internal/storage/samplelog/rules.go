@@ -33,10 +33,6 @@ type rules struct {
 func (l *Log) rulesFor(w Write) *rules {
 	limits := &l.config.Limits
 	now := time.Now()
-	if l.config.ClockLead != nil {
-		// A clock that is behind stays so. Gaps end by it, and must cover every sample that was taken.
-		now = now.Add(-max(l.config.ClockLead(), 0))
-	}
 	r := &rules{Limits: limits, resources: l.resources, sourceLabels: l.sourceLabels, mending: w.Mending, now: now.UnixMilli(), byOwner: limits.around(now), byWriter: pane.Span{To: -1}}
 	r.lackOfRoom = func(name plan.Source) *limitViolation { return l.lackOfRoom(w.Writer, name) }
 	if !w.Clock.IsZero() {
