@@ -23,3 +23,7 @@ tried with 40,000 agents. These runs of the script also had [the time limits on 
 | 750 rules | 30 of 30 | 21 s |
 
 **Cost.** More planned queries may be refused during an outage, and a raw node may run twice as many reads at once. Not measured.
+
+**The second script.** dashboards-keep-cluster-collapsed.py showed the bug only now and then. It was run on five cores, once at 100 and once at 300 queries a second.
+It passed with the fix, but on 0.4.0 too, so it proves nothing and has been deleted. At 100 a second, 0.4.0 refused 1,982 queries after the fault had ended, and ran 1,179 stand-ins.
+With the fix those were 336 and 102.

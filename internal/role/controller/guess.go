@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -74,29 +75,27 @@ func (c *controller) findUnfit(ctx context.Context, state *rules.State, track pl
 	if len(rules.Engines(state.Catalog())) < len(state.Newest(track).Engines) {
 		return plan.Owner{}, "", nil // The loss of an engine must not reject an install.
 	}
-	// The installs are left out from the last on. The one to blame is that without which the rest first fit.
-	var blamed plan.Owner
-	for kept := len(guessers); kept >= 0; kept-- {
-		fits, whyNot, err := c.fitsWithout(ctx, state, guessers[kept:])
-		if err != nil || fits {
-			return blamed, reason, err
-		}
-		blamed, reason = guessers[max(kept-1, 0)], whyNot
-	}
-	return plan.Owner{}, "", nil // A query that is active has grown, which must not reject another.
+	return c.blameByMeasuring(ctx, state, guessers)
 }
 
-// fitsWithout plans all queries, but for the last installs of some owners.
-func (c *controller) fitsWithout(ctx context.Context, state *rules.State, owners []plan.Owner) (fits bool, whyNot string, err error) {
+// blameByMeasuring plans all queries, and leaves out one guessed install after another until they fit. The last to go is to blame.
+func (c *controller) blameByMeasuring(ctx context.Context, state *rules.State, guessers []plan.Owner) (blamed plan.Owner, reason string, _ error) {
 	newest := state.Newest(plan.Large)
-	for _, owner := range owners {
-		state, err = state.After(func(ch *rules.Change) error { return ch.Reject(owner, newID(), "") })
+	for {
+		intent := state.Intent()
+		intent.Inherit(newest)
+		whole, err := c.checkWhole(ctx, intent)
+		if err != nil || whole.Fits {
+			return blamed, reason, err
+		}
+		guessers = slices.DeleteFunc(guessers, func(o plan.Owner) bool { return !state.IsGuessing(state.Catalog().Owner(o.Name)) })
+		if len(guessers) == 0 {
+			return plan.Owner{}, "", nil // A query that is active has grown, which must not reject another.
+		}
+		blamed, reason = guessers[len(guessers)-1], whole.Reason
+		state, err = state.After(func(ch *rules.Change) error { return ch.Reject(ch.Catalog().Owner(blamed.Name), newID(), "") })
 		if err != nil {
-			return false, "", err
+			return plan.Owner{}, "", err
 		}
 	}
-	intent := state.Intent()
-	intent.Inherit(newest)
-	whole, err := c.checkWhole(ctx, intent)
-	return whole.Fits, whole.Reason, err
 }

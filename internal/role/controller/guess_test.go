@@ -83,3 +83,29 @@ func TestAGuessedInstallIsNotRejectedForWhatItCannotHelp(t *testing.T) {
 		})
 	}
 }
+
+func TestARejectionKeepsAnEarlierInstallThatFits(t *testing.T) {
+	for name, installed := range map[string][]string{"few queries": {"a", "b"}, "many queries": many} {
+		for first, second := range map[string]string{"modest": "huge", "huge": "modest"} {
+			t.Run(name+", first "+first, func(t *testing.T) {
+				servingOnDisks(t, 1<<30, func(c *cluster) {
+					c.installAs("", installed...)
+					time.Sleep(3 * time.Second)
+					c.holdBack(plan.Large, plan.Small)
+					c.script(func() { c.leftOut = 1 })
+					c.installAs("red", first)
+					c.installAs("red", first, second)
+					c.script(func() { c.leftOut, c.groups["huge"] = 0, 100_000 })
+					c.holdBack()
+					time.Sleep(20 * time.Second)
+					c.requireRejected("red", "huge")
+					kept := map[string][]string{"modest": {"modest"}}[first]
+					require.Equal(c, kept, c.owned("red"))
+
+					c.installAs("red", kept...)
+					require.Empty(c, c.status().Problems, "an install that changes nothing ends the notice")
+				})
+			})
+		}
+	}
+}

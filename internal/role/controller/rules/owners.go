@@ -71,12 +71,12 @@ type Edit struct {
 	Folds bool
 }
 
-// Install replaces an owner's queries. One that changes nothing only ends the notice of a lost install.
+// Install replaces an owner's queries. One that changes nothing only ends the notice of a lost or rejected install.
 func (c *Change) Install(e Edit) error {
 	owner := c.Catalog().Owner(e.Owner)
 	last, w := c.Wanted(owner.Install.ID), e.Wanted
 	if !e.Folds && owner.Install.ID != 0 && encodeAlike(last.Owned, w.Owned) {
-		owner.Lost = plan.Install{}
+		owner.Lost, owner.Rejected = plan.Install{}, ""
 		return c.setOwner(owner)
 	}
 	w.Fold, w.Before = last.Fold, c.before(owner)
