@@ -1,0 +1,36 @@
+# The history checker and the soak, held to the guarantees (8.2 to 8.4)
+
+A model reading the tests listed what the checker excuses. It now also demands that:
+
+- graphs go on while only the store is away, and engines that reach the store refuse nothing;
+- a planned or drawn request ends within 25 s, and a write to a running node gets a reply;
+- second values are refused at any age, and not only after 65 s;
+- a pair shows each scrape once, a rule loses at most one evaluation for each move, and its alert keeps firing;
+- `sources_silent` is not too high, and no answer is from a generation that retired over a minute ago (8.8);
+- the default `clear-gap` ends a gap, and requests that are not for drawing are refused until it is mended.
+
+None of these new checks has been seen to fail on a planted bug. All refusals during a restore are still excused.
+
+## A third of the checker
+
+Seed 586618 ran on d1da45eb for 40 minutes, five clusters at a time, on a shared machine. That was 204 faults, with all but the last demand.
+It had 217,082 right answers and no wrong one without a gap's warning, and read back 15,041,954 samples with none lost.
+Two of 22 clusters failed, because `clear-gap` waited for an agent that an earlier fault had destroyed. That is as promised, so the checker now
+gives those agents up by name, as an admin must.
+
+## The soak
+
+Seed 4817 ran on d1da45eb for 62 minutes, with the raw node's default memory again. It **failed.** It lost none of 41,182,629 samples, and had 39,115 right answers.
+
+| Measure | Thirds of the run | Limit | |
+|---|---|---|---|
+| The raw node's memory, MiB | 201, 237, 304 | 336 | passes |
+| The memory of a pair's agent | 19.4, 21.6, 26.0 | 25.8 | fails, untraced |
+| An aggregator's goroutines | 262, 249, 301 | 279 | fails, untraced |
+| Its open files | 156, 153, 180 | 173 | fails, untraced |
+
+The last quarter of the run shared the machine with CI, at a load of over 100. That may explain the connections, and was not checked.
+
+It also failed on a pair's rate of 19.767 for 20, twice for one time. That is exactly 296.5/300, which PromQL gives if a window's first sample is 6 s after its start.
+A change to the replica that scrapes a second later makes such a step, unless it shows a scrape twice. So the test was wrong. It now accepts that value only
+if the shown samples have that step at that place. The cause was inferred from the number, and a second model confirmed the reasoning. The changed test has not been run.
