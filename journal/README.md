@@ -263,19 +263,29 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 
 [The ledger](bugs-of-0.4.md) has the state of each.
 
+- [A clock that was set right left rules stopped (17.5)](a-clock-that-was-set-right-stopped-rules.md)
 - [A comment, a new folder or another rule's label resolved alerts (4.6)](a-comment-resolved-alerts.md)
 - [A crashed engine paged for an alert that it had resolved (11.7)](a-crashed-engine-paged-again.md)
+- [A cut-off engine reopened resolved alerts (the rest of 4.11)](a-cut-off-engine-reopened-alerts.md)
+- [A flood of host names kept real new hosts out (1.17, fixed in part)](a-flood-of-names-kept-hosts-out.md)
 - [A host that died just before an outage got no page (11.5)](a-host-that-died-before-an-outage-was-held.md)
 - [A host with no `up` was held by another region's outage (11.15)](a-host-with-no-up-was-held.md)
+- [A log that lost both copies of a roll-up's piece did not open (1.16)](a-lost-piece-closed-its-log.md)
 - [A lost region resolved the alerts of targets that were down (15.2)](a-lost-region-resolved-a-down-targets-alert.md)
 - [A lost region resolved an alert about no one host (11.8)](a-lost-region-resolved-a-services-alert.md)
+- [A lost region was recorded as low sums (4.15)](a-lost-region-was-recorded-as-low-sums.md)
+- [An alert that moved to a late group paged for the past (15.3)](a-moved-alert-paged-for-the-past.md)
 - [A rule that moved stopped its new group (11.2)](a-moved-rule-stopped-its-group.md)
 - [Removing a namesake rule resolved an untouched alert (11.10)](a-namesake-resolved-an-alert.md)
 - [An engine that took over a group guessed what was recorded (11.9, 11.13)](a-new-engine-guessed-what-was-recorded.md)
 - [A page that was put off was lost (11.1)](a-page-that-was-put-off-was-lost.md)
 - [A passing fault of its disk cost an agent its samples (10.6, 10.7)](a-passing-disk-fault-wiped-an-agent.md)
 - [A planted bug was caught only by luck](a-planted-bug-was-caught-by-luck.md)
+- [A page that was put off died with its engine (the rest of 11.1)](a-put-off-page-died-with-its-engine.md)
+- [A raw node's clock alone decided (17.7)](a-raw-nodes-clock-alone-decided.md)
 - [A reboot paged falsely, and recorded zeros (4.4)](a-reboot-paged-falsely.md)
+- [A recorded point lacked some of its series](a-recorded-point-lacked-some-series.md)
+- [A restart let each log admit a whole quota again (12.1)](a-restart-multiplied-quotas.md)
 - [A broken rule file with no `expr:` was dropped (11.12)](a-rule-file-with-no-expr-was-dropped.md)
 - [A shorter interval paged for the past (11.11)](a-shorter-interval-paged-for-the-past.md)
 - [A slow group stretched `for` (11.4)](a-slow-group-stretched-for.md)
@@ -284,71 +294,99 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A storm of alerts took an engine past its ceiling (6.2, 4.14)](a-storm-of-alerts-passed-the-ceiling.md)
 - [A tail that could never be cut (1.5)](a-tail-that-could-not-be-cut.md)
 - [A takeover repeated the resolve of a removed rule (11.6)](a-takeover-repeated-an-old-resolve.md)
+- [A scrape that an outage tore changed alerts (11.16)](a-torn-scrape-changed-alerts.md)
 - [Abort and rollback dropped an active install, or another owner's (5.4)](abort-drops-an-active-install.md)
 - [`absent` kept a label that Prometheus drops (3.16)](absent-kept-a-label.md)
 - [Running agents did not use added raw nodes (bug 9.7)](added-raw-nodes-are-unknown.md)
 - [An agent that restarted on a full disk resent nothing (10.9)](agent-did-not-open-on-a-full-disk.md)
 - [An agent's key gave a healthy store a gap (bug 6.10)](agent-key-makes-a-gap.md)
 - [An agent's key passed the limits by saying that it was resending (bug 6.11)](agent-key-passes-limits.md)
+- [Any agent's key read any source (6.9)](agents-key-read-any-source.md)
 - [Aggregators ignored --replace-store (2.9)](aggregators-ignore-replace-store.md)
+- [A time with an empty result was evaluated again (the rest of 11.13)](an-empty-result-was-evaluated-again.md)
+- [An install with a time in the future ended the wait for backlogs (17.6)](an-install-in-the-future-ended-the-wait-for-backlogs.md)
+- [An outage held the wrong hosts (15.4, the rests of 11.5 and 11.15)](an-outage-held-the-wrong-hosts.md)
 - [An outage that tears a scrape changes alerts (11.16, open)](an-outage-tears-a-scrape.md)
 - [Answers over a gap claimed a fresh `as_of` (bug 2.4)](as-of-over-a-gap.md)
 - [A backup of a half-done upgrade lacked the history (2.15)](backup-of-half-an-upgrade.md)
 - [A blank `regex:` dropped every sample (1.7)](blank-regex.md)
 - [Replicas that agree got holes and doubles (3.5, 3.6, parts of 3.8 and 3.9)](breaks-by-period.md)
+- [Broken rule files were still skipped (15.5, the rest of 11.12)](broken-rule-files-were-skipped.md)
+- [An import doubled a pair's slow series (18.4)](bug-import-doubles-a-slow-pair.md)
+- [A late queue hides a pair's new label (3.6, open)](bug-late-queue-hides-a-new-label.md)
+- [A late queue gave a histogram two replicas' buckets (3.8, most of 3.5)](bug-late-queue-tears-a-histogram.md)
+- [A pair's changed label counted twice (3.9)](bug-pair-counts-a-label-twice.md)
 - [A pair held a gauge's spike, and let a recorded counter fall (3.7)](bug-pair-holds-the-wrong-values.md)
 - [A dead leader's part of a scrape tore a histogram (14.6)](bug-part-scrape-before-a-new-heir.md)
+- [Summaries kept 0.4.0's rules for pairs after an upgrade (19.1, 19.3)](bug-upgrade-keeps-old-panes-of-pairs.md)
 - [A busy agent answered good writes with 413 (1.4)](busy-agent-answers-413.md)
+- [The history checker and the soak, held to the guarantees (8.2 to 8.4)](checker-held-to-the-guarantees.md)
+- [A clock that was set right left stale panes fresh (17.8)](clock-set-back-left-stale-panes-fresh.md)
+- [Clones deposed each other, and takeovers were slow (1.18, fixed in part)](clones-deposed-each-other.md)
+- [The console said false things in an outage (5.15)](console-in-an-outage.md)
 - [The console's editor marked no error on a busy machine](console-missed-an-error-under-load.md)
 - [One damaged block stopped the resend of other hosts (bug 2.13)](damaged-block-stops-the-resend.md)
 - [A damaged tile revived a stale graph (3.3)](damaged-tile-revived-a-stale-graph.md)
+- [A read of a damaged tile went to raw, and not to the other copy (5.11)](damaged-tile-went-to-raw.md)
 - [A dead man's switch outlived all engines (4.5)](dead-mans-switch-outlived-the-engines.md)
 - [A deposed owner kept an agent from resending (bug 2.3)](deposed-owner-confirms-lost-positions.md)
 - [A drop-down lacked a value after `wait` (9.9)](drop-down-lacked-a-value-after-wait.md)
 - [An agent that was emptied, or full, could not resend (bug 2.6)](emptied-agent-refills.md)
 - [CI failed on a machine whose clock was being stepped (8.1)](engine-clock-and-small-steps.md)
 - [Refreshes went back once many panels had evicted their floors (3.14)](evicted-floors.md)
+- [One series' "too old" made an export give up other hosts (18.3)](export-gave-up-for-one-old-series.md)
 - [An export logged a password (6.12)](export-logged-a-password.md)
 - [An export lost and repeated samples (7.1, 7.3)](export-lost-samples.md)
+- [An export put a series' histograms and floats in one request (18.2)](export-mixed-types-in-a-request.md)
+- [An export sent a late queue's newest sample first (18.1)](export-reordered-a-late-queue.md)
 - [A chunk that could not be read gave 422 (12.5)](failed-chunk-read-is-a-422.md)
 - [A failing mount crashed an import (7.9)](failing-mount-crashed-an-import.md)
 - [Jobs that had finished stopped all rules after a restart (15.1)](finished-jobs-stopped-all-rules.md)
 - [The fleet's flag beat a machine's own (1.13)](fleets-flag-beat-a-machines.md)
 - [A follower's reload ended the leader's series (3.1)](followers-reload.md)
+- [A full agent could not resend, and said that it owed nothing (2.6)](full-agent-could-not-resend.md)
 - [Timers stood in for the agents' word (bugs 2.1, 2.2 and 9.1)](gaps-wait-for-agents.md)
 - [Groups missed each other's points (4.1)](groups-missed-each-others-points.md)
 - [Groups ran at past times, or on the wrong engine (4.8, 4.11 to 4.13)](groups-ran-at-past-times.md)
+- [An install on guessed sizes became active though it did not fit (5.9)](guessed-install-became-active.md)
 - [A change of leader doubled or lost a scrape (3.2)](handover-by-series.md)
 - [Fetched history filled an agent's disk (10.10)](history-filled-an-agents-disk.md)
 - [A hung refresh of credentials, or a long listing, stopped a node (1.20)](hung-refresh-and-long-listing.md)
 - [An import doubled sums, or merged two servers (7.2)](import-guessed-at-labels.md)
+- [The manual offered a snapshot that lacks samples (18.5)](import-of-a-snapshot.md)
 - [After an upgrade or an import, hosts had no region (9.2)](imported-hosts-had-no-region.md)
 - [An install that could not fit was admitted (5.9, partly fixed)](install-admitted-that-cannot-fit.md)
 - [Instant requests of a planned query went to raw (5.10)](instant-binds-to-a-coarse-summary.md)
+- [A kill in a checkpoint dropped all saved panes (5.11)](kill-in-a-checkpoint.md)
 - [The lag hid stale summaries (5.14)](lag-hides-stale-summaries.md)
 - [A large scrape passed the ceiling, or kept failing (6.1, 7.5)](large-scrapes.md)
+- [A large write was read in part (13.10)](large-write-was-read-in-part.md)
 - [A restore's late DELETE stopped the store (2.8)](late-delete-of-a-restore.md)
 - [An upgrade carried no queries if the new nodes had run first (9.5)](late-upgrade-dropped-the-queries.md)
 - [Reads of long labels passed the ceiling (6.3)](long-labels-passed-the-ceiling.md)
 - [A lost claim left two owners, and two related losses (1.19)](lost-claim-left-two-owners.md)
-- [Metadata can list an old description first (9.12, open)](metadata-lists-an-old-description-first.md)
+- [Metadata listed an old description first (9.12)](metadata-lists-an-old-description-first.md)
 - [Mistyped rules were dropped, and the install exited 0 (4.7)](mistyped-rules-were-dropped.md)
+- [Namesake rules changed places in a takeover (the rest of 11.10)](namesakes-changed-places-in-a-takeover.md)
 - [No series equalled its own maximum (3.4)](no-series-equalled-its-own-maximum.md)
 - [`store.logs` was refused for a folder, and a refused `--logs` was saved (7.8)](number-of-logs-refused-and-saved.md)
 - [Old OTLP senders got 200, and nothing was stored (1.12)](old-otlp-senders-stored-nothing.md)
 - [One dead agent stopped all rounds (5.2)](one-dead-agent-stops-rounds.md)
 - [One ended series held back the pages of healthy hosts (4.2, 4.9, 4.10)](one-ended-series-held-back-pages.md)
 - [One engine's full disk took queries off summaries (5.6)](one-full-disk-empties-the-plan.md)
+- [One log was mended while another still waited for an agent (16.2)](one-log-mended-without-a-known-agent.md)
 - [One pause made every write list the bucket (1.9)](one-pause-made-every-write-list.md)
-- [One step of huge histograms outlasts its timeout (5.13, open)](one-step-outlasts-its-timeout.md)
+- [One step of huge histograms outlasted its timeout (5.13)](one-step-outlasts-its-timeout.md)
 - [One file with a read error closed a log, or could not be repaired (1.15)](one-unreadable-file.md)
-- [Three bugs of the store that stay open (1.16, 1.17, 1.18)](open-bugs-of-the-store.md)
+- [Three bugs of the store that stayed open for a while (1.16, 1.17, 1.18)](open-bugs-of-the-store.md)
 - [Overloaded queries got no reply in 30 s (5.3)](overloaded-queries-get-no-reply.md)
 - [The past pods of an import stopped writes and summaries (1.6)](past-pods-stopped-writes.md)
+- [A pattern on the metric's name counted every late host (3.13, in part)](pattern-counted-unrelated-hosts.md)
 - [A raw node's public port took any number of connections (6.12)](public-ports-took-any-connections.md)
 - [Queries that left summaries kept them stale (5.1)](queries-keep-summaries-stale.md)
 - [After a restore, a quota refused active series (bug 2.11)](quota-after-a-restore.md)
 - [A blank quota was 0, and `250.000` was 250 (7.7)](quotas-were-misread.md)
+- [Random rules, edits and faults beside Prometheus](random-rules-beside-prometheus.md)
 - [A raw node refused the restored store (2.12)](raw-node-refused-the-restored-store.md)
 - [A reload that relabelled series left doubles and holes (9.8)](reload-doubled-relabelled-series.md)
 - [Remote Read made Prometheus count a long series twice (9.3)](remote-read-counted-a-series-twice.md)
@@ -358,22 +396,35 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [`repair-block` gave up sound blocks behind a proxy (1.10)](repair-gave-up-sound-blocks.md)
 - [A repair started again whenever a shard moved (5.7)](repair-restarts-for-ever.md)
 - [A repeated token got another generation's number (5.16)](repeated-token-names-another-generation.md)
+- [A resend of two days outlasted the promised 5 minutes (9.11)](resend-outlasted-five-minutes.md)
 - [After a repair and a resend, a pair showed the wrong replica (bug 2.7)](resend-restores-beats.md)
+- [A raw node's restart forgot an agent that owed samples (16.1)](restart-forgot-an-owing-agent.md)
 - [A restart undid a longer retention (1.1)](restart-undoes-retention.md)
+- [Graphs were refused once both holders had restarted in an outage (5.11)](restarted-holders-refused-graphs.md)
+- [A restore on a clock that was behind hid its hole (17.2)](restore-by-a-slow-clock.md)
 - [A restore took the retention and the quotas back (1.3)](restore-takes-retention-back.md)
+- [A restore took older quotas, if 0.4.0 had set both (19.2)](restore-took-older-quotas-of-0.4.md)
 - [At the end of retention a sum had only some logs' hosts (1.14)](retention-edge-had-some-logs.md)
 - [The roll-up of one source's backlog passed the ceiling (6.4)](roll-up-of-one-source.md)
 - [Rules acted on the hole that a restore left (2.2, 2.10)](rules-acted-on-a-restored-hole.md)
 - [Rules did not wait after a quick reboot, or for senders with no `up` (11.14, 4.4)](rules-did-not-wait-after-a-quick-reboot.md)
+- [Rules ran over a store that took no writes (17.4)](rules-ran-over-a-store-that-took-no-writes.md)
+- [A gap waited for ever for an agent that was running (17.1)](running-agent-never-settled.md)
 - [`upgrade --salvage` dropped samples with no gap (1.11)](salvaged-upgrade-dropped-samples.md)
 - [A second YAML document was passed over (7.9)](second-document-was-passed-over.md)
 - [A second value took a lost sample's place (bug 2.5)](second-value-after-a-restore.md)
 - [Retention and quotas were still lost in five ways (10.1 to 10.5)](settings-after-their-first-fix.md)
+- [Skew was not measured (5.9)](skew-was-not-measured.md)
 - [On a slow bucket, a new raw node got no log (bug 12.2)](slow-bucket-gives-no-share.md)
+- [A slow bucket refused installs and raw queries (12.3, 12.4)](slow-bucket-refused-installs-and-queries.md)
+- [On a slow bucket, agents could not veto a plan](slow-bucket-skipped-vetoes.md)
 - [A slow bucket stopped takeovers (1.8)](slow-bucket-stops-takeovers.md)
 - [A slow generation blocked its own rollback (5.8, partly fixed)](slow-generation-blocks-its-rollback.md)
+- [Ended jobs stopped all rules, and slow ones gave low sums (11.17, the rest of 15.1)](slow-pushers-were-recorded-as-low-sums.md)
+- [An engine with little disk made installs fail (14.5)](small-engine-refused-installs.md)
 - [The scraper's spool trusted a second sync (7.9)](spool-trusted-a-second-sync.md)
 - [Stand-ins passed an aggregator's ceiling (6.5, partly fixed)](stand-ins-pass-the-ceiling.md)
+- [Status did not say that a gap had paused retention](status-omitted-paused-retention.md)
 - [Status said that the last serving aggregator could be stopped (5.12)](status-says-the-last-aggregator-can-stop.md)
 - [A step that does not divide the hour hung its rollout (5.5)](step-off-the-hour-hangs-the-rollout.md)
 - [A stuck edit raised no alert (4.13)](stuck-edit-raises-no-alert.md)
@@ -381,9 +432,13 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [Each change of owner let a team further past its quota (7.7)](takeovers-let-teams-past-their-quotas.md)
 - [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
 - [Two timers in one select kept a seed from replaying](two-timers-broke-replay.md)
+- [Paths that are not charged (6.6, partly fixed)](uncharged-paths.md)
 - [`TestOneMergeServesBothCopies` was unsteady](unsteady-test-of-one-merge.md)
 - [An upgrade deleted all history past 35 days (1.2)](upgrade-loses-retention.md)
+- [The upgrade from 0.4.0 undid a shorter retention (10.8)](upgrade-undid-a-shorter-retention.md)
+- [`terrace wait` returned over an unmended gap (17.3)](wait-returned-over-an-unmended-gap.md)
 - [What the fixes of 0.4.0's bugs cost](what-the-fixes-cost.md)
+- [Look-ups, wide reads and large repeats got 503 for good (6.8)](wide-blocks-and-large-repeats-got-503.md)
 - [An agent that wiped its samples during a resend vouched for them (bug 2.14)](wipe-during-a-resend.md)
 - [Writes within the limits got a 413 (7.6, 9.4)](writes-within-the-limits-got-413.md)
 - [The sign of zero, a window's fraction, and unsorted instants (3.12)](zeros-windows-and-order.md)
