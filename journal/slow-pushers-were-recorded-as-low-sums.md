@@ -17,3 +17,4 @@ its points and puts off the alerts that they bear on. Alerts about hosts that ar
 its alerts about no one host wait up to 2 minutes, and a sum that an alert reads has a hole that long.
 
 **Left.** A sum that an alert reads can be low if a sender takes much longer than the break did while others get through. That sender looks just like a job that has ended. See [4.15](a-lost-region-was-recorded-as-low-sums.md).
+By the code, two faults found there remain for the 2 minutes after a break: a group slower than a minute does not wait for postponed points, and renaming a group loses them.

@@ -7,14 +7,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-
-	"github.com/pellucid-freight/terrace/internal/model/census"
 )
 
-// A recorded point cannot be changed. So a rule postpones the times for which many of its hosts are behind, and records
+// A recorded point cannot be changed. So after a break a rule postpones the times for which it has laggards, and records
 // them in order once those have caught up. A rule that a page depends on cannot afford that.
 
-// postponeFor is how long hosts may be behind before they are taken for dead. Until then a rule's last point is within the lookback.
+// postponeFor is the longest that a time may wait. Until then a rule's last point is within the lookback.
 const postponeFor = 3 * time.Minute
 
 func (g *group) evaluateRecording(ctx context.Context, r *rule, out *batch, writers hindrances) error {
@@ -53,18 +51,12 @@ func (g *group) record(ctx context.Context, r *rule, out *batch, writers hindran
 	at := out.at
 	lagging := g.findLaggards(ctx, r, at)
 	isShort := len(lagging) > 0 || g.readsPostponed(r, at, writers)
-	isCounted := !g.ruler.env.Fleet.Census().Through.Before(at)
-	if !r.impatient && (isShort || isCounted && g.lacksHosts(r, at)) {
+	if isShort && !r.impatient {
 		return true, nil
 	}
 	samples, err := r.Eval(ctx, 0, at, g.ruler.asker(g.definition, r.spec, g.writesBefore), nil, g.Limit)
 	if err != nil {
 		return false, err
-	}
-	// The query has waited for the round that counts this time.
-	isShort = isShort || !g.paging[r.spec.id] && g.lacksHosts(r, at)
-	if isShort && !r.impatient {
-		return true, nil
 	}
 	r.impatient = isShort
 	isRecorded := r.takenOver && g.restoreWritten(ctx, r, at, samples)
@@ -82,18 +74,6 @@ func (g *group) record(ctx context.Context, r *rule, out *batch, writers hindran
 	}
 	out.add(r, samples, nil)
 	return false, nil
-}
-
-// lacksHosts reports whether an outage's worth of some region's hosts are behind with what a rule reads.
-func (g *group) lacksHosts(r *rule, at time.Time) bool {
-	last := g.ruler.env.Fleet.Census()
-	isOutage := func(s census.Shortfall) bool { return census.Shortfall{Behind: s.Behind, Of: s.Of}.IsOutage() }
-	for _, selector := range g.inputs[r.spec.id] {
-		if slices.ContainsFunc(last.Shortfalls(earlier(at, last.Through).UnixMilli(), selector), isOutage) {
-			return true
-		}
-	}
-	return false
 }
 
 // readsPostponed reports whether a rule reads another that has yet to record some time up to at.

@@ -13,7 +13,10 @@ import (
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
+const lowSums = "the hosts may have died, so the point cannot wait, and the store cannot replace it"
+
 func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
+	xfail.Always(t, lowSums)
 	inWorld(t, 1, func(w *world) {
 		w.work(12)
 		w.install(time.Minute, groupOf("g", `{record: total, expr: "round(sum(rate(work[1m])))"}`))
@@ -25,7 +28,8 @@ func TestNoSumIsRecordedWithoutALostRegion(t *testing.T) {
 	})
 }
 
-func TestPostponedPointsAreRecordedInOrderByAnyEngine(t *testing.T) {
+func TestNoSumIsRecordedWithoutALostRegionByAnyEngine(t *testing.T) {
+	xfail.Always(t, lowSums)
 	eachSeed(t, 8, func(w *world, random *rand.Rand) {
 		w.work(12)
 		w.install(time.Minute+upTo(random, time.Minute),
@@ -43,6 +47,42 @@ func TestPostponedPointsAreRecordedInOrderByAnyEngine(t *testing.T) {
 	})
 }
 
+func TestPostponedPointsAreRecordedInOrderAfterASecondRestart(t *testing.T) {
+	eachSeed(t, 8, func(w *world, random *rand.Rand) {
+		for id := range w.engines {
+			if id != "0" {
+				w.stop(id)
+			}
+		}
+		stop := time.Now().Add(3*time.Minute + upTo(random, time.Minute))
+		w.push(stop, stop.Add(100*time.Second), "host", "slow")
+		w.work(5)
+		w.install(time.Until(stop),
+			groupOf("hosts", `{record: pace, expr: "round(rate(work[1m]), 0.01)"}`), groupOf("fleet", `{record: total, expr: sum(pace)}`, `{record: copy, expr: total}`))
+		w.restartAfter("0", 20*time.Second)
+		time.Sleep(30*time.Second + upTo(random, 30*time.Second))
+		w.stop("0").disk = nil
+		w.start("0")
+		time.Sleep(3 * time.Minute)
+		w.requireRecorded("copy", time.Time{}, 6)
+		require.InDelta(w.t, int((time.Since(w.installed)-20*time.Second)/scrapeInterval), strings.Count(w.samples()[`{__name__="copy"}`], "\n"), 2)
+	})
+}
+
+func TestRecordingGoesOnWhenADeployChangesALabelWithNoStaleMarkers(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(20, "up", oneFor(2*time.Minute, math.NaN()), "version", "1")
+		w.install(2*time.Minute, groupOf("g", `{record: total, expr: "sum(max by (host) (up))"}`))
+		w.scrape(20, "up", one, "version", "2")
+		for range 8 {
+			before := w.samples()[`{__name__="total"}`]
+			time.Sleep(2 * scrapeInterval)
+			require.NotEqual(w.t, before, w.samples()[`{__name__="total"}`])
+		}
+		w.requireRecorded("total", time.Time{}, 20)
+	})
+}
+
 func TestHostsThatNeverReturnCostNoPointAndDelayNoPage(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		retired := oneFor(2*time.Minute, math.NaN())
@@ -56,7 +96,7 @@ func TestHostsThatNeverReturnCostNoPointAndDelayNoPage(t *testing.T) {
 }
 
 func TestNoSumThatAnAlertReadsIsRecordedWithoutALostRegion(t *testing.T) {
-	xfail.Always(t, "the hosts may have died, so the point cannot wait, and the store cannot replace it")
+	xfail.Always(t, lowSums)
 	inWorld(t, 1, func(w *world) {
 		w.work(12)
 		w.install(time.Minute, groupOf("g", `{record: total, expr: "round(sum(rate(work[1m])))"}`, `{alert: Low, expr: total < 6}`))
