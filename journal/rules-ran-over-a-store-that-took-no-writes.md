@@ -11,6 +11,10 @@ The new test often failed by an older race: the first engine to see the store re
 
 **Tried or set aside.** A write with each probe would cost an object in the bucket for each log and second. It was not built.
 
-**Test.** `TestAStoreThatTakesNoWritesIsDown`.
+At first one stalled log was enough. A model testing that failed the writes of 1 log in 16: no host paged, where 17 of 20 had before. Now a stall counts only from when any log last advanced.
 
-**Cost.** An optional field in a head. No rule runs while one log takes no writes, so a user's own alert for that disk cannot begin then. `TerraceRawStoreDown` names the cause.
+**Test.** `TestAStoreThatTakesNoWritesIsDown`, `TestAStoreIsStalledOnlyWhileNoLogAdvances`.
+
+**Cost.** An optional field in a head. No rule runs while no log takes writes, so a user's own alert for that disk cannot begin then. `TerraceRawStoreDown` names the cause.
+
+**Left.** While only some logs stall, rules go on without their hosts, as [without a lost region](a-lost-region-was-recorded-as-low-sums.md).

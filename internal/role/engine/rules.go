@@ -43,7 +43,7 @@ func (e *Engine) NewRuler(n *node.Node, settings ruler.Settings, notifier ruler.
 	return ruler.New(ruler.Env{
 		ID:        e.id,
 		Query:     e.Queries.Query,
-		Store:     rulerStore{e.reader(), e.raw},
+		Store:     &rulerStore{Queryable: e.reader(), client: e.raw},
 		Fleet:     rulerFleet{e.collector},
 		Peers:     e.peerEngines,
 		Transport: e.unwatched,
@@ -104,26 +104,25 @@ func (e *Engine) peerEngines() (peers []wire.Peer) {
 type rulerStore struct {
 	storage.Queryable
 	client *storeapi.Client
+	stall  stallWatch
 }
 
-func (s rulerStore) Write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
+func (s *rulerStore) Write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
 	appended, err := s.client.Append(ctx, storeapi.Write{Series: all})
 	return appended.Refusals, err
 }
 
-func (s rulerStore) Check(ctx context.Context) (state ruler.StoreState, _ error) {
+func (s *rulerStore) Check(ctx context.Context) (state ruler.StoreState, _ error) {
 	heads, err := s.client.Heads(ctx)
 	if err != nil {
 		return state, err
 	}
-	for _, head := range heads {
-		state.Stalled = max(state.Stalled, time.Duration(head.Stalled)*time.Millisecond)
-	}
+	state.Stalled = s.stall.observe(time.Now(), heads)
 	state.Gap, err = s.describeGaps(ctx, heads)
 	return state, err
 }
 
-func (s rulerStore) describeGaps(ctx context.Context, heads []header.Head) (string, error) {
+func (s *rulerStore) describeGaps(ctx context.Context, heads []header.Head) (string, error) {
 	var unmended []objectlog.Gap
 	for _, gap := range gapsOf(heads) {
 		if !gap.Mended {

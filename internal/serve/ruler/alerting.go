@@ -218,6 +218,7 @@ func (a *alerting) send(wanted func(*alert) bool) {
 	notices := make([]*notifier.Alert, len(due))
 	resolves := false
 	for i, alert := range due {
+		isInherited, sentBefore := !a.evaluated && alert.LastSentAt.IsZero(), a.ruler.mirror.sentAt(alert.Labels.Hash())
 		resolves = resolves || alert.State == rules.StateInactive && alert.LastSentAt.IsZero()
 		alert.LastSentAt, alert.ValidUntil = a.ruler.mirror.stamp(alert.Labels.Hash(), now), now.Add(validFor)
 		if alert.State == rules.StateInactive {
@@ -229,12 +230,12 @@ func (a *alerting) send(wanted func(*alert) bool) {
 		}
 		a.ruler.mirror.noteSent(a.id, sent)
 		notices[i] = &notifier.Alert{Labels: sent.Labels, Annotations: sent.Annotations, StartsAt: sent.FiredAt, EndsAt: sent.ValidUntil, GeneratorURL: link}
+		if isInherited {
+			a.ruler.notifier.Inherit(notices[i], now.Sub(sentBefore))
+		}
 	}
 	if resolves { // After a crash, the engine would take the alert from its disk and page again.
 		a.ruler.saves.await()
-	}
-	if !a.evaluated {
-		a.ruler.notifier.Inherit(notices...)
 	}
 	a.ruler.notifier.Send(notices...)
 }

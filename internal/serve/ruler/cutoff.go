@@ -42,7 +42,7 @@ func (r *Ruler) isCutOff(now time.Time, v view) bool {
 type isolation struct {
 	cutOff atomic.Bool
 	mu     sync.Mutex
-	// inherited has when the engine last repeated what another had sent.
+	// inherited has when the alerts that the engine has taken over were last sent before that.
 	inherited map[origin]time.Time
 	swept     time.Time
 }
@@ -55,7 +55,7 @@ type origin struct {
 
 func (i *isolation) SetCutOff(isCutOff bool) { i.cutOff.Store(isCutOff) }
 
-func (i *isolation) Inherit(alerts ...*notifier.Alert) {
+func (i *isolation) Inherit(alert *notifier.Alert, sentAgo time.Duration) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	now := time.Now()
@@ -66,15 +66,13 @@ func (i *isolation) Inherit(alerts ...*notifier.Alert) {
 		i.swept = now
 		maps.DeleteFunc(i.inherited, func(_ origin, at time.Time) bool { return now.Sub(at) >= validFor })
 	}
-	for _, alert := range alerts {
-		i.inherited[origin{alert.GeneratorURL, alert.StartsAt.UnixMilli()}] = now
-	}
+	i.inherited[origin{alert.GeneratorURL, alert.StartsAt.UnixMilli()}] = now.Add(-sentAgo)
 }
 
-func (i *isolation) isInherited(n notice) bool {
+func (i *isolation) sentBeforeTakeover(n notice) time.Time {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	return time.Since(i.inherited[origin{n.GeneratorURL, n.StartsAt.UnixMilli()}]) < validFor
+	return i.inherited[origin{n.GeneratorURL, n.StartsAt.UnixMilli()}]
 }
 
 // notice is an alert in Alertmanager's API, after external labels and relabelling.
@@ -145,8 +143,9 @@ func (l *ledger) wasResolved(n notice, engine *isolation) bool {
 	r := l.receipts[key]
 	shouldHave := r.starts == n.StartsAt.UnixMilli() && r.ends > now.UnixMilli()
 	taken := time.UnixMilli(r.taken)
-	if !shouldHave { // Another engine may have been repeating it until a moment ago.
-		shouldHave, taken = engine.isInherited(n), later(n.StartsAt, now.Add(-3*resendEvery))
+	if !shouldHave {
+		taken = engine.sentBeforeTakeover(n)
+		shouldHave = now.Sub(taken) < validFor
 	}
 	return shouldHave && l.started.Before(taken) && n.EndsAt.After(now) && l.active != nil && !l.active[key]
 }

@@ -205,3 +205,22 @@ func TestTheBuiltInAlertOfACutOffEngineIsResolvedWhenItReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEngineThatReturnsAloneRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.install(3*time.Minute, groupOf("g", watchdog))
+		w.set(faults{storeDown: true})
+		w.stop("0")
+		time.Sleep(20 * time.Second)
+		w.stop("1")
+		time.Sleep(time.Second)
+		w.mu.Lock()
+		clear(w.pages)
+		w.alertmanagerStarted = time.Now()
+		w.mu.Unlock()
+		time.Sleep(100 * time.Second)
+		w.start("1")
+		time.Sleep(2 * time.Minute)
+		w.requirePages("Watchdog", "TerraceRawStoreDown")
+	})
+}

@@ -122,9 +122,13 @@ func (m *mirror) add(sent *mirrored) (added bool) {
 // stamp returns the time at which an alert counts as sent now. It is after that of any earlier notice, even if the
 // clock has not moved or is behind another engine's.
 func (m *mirror) stamp(key uint64, now time.Time) time.Time {
+	return later(now, m.sentAt(key).Add(time.Nanosecond))
+}
+
+func (m *mirror) sentAt(key uint64) time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return later(now, m.lastSent[key].Add(time.Nanosecond))
+	return m.lastSent[key]
 }
 
 func (m *mirror) noteSent(rule string, alert rules.Alert) {
@@ -165,9 +169,7 @@ func (m *mirror) of(rule string) map[uint64]*mirrored {
 // sentSince reports whether any rule has sent an alert after a time. An edit may pass an alert to another rule's id,
 // so what was last sent under the old one may be out of date.
 func (m *mirror) sentSince(t time.Time, key uint64) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.lastSent[key].After(t)
+	return m.sentAt(key).After(t)
 }
 
 // all iterates over the alerts. The caller holds the lock.

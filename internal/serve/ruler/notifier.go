@@ -48,8 +48,8 @@ type Notifier interface {
 	Delivery() Delivery
 	// SetCutOff says whether another engine may be resolving alerts without this one's knowing.
 	SetCutOff(bool)
-	// Inherit says that some alerts which are about to be sent only repeat another engine's.
-	Inherit(...*notifier.Alert)
+	// Inherit says that an alert which is about to be sent only repeats another engine's, or one from before a restart.
+	Inherit(alert *notifier.Alert, sentAgo time.Duration)
 }
 
 // Check fails if the flags, or the file that they name, are invalid.

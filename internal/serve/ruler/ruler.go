@@ -52,7 +52,7 @@ type Store interface {
 type StoreState struct {
 	// Gap describes the gaps that are yet to be mended, if there are any.
 	Gap string
-	// Stalled is how long some log has had writes and stored none, as on a full disk.
+	// Stalled is how long the store has had writes and no log has stored any, as on a full disk.
 	Stalled time.Duration
 }
 

@@ -66,11 +66,11 @@ func (a *alertmanager) Send(alerts ...*notifier.Alert) {
 	}
 }
 
-func (*alertmanager) Delivery() ruler.Delivery         { return ruler.Delivery{} }
-func (*alertmanager) Inherit(...*notifier.Alert)       {}
-func (*alertmanager) SetCutOff(bool)                   {}
-func (*alertmanager) Alertmanagers() []*url.URL        { return nil }
-func (*alertmanager) DroppedAlertmanagers() []*url.URL { return nil }
+func (*alertmanager) Delivery() ruler.Delivery               { return ruler.Delivery{} }
+func (*alertmanager) Inherit(*notifier.Alert, time.Duration) {}
+func (*alertmanager) SetCutOff(bool)                         {}
+func (*alertmanager) Alertmanagers() []*url.URL              { return nil }
+func (*alertmanager) DroppedAlertmanagers() []*url.URL       { return nil }
 
 // ruled is a story in two regions whose engines run storyRules, and whose hosts write every 15 s and keep a backlog.
 type ruled struct {
