@@ -121,3 +121,20 @@ func TestAResultThatOnlySomeLogsTookIsCompleted(t *testing.T) {
 		}
 	})
 }
+
+func TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore(t *testing.T) {
+	xfail.Always(t, "rules wait for backlogs only after an outage of 10 s or more")
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", `{record: total, expr: "sum(count_over_time(work[1m]))"}`))
+		w.requireRecorded("total", time.Time{}, 48)
+		time.Sleep(scrapeInterval - 7*time.Second)
+		w.set(faults{storeDown: true, stalled: true})
+		time.Sleep(7 * time.Second)
+		w.set(faults{stalled: true})
+		time.Sleep(2 * scrapeInterval)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		w.requireRecorded("total", time.Time{}, 48)
+	})
+}
