@@ -379,6 +379,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [One step of huge histograms outlasted its timeout (5.13)](one-step-outlasts-its-timeout.md)
 - [One file with a read error closed a log, or could not be repaired (1.15)](one-unreadable-file.md)
 - [Three bugs of the store that stayed open for a while (1.16, 1.17, 1.18)](open-bugs-of-the-store.md)
+- [Three open regressions of rules (20.14, 20.17, 20.18)](open-regressions-of-rules.md)
 - [Overloaded queries got no reply in 30 s (5.3)](overloaded-queries-get-no-reply.md)
 - [The past pods of an import stopped writes and summaries (1.6)](past-pods-stopped-writes.md)
 - [A pattern on the metric's name counted every late host (3.13, in part)](pattern-counted-unrelated-hosts.md)

@@ -7,8 +7,8 @@ Each fix's own entry says what it costs and what it leaves.
 
 - **No second tester** has tried the mends of parts 13, 14 and 20, or the fixes of 1.10, 1.11, 1.14, 1.15, 2.12, 2.15, 3.13, 5.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 9.11, 10.9, 10.10, 14.5, 17.1, 17.2 and 19.2. Nearly every tester of a batch of fixes found regressions in it.
 - **Fixed with no Go test:** 19.1, most rows of 5.15, and 8.6 and 18.5, which changed only the manual. 18.5's script still fails, since Prometheus's snapshot lacks the samples. 2.1's passes only as adapted.
-- **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a slow or renamed group can still lose points in the 2 minutes after a break. 17.4: rules go on over the hole if only some logs take no writes. 17.3: `terrace wait` waits for any unmended gap.
-- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. Since 6.9's fix, the simulation's seeds no longer have a second agent fetch a host's past, and with certificates the agent's fault test does not demand its own samples (20.9). No test has a small agent split a write (20.10). The seeded test of rules gained two allowances after seeds failed, and one of them hides 20.16, which has its own marked test.
+- **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a renamed group can still lose points in the 2 minutes after a break. 17.4: rules go on over the hole if only some logs take no writes. 17.3: `terrace wait` waits for any unmended gap.
+- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. Since 6.9's fix, the simulation's seeds no longer have a second agent fetch a host's past, and with certificates the agent's fault test does not demand its own samples (20.9). No test has a small agent split a write (20.10). The seeded test of rules gained two allowances after seeds failed, and one of them hides 20.16, which has its own marked test. The other skips all rules' points where one rule's would do.
 - **The history checker and the soak** have not passed whole. [A third of one, and a failed run of the other](checker-held-to-the-guarantees.md), were on d1da45eb. The checker has no steady delays of the bucket.
 - **Formats.** The engine's checkpoint gained optional keys, and a sketch's bucket -1 a narrower meaning, with no new version.
 - **Open bugs with no marked test:** 1.16, 1.18, 2.12, 3.13, 4.11, 5.13, 6.5, 6.7, 6.8, 11.12, 11.17, 17.5, 18.3, 20.12, the part of 5.9 in which an agent is never measured, and part 8.
@@ -274,7 +274,7 @@ Found by a model testing upgrades and the operator's tools, on d1da45eb:
 | 19.2 | fixed | A restore takes older quotas, if 0.4.0 set them. |
 | 19.3 | fixed | After an upgrade, 0.4.0's summaries of pairs are still served. |
 
-Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9, 13.10, 12.3 and 17.7 caused 20.8 to 20.12, and were kept, since the old bugs were worse:
+Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9, 13.10, 12.3 and 17.7 caused 20.8 to 20.12, that of 17.4 caused 20.14, and those of 15.1 and 11.17 caused 20.17 and 20.18. They were kept, since the old bugs seemed worse:
 
 | Id | State | What happens |
 |---|---|---|
@@ -291,6 +291,8 @@ Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9,
 | 20.11 | open | Just after a pause of the bucket, a controller's takeover takes 37 s and not 10. |
 | 20.12 | open | If all its callers share one wrong clock, a right raw node's own `time()` follows them, and status blames it. |
 | 20.13 | fixed | A deploy stops recording rules for minutes, and a cut spoils a healthy region's points. Caused by a fix of 4.15, which is undone. |
-| 20.14 | open in part. At 7 s for a write to the bucket, rules lose some evaluations. | One stalled log, or a slow bucket, stops all rules. Caused by 17.4's fix. |
+| 20.14 | open in part. At 7 s for a write to the bucket, rules can stop with no page. | One stalled log, or a slow bucket, stops all rules. Caused by 17.4's fix. |
 | 20.15 | fixed | An engine that returns alone after Alertmanager's restart never sends its firing alerts. Caused by 4.11's fix. |
 | 20.16 | open | After an outage of the store of under 10 s, rules can record low sums and page falsely. |
+| 20.17 | open | If an engine restarts just after a pushing job has ended, an alert that reads the job's metric can miss an incident in the next 2 minutes. |
+| 20.18 | open | After a restart, a group slower than 1m can lose a point of a sender with no `up`. |
