@@ -12,7 +12,8 @@ A model reading the tests listed what the checker excuses. It now also demands t
 None of these new checks has been seen to fail on a planted bug. All refusals during a restore are still excused.
 
 The first of them then failed once in CI, in its third run there. While the bucket stalled, four graphs of a quantile near zero were refused, with bounds such as 3.35% for a target of 1%.
-The contract sends such points to raw, and refuses what can be served neither way, so the check demanded too much. It now excuses that one reason, and the guarantee names it.
+The contract sends such points to raw, and refuses what can be served neither way, so the check demanded too much. It now excuses a bound that misses its target or leaves a result open, and the guarantee is weaker by that.
+The contract also promises such a graph its steps, so it conflicts with itself here. A second model found that no whole answer could conform.
 Before, it excused every refusal in an outage. Drawing the graph without those points would be kinder, and was not built.
 
 ## A third of the checker
