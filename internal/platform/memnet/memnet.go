@@ -20,8 +20,6 @@ import (
 type Network struct {
 	mu    sync.Mutex
 	ports map[string]*port
-	// anonymous keeps callers' identities from callees.
-	anonymous bool
 	// cut has the pairs of caller and callee between which nothing moves. An empty name stands for all.
 	cut   map[[2]string]bool
 	calls map[string]int
@@ -90,13 +88,6 @@ func (n *Network) Client(caller wire.Identity) *http.Client {
 	return &http.Client{Transport: dialer{n, caller}}
 }
 
-// DropCertificates makes later requests carry no identity, as in a cluster without certificates.
-func (n *Network) DropCertificates() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.anonymous = true
-}
-
 // Dialled returns the pairs of caller and callee that would have needed a connection.
 func (n *Network) Dialled() map[[2]string]bool {
 	n.mu.Lock()
@@ -128,15 +119,12 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	d.mu.Lock()
 	d.calls[r.URL.Path]++
 	d.dialled[[2]string{d.caller.ID, r.URL.Host}] = true
-	p, anonymous := d.ports[r.URL.Host], d.anonymous
+	p := d.ports[r.URL.Host]
 	d.mu.Unlock()
 	if p == nil || p.ctx.Err() != nil {
 		return nil, errors.New("connection refused")
 	}
-	ctx, cancel := context.WithCancel(p.ctx)
-	if !anonymous {
-		ctx = wire.WithCaller(ctx, d.caller)
-	}
+	ctx, cancel := context.WithCancel(wire.WithCaller(p.ctx, d.caller))
 	body, pipe := io.Pipe()
 	context.AfterFunc(ctx, func() { pipe.CloseWithError(io.ErrUnexpectedEOF) })
 	detach := context.AfterFunc(r.Context(), cancel)

@@ -186,6 +186,8 @@ type HeadersRequest struct {
 	Sources []plan.Source
 	// A zero After asks for all history, and a zero UpTo stands for the head.
 	After, UpTo objectlog.Position
+	// Agent is the caller's id if it is an agent. It opens nothing: see header.Header.MayHideAgent.
+	Agent string `cbor:",omitempty"`
 }
 
 // SourcesRequest asks for rows of the table of sources.

@@ -129,13 +129,12 @@ func TestRandomCrashesAndDamage(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			simulateWithoutCertificates(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed, (*machine).requireLevel) })
-			simulate(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed, (*machine).requireRightIfGiven) })
+			simulate(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed) })
 		})
 	}
 }
 
-func crashAndDamage(w *world, seed uint64, check func(m *machine, host string)) {
+func crashAndDamage(w *world, seed uint64) {
 	w.rng = rand.New(rand.NewPCG(seed, 1))
 	victims := []*victim{{machine: w.machine("a")}, {machine: w.machine("b")}}
 	snapshots := []*memdisk.Disk{memdisk.New(), memdisk.New()}
@@ -172,7 +171,7 @@ func crashAndDamage(w *world, seed uint64, check func(m *machine, host string)) 
 		v.requireAcknowledgedAreStored()
 		for _, source := range sources {
 			v.write(point("c", source, now(), 1))
-			check(v.machine, source)
+			v.requireLevel(source)
 		}
 	}
 	require.Empty(w.t, w.store.Gaps())

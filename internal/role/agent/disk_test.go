@@ -32,7 +32,7 @@ func TestARealFolderThatIsLeftByAKillMendsTheStore(t *testing.T) {
 
 func TestTheSamplesOfAnotherVersionStayUntilTheStoreAnswersAndNeverCount(t *testing.T) {
 	for _, header := range []string{"TRAG\x01", "TRAG\x02", "TRAG\x04"} {
-		simulateWithoutCertificates(t, func(t *testing.T, w *world) {
+		simulate(t, func(t *testing.T, w *world) {
 			dir := t.TempDir()
 			old, err := samples.Open(filepath.Join(dir, "samples"), plan.DefaultSourceLabels(), nil)
 			require.NoError(t, err)

@@ -45,7 +45,7 @@ func (a *Agent) catchUp(ctx context.Context, log int, sources []plan.Source, upT
 
 	// The holdings are consistent, so all of these lie in one history with shown.
 	after := slices.MinFunc(wholes, func(a, b objectlog.Position) int { return cmp.Compare(a.Seq, b.Seq) })
-	headers, err := a.opts.Store.Headers(ctx, log, storeapi.HeadersRequest{Sources: sources, After: after, UpTo: upTo})
+	headers, err := a.opts.Store.Headers(ctx, log, storeapi.HeadersRequest{Sources: sources, After: after, UpTo: upTo, Agent: a.opts.ID})
 	if err != nil {
 		return a.handleReadError(log, sources, err)
 	}

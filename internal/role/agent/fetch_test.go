@@ -91,7 +91,7 @@ func TestAnEmptyDiskTakesWritesAndServesNewPanesFirst(t *testing.T) {
 }
 
 func TestHistoryFromBeforeTheAgentIsNotTakenForBlank(t *testing.T) {
-	simulateWithoutCertificates(t, func(t *testing.T, w *world) {
+	simulate(t, func(t *testing.T, w *world) {
 		w.store.Write(run("one", ago(3*time.Hour), ago(time.Hour)))
 		m := w.machine("a")
 		m.steady("one", time.Minute)
@@ -133,7 +133,7 @@ func TestAnAgentDeclinesASourceThatIsMostlyAnothers(t *testing.T) {
 }
 
 func TestEitherAgentOfAPairAnswersForBothReplicas(t *testing.T) {
-	simulateWithoutCertificates(t, func(t *testing.T, w *world) {
+	simulate(t, func(t *testing.T, w *world) {
 		a, b := w.machine("a"), w.machine("b")
 		for round := range 30 {
 			if round < 20 {
@@ -152,7 +152,6 @@ func TestEitherAgentOfAPairAnswersForBothReplicas(t *testing.T) {
 func TestASourceThatTheStoreWithholdsHoldsUpNoOther(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
-		m.write(run("one", ago(scrape), now()))
 		w.store.Write(run("theirs", ago(time.Hour), now()), run("one", ago(time.Hour), now()))
 		m.steady("one", time.Minute)
 		request := m.request("one", now())
@@ -164,22 +163,27 @@ func TestASourceThatTheStoreWithholdsHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestOnlyTheFirstAgentOfASharedSourceFetchesIt(t *testing.T) {
+func TestOnlyTheFirstAgentOfASharedSourceFetchesItsOldSamples(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		a, b := w.machine("a"), w.machine("b")
-		a.write(point("c", "shared", now(), 1, "of", "a"))
-		b.write(point("c", "shared", now(), 2, "of", "b"), point("c", "own", now(), 3))
-		w.store.Write(point("c", "own", now(), 4, "rule", "r"))
+		a, b, old := w.machine("a"), w.machine("b"), ago(4*24*time.Hour)
+		for _, m := range []*machine{a, b} {
+			require.NoError(t, m.prepare(sums(1, 7*24*time.Hour, 100<<10)))
+		}
+		a.write(point("c", "shared", old, 1, "of", "a"))
+		b.write(point("c", "shared", old, 2, "of", "b"), point("c", "own", old, 3))
+		w.store.Write(point("c", "own", old, 4, "rule", "r"))
 		pass(scrape)
 
-		request := b.request("own", now())
-		request.Sources = append(request.Sources, b.request("shared", now()).Sources...)
+		at := old + scrape.Milliseconds()
+		request := b.request("own", at)
+		request.Sources = append(request.Sources, b.request("shared", at).Sources...)
 		reply, err := b.panes(request)
 		require.NoError(t, err)
 		require.Equal(t, []plan.Source{"host=shared"}, reply.Declined)
 		require.Len(t, w.dump(b.agent, "shared", 0), 1)
-		b.requireLevel("own")
-		a.requireLevel("shared")
+		b.requireGives("own", at)
+		a.requireGives("shared", at)
+		require.Len(t, w.dump(a.agent, "shared", 0), 2)
 	})
 }
 
@@ -192,12 +196,12 @@ func TestAHostsNewAgentServesItWithARulersResults(t *testing.T) {
 		w.store.Write(point("c", "one", now(), 4, "rule", "r"))
 		pass(scrape)
 		b.requireGives("one", now())
-		require.False(t, b.gives("one", moved))
+		b.requireGives("one", moved)
 	})
 }
 
 func TestAWriteDuringASlowFetchIsNotMissed(t *testing.T) {
-	simulateWithoutCertificates(t, func(t *testing.T, w *world) {
+	simulate(t, func(t *testing.T, w *world) {
 		w.store.Write(run("one", ago(time.Hour), now()))
 		m := w.machine("a")
 		m.steady("one", time.Minute)

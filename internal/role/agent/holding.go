@@ -112,7 +112,7 @@ func (h *holding) applyHeaders(headers []header.Header, agent string) {
 		if !own && len(next.Written) > 0 {
 			h.markIncomplete(next.Written.Times())
 			h.Shared = h.Shared || next.Writer.ID != "" && next.Writer.ID != agent
-			if next.Writer.ID == agent {
+			if next.Writer.ID == agent || next.MayHideAgent {
 				h.Uncopied = coarsen(h.Uncopied.Union(next.Written.Times()), maxHaveSpans)
 			}
 		}

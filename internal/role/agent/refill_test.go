@@ -1,12 +1,16 @@
 package agent_test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAnEmptiedAgentBecomesASecondCopyAgain(t *testing.T) {
@@ -21,5 +25,79 @@ func TestAnEmptiedAgentBecomesASecondCopyAgain(t *testing.T) {
 		restore()
 		pass(idleCall)
 		require.Len(t, w.stored("one"), len(want))
+	})
+}
+
+// requireRefilled has an agent write a host, lose its disk, and write again. A restore must then lose nothing.
+func requireRefilled(w *world, host string) {
+	m := w.machine("emptied")
+	restore := w.store.Backup()
+	m.write(run(host, ago(49*time.Hour), ago(time.Minute)))
+	m.reboot(memdisk.New())
+	m.write(point("c", host, now(), 1))
+	pass(time.Second)
+	want := len(w.stored(host))
+	restore()
+	pass(idleCall)
+	require.Zero(w.t, want-len(w.stored(host)), "samples were lost")
+}
+
+func TestAnEmptiedAgentRefillsAHostThatItDidNotWriteFirst(t *testing.T) {
+	for name, writeFirst := range map[string]func(*world){
+		"shared":  func(w *world) { w.machine("first").write(point("other", "one", now(), 1)) },
+		"unowned": func(w *world) { w.store.Write(point("other", "one", now(), 1)) },
+		"moved": func(w *world) {
+			w.machine("first").write(point("other", "one", now(), 1))
+			pass(time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(_ *testing.T, w *world) {
+				writeFirst(w)
+				requireRefilled(w, "one")
+			})
+		})
+	}
+}
+
+// The log merges older headers. Here another writer has the last record of each.
+func TestAnEmptiedAgentFindsItsSamplesInMergedHeaders(t *testing.T) {
+	for _, other := range []string{"agent", "rule"} {
+		t.Run(other, func(t *testing.T) {
+			simulate(t, func(t *testing.T, w *world) {
+				m, second := w.machine("emptied"), w.machine("second")
+				restore := w.store.Backup()
+				const own = 60
+				for i := range 3 * own {
+					if i < own {
+						m.write(point("own", "one", now(), 1))
+					}
+					if other == "agent" {
+						second.write(point("other", "one", now(), 1))
+					} else {
+						w.store.Write(point("other", "one", now(), 1))
+					}
+					pass(scrape)
+				}
+				m.reboot(memdisk.New())
+				m.write(point("c", "one", now(), 1))
+				pass(time.Second)
+				restore()
+				pass(idleCall)
+				require.Equal(t, own, strings.Count(strings.Join(w.stored("one"), "\n"), `"own"`))
+			})
+		})
+	}
+}
+
+func TestAnEmptiedAgentRefillsItsSmallShareOfAHost(t *testing.T) {
+	xfail.Always(t, "an agent fetches nothing of a source that is mostly another's, so an emptied one cannot resend its share")
+	simulate(t, func(_ *testing.T, w *world) {
+		var most []series.Series
+		for i := range 1000 {
+			most = append(most, point("other", "one", ago(10*time.Minute), 1, "n", strconv.Itoa(i)))
+		}
+		w.machine("first").write(most...)
+		requireRefilled(w, "one")
 	})
 }

@@ -65,15 +65,6 @@ func simulate(t *testing.T, story func(*testing.T, *world)) {
 	simulateWith(t, store.Config{}, story)
 }
 
-// simulateWithoutCertificates lets every agent fetch all samples, whoever wrote them.
-func simulateWithoutCertificates(t *testing.T, story func(*testing.T, *world)) {
-	t.Helper()
-	simulate(t, func(t *testing.T, w *world) {
-		w.store.Net.DropCertificates()
-		story(t, w)
-	})
-}
-
 func simulateWith(t *testing.T, config store.Config, story func(*testing.T, *world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -401,15 +392,4 @@ func (m *machine) requireLevel(host string) {
 	m.requireGives(host, since)
 	m.requireGives(host, now())
 	require.Equal(m.t, m.dump(m.store.Admin(), host, since), m.dump(m.agent, host, since))
-}
-
-// requireRightIfGiven is requireLevel for an agent from which the store may withhold the host.
-func (m *machine) requireRightIfGiven(host string) {
-	m.t.Helper()
-	m.askSince(host, ago(24*time.Hour))
-	pass(5 * time.Second)
-	for age := time.Duration(0); age < 8*time.Hour; age += 5 * time.Minute {
-		m.gives(host, ago(age))
-	}
-	require.Subset(m.t, m.stored(host), m.dump(m.agent, host, 0))
 }

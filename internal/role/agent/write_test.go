@@ -46,7 +46,7 @@ func TestASoleWriterAnswersWithNoCallToTheStore(t *testing.T) {
 }
 
 func TestTheCopyHasJustWhatTheStoreKept(t *testing.T) {
-	simulateWithoutCertificates(t, func(t *testing.T, w *world) {
+	simulate(t, func(t *testing.T, w *world) {
 		a, b, at := w.machine("a"), w.machine("b"), now()
 		b.write(point("c", "one", at, 1, "__replica__", "x"))
 		hinted := point("h", "one", at, 0)

@@ -216,7 +216,7 @@ func headers(ctx context.Context, log *samplelog.Log, request storeapi.HeadersRe
 	if err != nil {
 		return nil, err
 	}
-	found, err := snapshot.Headers(ctx, request.Shards, request.After, request.UpTo)
+	found, err := snapshot.HeadersFor(ctx, request.Agent, request.Shards, request.After, request.UpTo)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
@@ -58,7 +59,7 @@ func withhold(ctx context.Context, visible *samplelog.Snapshot, scope storeapi.S
 	}
 	var readable []plan.Source
 	for _, source := range scope.Sources {
-		if from >= visible.ReadableFrom(caller.ID, source) {
+		if from >= visible.ReadableFrom(caller.ID, source, time.Now()) {
 			readable = append(readable, source)
 		} else {
 			withheld = append(withheld, source)

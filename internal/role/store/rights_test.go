@@ -73,7 +73,7 @@ func TestAMadeUpPositionMakesNoGap(t *testing.T) {
 	})
 }
 
-func TestAWriteDoesNotOpenWhatOthersHaveWritten(t *testing.T) {
+func TestAWriteOpensOnlyThreeDaysOfWhatOthersHaveWritten(t *testing.T) {
 	inWorld(t, 1, twoNodes, func(t *testing.T, w *world) {
 		first, second, began := w.agent("first"), w.agent("second"), now()
 		count := func(a *agent, host string, from int64) (samples int, _ error) {
@@ -87,6 +87,12 @@ func TestAWriteDoesNotOpenWhatOthersHaveWritten(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(time.Hour)
 		second.write(point("host", now(), 2), point("recorded", now(), 2))
+		for _, host := range []string{"host", "recorded"} {
+			samples, err := count(second, host, began)
+			require.NoError(t, err)
+			require.Equal(t, 2, samples, "every writer reads what is recent")
+		}
+		time.Sleep(72 * time.Hour)
 		w.nodes[w.status(0).Owner.ID].kill()
 
 		for _, host := range []string{"host", "recorded"} {
@@ -101,7 +107,6 @@ func TestAWriteDoesNotOpenWhatOthersHaveWritten(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 1, samples, "a host's new agent reads from the move on")
 
-		time.Sleep(time.Second)
 		first.write(point("host", now(), 3))
 		_, err = count(second, "host", moved)
 		requireCode(t, wire.Denied, err)

@@ -58,6 +58,7 @@ func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 	fromRecord, fromPiece := replayed.sources.get("host=h"), loader.state.sources.get("host=h")
 	require.Equal(t, home{shard: 3, region: "east", founder: "a"}, fromPiece.home)
 	require.Equal(t, fromRecord.history, fromPiece.history)
+	fromRecord.writers[0].since = 0 // That is not stored.
 	require.Equal(t, fromRecord.writers, fromPiece.writers)
 
 	_, err := decodeRecord([]byte("\x02" + recordV1[1:]))

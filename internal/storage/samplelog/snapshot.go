@@ -215,6 +215,11 @@ const headerBytes = 320
 // A zero after is the log's start, and a zero upTo the snapshot's position. They come by source, oldest first.
 // A merged header may also cover records outside those bounds, so its position may be later than upTo.
 func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo objectlog.Position) ([]header.Header, error) {
+	return s.HeadersFor(ctx, "", shards, after, upTo)
+}
+
+// HeadersFor is Headers for an agent, which is also told of the merged ones that may have records of its own.
+func (s *Snapshot) HeadersFor(ctx context.Context, agent string, shards []int, after, upTo objectlog.Position) ([]header.Header, error) {
 	objects := s.log.objects
 	upTo = cmp.Or(upTo, s.head.Position)
 	for _, position := range []objectlog.Position{after, upTo} {
@@ -244,7 +249,7 @@ func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo object
 			position := objects.Position(e.last)
 			headers = append(headers, header.Header{
 				Source: src.name, Shard: src.home.shard, Position: position, Previous: previous,
-				Writer: e.writer.Value(), Written: e.written, Revised: e.revised,
+				Writer: e.writer.Value(), Written: e.written, Revised: e.revised, MayHideAgent: src.mayHideWriter(e, agent),
 			})
 			previous = position
 		}

@@ -69,6 +69,8 @@ type writerRow struct {
 	// wrote is when it last wrote. added is when it last wrote a new sample, or 0, and metrics are of that write.
 	wrote, added int64
 	metrics      pane.Metrics
+	// since is the Seq of its first record. It is not stored, so it is 0 if that was before the last roll-up that the owner loaded.
+	since uint64
 }
 
 func (w *writerRow) isHint() bool { return w.Address != "" && w.added != 0 }
@@ -144,10 +146,18 @@ func (s *source) note(id objectlog.RecordID, writer header.Writer, e entry) {
 	s.noteWriter(e)
 }
 
+// mayHideWriter reports whether an entry may have a record of a writer that it does not name, since it names only the last.
+func (s *source) mayHideWriter(e entry, writerID string) bool {
+	if writerID == "" || e.first == e.last.Seq {
+		return false
+	}
+	return slices.ContainsFunc(s.writers, func(w *writerRow) bool { return w.ID == writerID && w.since < e.last.Seq })
+}
+
 // noteWriter keeps the hints in the order in which they first added samples. The best one gives way only
 // to an agent that has taken over its metrics: a host that moves changes the hint, and a ruler does not.
 func (s *source) noteWriter(e entry) {
-	row := &writerRow{}
+	row := &writerRow{since: e.first}
 	writers := slices.Clone(s.writers)
 	at := slices.IndexFunc(writers, func(w *writerRow) bool { return w.ID == e.writer.Value().ID })
 	if at >= 0 {

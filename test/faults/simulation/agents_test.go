@@ -117,7 +117,6 @@ func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
 	for name, prepare := range map[string]func(*story) int{
 		"new writer": func(*story) int { return 1 },
 		"dormant writer": func(s *story) int {
-			s.net.anonymous.Store(true) // With certificates the second agent may not read the past, and would not be asked.
 			s.isolate(s.all("agent")[0])
 			for range 5 {
 				time.Sleep(time.Minute)

@@ -37,8 +37,6 @@ var (
 // sent, and never from the order in which goroutines happened to run. Each is delivered at its own nanosecond.
 type network struct {
 	seed uint64
-	// anonymous keeps callers' identities from raw nodes, as in a cluster without certificates.
-	anonymous atomic.Bool
 
 	mu sync.Mutex
 	// lives has the running process at each address.
@@ -318,10 +316,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	method := strings.TrimPrefix(r.URL.Path, "/peer/v2/")
 	reply, err := d.from.call(r.Context(), r.URL.Host, method, body, func(ctx context.Context, callee *life) ([]byte, error) {
-		if !d.from.net.anonymous.Load() {
-			ctx = wire.WithCaller(ctx, d.from.identity)
-		}
-		request := r.Clone(ctx)
+		request := r.Clone(wire.WithCaller(ctx, d.from.identity))
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		return callee.serveHTTP(request)
 	})

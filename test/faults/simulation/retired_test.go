@@ -131,28 +131,21 @@ func TestAMovedHostIsSummarisedByItsNewAgent(t *testing.T) {
 func TestADormantWriterWakes(t *testing.T) {
 	t.Run("on a bucket", func(t *testing.T) { tellOn(t, inBucket, (*story).wakeADormantWriter) })
 	t.Run("on a folder", func(t *testing.T) { tell(t, (*story).wakeADormantWriter) })
-	t.Run("with certificates", func(t *testing.T) { tell(t, func(s *story) { s.moveAndWake() }) })
 }
 
 func (s *story) wakeADormantWriter() {
-	s.net.anonymous.Store(true)
-	require.Zero(s.t, s.moveAndWake(), "the second agent is asked")
-}
-
-// moveAndWake returns how often a stand-in reads the past of a host that has moved.
-func (s *story) moveAndWake() int64 {
 	s.burst(0, 0)
 	s.isolate(s.all("agent")[0])
 	for range 5 {
 		time.Sleep(time.Minute)
 		s.burst(1, 0)
 	}
-	s.rebuild(29 * time.Hour) // The second agent fetches the past that it is asked for, if it may.
+	s.rebuild(29 * time.Hour) // The second agent fetches the past that it is asked for.
 	standInReads := s.count(standInRead, func() { s.rebuild(30 * time.Hour) })
+	require.Zero(s.t, standInReads, "the second agent is asked")
 
 	s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000})
 	s.reviewBursts(s.sent, s.bursts)
 	time.Sleep(time.Minute)
 	s.rebuild(30 * time.Hour)
-	return standInReads
 }

@@ -71,7 +71,7 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 		return nil
 	}))
 
-	t.Log("A write to another's host opens nothing.")
+	t.Log("A write to another's host does not open its whole history.")
 	c.Write(0, Steady(at, at, "__name__", "forged", "host", "payroll"), Steady(at, at, "__name__", "forged"))
 	readsOnlyItsOwn()
 
@@ -121,7 +121,7 @@ func requireEndingIsNamed(t *testing.T, c *Cluster) {
 }
 
 func TestAnAgentsKeyWritesNoOtherHost(t *testing.T) {
-	xfail.OnRequest(t, "series may be sent to any agent, so any agent's key writes any source")
+	xfail.OnRequest(t, "series may be sent to any agent, so any agent's key writes any source, and then reads its last three days")
 	c, at := Start(t, rig.Config{Agents: 2, Args: []string{"--tls"}}), time.Now()
 	c.Write(1, Steady(at, at, "__name__", "salary", "host", "payroll"))
 	status, _ := c.Send(0, Steady(at, at, "__name__", "forged", "host", "payroll"))

@@ -51,6 +51,8 @@ type Header struct {
 	Written pane.Changes
 	// Revised has the times at which samples of an HA replica may have changed what a read shows of any metric.
 	Revised pane.Spans
+	// MayHideAgent says that the agent which asked may have written a record before the last.
+	MayHideAgent bool `cbor:",omitempty"`
 }
 
 // Changes returns all that the records may have changed in a read.
