@@ -38,15 +38,22 @@ func (l Limits) writeInPieces(ctx context.Context, body []byte, f format, size i
 	if !room.await(ctx, alwaysWhole) {
 		return errBusy
 	}
-	p := &piles{limits: l, room: room, times: series.Hull(nil)}
-	if !p.holdBeside(size, 0) {
+	spare := min(room.charged.Hold.Bytes(), int64(writeCopies*len(body)))
+	if !room.cover(int64(size)) {
 		return errBusy
 	}
 	message, err := f.compression.expand(make([]byte, size), body)
 	if err != nil {
 		return f.compression.malformed()
 	}
-	err = f.pieces(message, l, func(bytes int) bool { return p.holdBeside(size, bytes) }, p.deal)
+	deal := func(places map[uint32]uint8) (*piles, error) {
+		p := &piles{limits: l, room: room, spare: spare, places: places, times: series.Hull(nil)}
+		return p, f.pieces(message, l, func(bytes int) bool { return p.holdBeside(size, bytes) }, p.deal)
+	}
+	p, err := deal(map[uint32]uint8{})
+	if err == nil && p.areUneven() {
+		p, err = deal(nil)
+	}
 	if err != nil {
 		return err
 	}

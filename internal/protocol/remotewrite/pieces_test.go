@@ -3,8 +3,11 @@ package remotewrite
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -105,6 +108,47 @@ func TestARequestThatDoesNotFitIsStillOneWrite(t *testing.T) {
 			require.Empty(t, store.samples)
 		})
 	}
+}
+
+func TestASmallAgentTakesLargeWritesOfEachShape(t *testing.T) {
+	randomID := func(seed int) string {
+		id := make([]byte, 100)
+		_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(id)
+		return hex.EncodeToString(id)
+	}
+	for name, c := range map[string]struct {
+		entries int
+		// nameAndID numbers the labels of an entry.
+		nameAndID func(i int) (int, int)
+	}{
+		"random ids":                   {120_000, func(i int) (int, int) { return 0, i }},
+		"neighbours share their ids":   {200_000, func(i int) (int, int) { return i % 20, i / 20 }},
+		"a few series, often repeated": {250_000, func(i int) (int, int) { return i % 200, 0 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all, now := make([]series.Series, c.entries), time.Now().UnixMilli()
+			for i := range all {
+				metric, id := c.nameAndID(i)
+				all[i].Labels = labels.FromStrings("__name__", fmt.Sprint("m", metric), "id", randomID(id))
+				all[i].Samples = []series.Sample{{T: now - int64(c.entries-i)}}
+			}
+			store, body := new(wholeWrites), Encode(all)
+			chargingTheBody := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				r.Body = io.NopCloser(io.TeeReader(r.Body, bodyCharge{memory.HoldOf(r.Context())}))
+				store.receiver(Limits{}).ServeHTTP(w, r)
+			})
+			answer := postWithin(t, 256<<20, chargingTheBody, v1, body)
+			require.Equal(t, http.StatusNoContent, answer.Code, answer.Body.String())
+			require.Equal(t, []int{c.entries}, store.samples)
+		})
+	}
+}
+
+// bodyCharge charges for a body as it arrives, as a node does.
+type bodyCharge struct{ hold *memory.Hold }
+
+func (c bodyCharge) Write(arrived []byte) (int, error) {
+	return len(arrived), c.hold.Add(3 * int64(len(arrived)))
 }
 
 func TestARequestInPiecesIsJudgedAsAWholeOneIs(t *testing.T) {

@@ -13,6 +13,10 @@ import (
 
 const (
 	pileCount = 32
+	// runLength is how many neighbours go to one pile. They share labels, so they compress only together.
+	runLength = 256
+	// placeBytes is about what an entry of piles.places takes.
+	placeBytes = 20
 	// pileCopies is how many times over the compressed series are in memory while they are written: here, in their writer,
 	// and in the call to the raw store as it is dealt to logs, joined and encoded.
 	pileCopies = 6
@@ -22,6 +26,11 @@ const (
 type piles struct {
 	limits Limits
 	room   *share
+	// spare is what the node has charged for the request's body, which is no longer in memory.
+	spare int64
+
+	// places has the pile of each series so far, by its hash. If it is nil, the hash alone picks the pile.
+	places map[uint32]uint8
 
 	sampled   [pileCount]Encoded
 	described Encoded
@@ -38,7 +47,31 @@ type piles struct {
 
 // holdBeside asks for the memory of a piece of a message that is being dealt.
 func (p *piles) holdBeside(message, piece int) bool {
-	return p.room.cover(int64(message + p.bytes + writeCopies*piece))
+	return p.cover(message + p.bytes + placeBytes*len(p.places) + writeCopies*piece)
+}
+
+func (p *piles) cover(bytes int) bool { return p.room.cover(int64(bytes) - p.spare) }
+
+func (p *piles) pileOf(name labels.Labels) uint8 {
+	hash := uint32(name.Hash())
+	if p.places == nil {
+		return uint8(hash % pileCount)
+	}
+	pile, known := p.places[hash]
+	if !known {
+		pile = uint8(len(p.places) / runLength % pileCount)
+		p.places[hash] = pile
+	}
+	return pile
+}
+
+// areUneven reports whether one pile takes far more than its share when decoded, as when a few neighbours have most samples.
+func (p *piles) areUneven() bool {
+	total := 0
+	for _, weight := range p.weights {
+		total += weight
+	}
+	return slices.Max(p.weights[:]) > max(2*total/pileCount, pieceBytes)
 }
 
 // deal takes in the next piece of the request.
@@ -55,7 +88,7 @@ func (p *piles) deal(b *batch) error {
 			p.times = pane.Span{From: min(p.times.From, sample.T), To: max(p.times.To, sample.T)}
 		}
 		if len(s.Samples) > 0 {
-			pile := &p.dealt[s.Labels.Hash()%pileCount]
+			pile := &p.dealt[p.pileOf(s.Labels)]
 			*pile = append(*pile, series.Series{Labels: s.Labels, Samples: s.Samples})
 		}
 		if !s.Metadata.IsEmpty() {
@@ -83,7 +116,8 @@ func (p *piles) add(pile *Encoded, some []series.Series) {
 // write stores all samples as one write, and then the metadata.
 func (p *piles) write(ctx context.Context, out *outcome) error {
 	p.room.charged.Release() // The message is no longer needed.
-	if !p.room.cover(int64(pileCopies*p.bytes + p.room.copies*max(slices.Max(p.weights[:]), pieceBytes))) {
+	p.places = nil
+	if !p.cover(pileCopies*p.bytes + p.room.copies*max(slices.Max(p.weights[:]), pieceBytes)) {
 		return errBusy
 	}
 	accepted, err := p.limits.accepted(ctx, p.times)
