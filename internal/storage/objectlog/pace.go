@@ -1,6 +1,7 @@
 package objectlog
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,19 +12,34 @@ import (
 // that a slow bucket is not taken for one that has lost the request. The zero value is that of a fast bucket.
 type pace struct {
 	nanoseconds atomic.Int64
-	// before is the same for the request before that.
-	before atomic.Int64
+
+	mu sync.Mutex
+	// successive has the durations of the last two requests that did not overlap. The later one ended at ended.
+	successive [2]time.Duration
+	ended      time.Time
 }
 
 func (p *pace) latest() time.Duration { return time.Duration(p.nanoseconds.Load()) }
 
-func (p *pace) note(took time.Duration) {
-	before := p.nanoseconds.Swap(int64(max(took, 0)))
-	p.before.Store(before)
+// note takes in a request that has just ended. transfer is the time that its size excuses.
+func (p *pace) note(began time.Time, transfer time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	took := max(now.Sub(began)-transfer, 0)
+	p.nanoseconds.Store(int64(took))
+	if !began.Before(p.ended) {
+		p.successive = [2]time.Duration{p.successive[1], took}
+		p.ended = now
+	}
 }
 
-// steady leaves out a delay that only the last request met.
-func (p *pace) steady() time.Duration { return min(p.latest(), time.Duration(p.before.Load())) }
+// steady leaves out a single pause, however many requests it held up.
+func (p *pace) steady() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(p.successive[0], p.successive[1])
+}
 
 // paces has one pace for each kind of request, since a bucket may be slow at only one.
 type paces struct{ reads, writes, listings pace }

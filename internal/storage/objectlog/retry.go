@@ -65,7 +65,7 @@ func (p *pace) retryWithin(ctx context.Context, size int64, limit timeLimiter, r
 		}
 		cancel()
 		if isDefinite(err) {
-			p.note(time.Since(began) - transfer)
+			p.note(began, transfer)
 			return err
 		}
 		if attempt == attempts-1 {
