@@ -8,7 +8,7 @@
 
 **Tried.** A limit of 2e-12 for terms made an ordinary `sum(stddev_over_time(x[24h]))` read its whole day again for each pane, because the bound is far above the real error. Prometheus's bits for all terms would do that to every long window. The bound of `double_exponential_smoothing` grew with the window, though old roundings fade, so it now counts only the steps that still weigh.
 
-**What remains** is 13.7, which a tester of this fix then met as `max by` against `sum by`, at 1 or 2 of 2,400 points: `x == sum by (all labels) (x)` can fall either way where `x` is a long sum over time that lies on the edge of its twelfth digit.
+**What remained** was [13.7, now fixed](bug-rounding-parts-equal-sums.md), which a tester of this fix then met as `max by` against `sum by`, at 1 or 2 of 2,400 points: `x == sum by (all labels) (x)` could fall either way where `x` is a long sum over time that lies on the edge of its twelfth digit.
 
 **Cost.** `min`, `max` and `topk` of these functions now take time in proportion to the window, as single series already did.
 

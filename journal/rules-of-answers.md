@@ -36,11 +36,12 @@ A sum here is anything computed from `sum`, `avg`, `stddev` or `stdvar`, or from
 All else is compared to the last bit, as in Prometheus, and two different whole numbers never tie. On a tie Prometheus itself goes by
 the last digit, so its answer may be the other one.
 
-In three cases the rule cannot decide, and the step comes from raw. None arises if all terms are whole numbers.
+In four cases the rule cannot decide, and the step comes from raw. None arises if all terms are whole numbers.
 
 - Terms of both signs cancel inside one sum, and their order could change the result of a comparison, a rounding or a division: `sum(x) > 0` over 0.1, 0.2 and -0.3.
   A small threshold avoids that. If such a sum is under an operator that carries no [bounds](#bounds), and the query has a jump, the whole query is raw.
 - What is left of `a - b` is not zero, and the last digits of `a` and `b` could change such a result: a difference of 0.1 between sums of a million, against a threshold of 0.1.
+- The rounded sides of `==` or `!=` differ only in about their twelfth digit.
 - `rate` of a subquery reads a sum that stays the same but for its last digits. Prometheus takes a fall there for a reset. Write `sum(rate(x[5m]))`.
 
 The last digit can still show in these:

@@ -41,9 +41,12 @@ func roundForTies(v float64) float64 {
 	return math.Copysign(math.Floor(size*scale+0.5037)/scale, v)
 }
 
+// BarelyDiffer reports whether two values differ, but by no more than two that tie may, before or after they are rounded.
+func BarelyDiffer(a, b float64) bool { return a != b && math.Abs(a-b) <= 2*slack(a) }
+
 // CompareRanks orders two values that a topk or bottomk ranks, with NaN lowest. Labels decide between those that it finds equal.
 func CompareRanks(a, b float64, of Sums) int {
-	if of != NoSums && a != b && math.Abs(a-b) <= 2*slack(a) {
+	if of != NoSums && BarelyDiffer(a, b) {
 		a, b = roundForTies(a), roundForTies(b)
 	}
 	return cmp.Compare(a, b)

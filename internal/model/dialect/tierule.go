@@ -182,6 +182,14 @@ func Whole(expr parser.Expr) parser.Expr { return toWhole.around(expr) }
 // IsWhole reports whether a call is one that Whole makes.
 func IsWhole(call *parser.Call) bool { return call.Func.Name == toWhole.name }
 
+// ComparesRounded reports whether ApplyTieRule has made an operator compare sums that are rounded.
+func ComparesRounded(e *parser.BinaryExpr) bool { return isRounded(e.LHS) || isRounded(e.RHS) }
+
+func isRounded(expr parser.Expr) bool {
+	call, ok := expr.(*parser.Call)
+	return ok && call.Func.Name == toRounded.name
+}
+
 // Adjustment returns what a call from ApplyTieRule or Whole does to each float of its one argument, or nil if it is no such call.
 func Adjustment(call *parser.Call) func(float64) float64 {
 	for _, a := range adjustments {

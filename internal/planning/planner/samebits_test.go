@@ -40,18 +40,22 @@ func awkwardFleet(seed uint64) (all []series.Series) {
 // requireAsTheStore plans each query alone, and compares its answer from summaries with that of the Prometheus engine.
 func requireAsTheStore(t *testing.T, texts ...string) {
 	for seed, text := range texts {
-		planned := exprs(text)
-		planned[0].History = hour
-		c := newRig(t, awkwardFleet(uint64(seed)), hour)
-		p := Plan(planned, laptop(), c.measure(planned), nil).Plan
-		p.SetGeneration(1)
-		engine := c.run(p)
-		got, from := askSigned(t, engine, text, "")
-		want, _ := askSigned(t, engine, text, query.FromRaw)
-		require.NotEmpty(t, want, text)
-		assert.Zero(t, differing(got, want), text)
-		assert.NotEqual(t, query.FromRaw, from, text)
+		requireAsTheStoreOn(t, awkwardFleet(uint64(seed)), text)
 	}
+}
+
+func requireAsTheStoreOn(t *testing.T, fleet []series.Series, text string) {
+	planned := exprs(text)
+	planned[0].History = hour
+	c := newRig(t, fleet, hour)
+	p := Plan(planned, laptop(), c.measure(planned), nil).Plan
+	p.SetGeneration(1)
+	engine := c.run(p)
+	got, from := askSigned(t, engine, text, "")
+	want, _ := askSigned(t, engine, text, query.FromRaw)
+	require.NotEmpty(t, want, text)
+	assert.Zero(t, differing(got, want), text)
+	assert.NotEqual(t, query.FromRaw, from, text)
 }
 
 func TestAnExpressionHasTheSameBitsWhereverItStands(t *testing.T) {
@@ -81,4 +85,20 @@ func TestAWindowKeepsItsFractionOfAMillisecond(t *testing.T) {
 
 func TestAQuantileKeepsTheSignOfZero(t *testing.T) {
 	requireAsTheStore(t, `1 / quantile(0.5, -debt) < bool 0`, `1 / quantile(0.5, debt) < bool 0`, `1 / quantile by (host) (1, -debt) < bool 0`)
+}
+
+// Some of so many forecasts lie on an edge of the rounding that == and != apply to sums.
+func TestASumOfOneForecastEqualsItsMaximum(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var loads []series.Series
+	for device := range 200 {
+		s := series.Series{Labels: labels.FromStrings("__name__", "load", "host", fmt.Sprint("h", device%4), "device", fmt.Sprint(device))}
+		for at := int64(0); at < 2*hour; at += 15 * second {
+			s.Samples = append(s.Samples, series.Sample{T: at + rng.Int64N(20), F: 8 + 8*rng.Float64()})
+		}
+		loads = append(loads, s)
+	}
+	for _, op := range []string{"==", "!= bool"} {
+		requireAsTheStoreOn(t, loads, fmt.Sprintf(`max by (device) (%[1]s) %[2]s sum by (device) (%[1]s)`, `predict_linear(load[14m], 600)`, op))
+	}
 }
