@@ -16,3 +16,5 @@ A raw node with no engine or controller is not corrected. Nor is one whose error
 **Undone in part (20.1).** At first the corrected clock also judged samples. A model testing that put all other nodes on one machine, 20 minutes behind:
 the right raw node was overruled, and 8 of 8 good samples got 400. A 503 would lose nothing, but would stop writes that 0.4.0 takes. So samples are judged by
 the node's own clock again, and one that is ahead still admits future samples. The test now demands that write, and was seen to fail.
+
+**Undone further (20.12).** [The callers' clocks now only hold back `as_of`](callers-clocks-set-a-raw-nodes-time.md).

@@ -43,7 +43,7 @@ func (e *Answerer) LabelNames(ctx context.Context, l Lookup) ([]string, annotati
 
 // LabelValues returns the sorted values that the series have for a label, and an answer without a value that describes them.
 func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]string, *Answer, error) {
-	r := &request{Answerer: e, Request: Request{MaxLag: l.MaxLag, Origin: l.Origin, Draw: l.Draw}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
+	r := &request{Answerer: e, Request: Request{MaxLag: l.MaxLag, Origin: l.Origin, Draw: l.Draw}, arrival: e.Arrival(), answer: &Answer{}}
 	l.began = time.Now()
 	limit := e.limits.Timeout
 	if !hasTimeout(ctx) {

@@ -117,7 +117,7 @@ func (f storeFacts) describeClocks(status *admin.Status) {
 		if log.ClockLead < 0 {
 			direction = "behind"
 		}
-		problem(status, "raw_clock", "Set that machine's clock. While it is over 10 minutes behind, writes to its logs get a 503.",
+		problem(status, "raw_clock", "Compare both sides with a true clock, and set the wrong one. While a raw node's is over 10 minutes behind, writes to its logs get a 503.",
 			"the clock of %s is %v %s those of the nodes that call it", log.Owner.ID, log.ClockLead.Abs().Round(time.Second), direction)
 	}
 }

@@ -14,7 +14,8 @@ const (
 	clockSlack = 5 * time.Second
 )
 
-// callerClocks corrects a node whose clock differs from those of all its callers. No single caller can move it: that
+// callerClocks notices that a node's clock differs from those of all its callers. Either side may be wrong.
+// No single caller can move it: that
 // takes one that reads heads, which no agent may, and one that writes or confirms. Its zero value has heard of none.
 type callerClocks struct {
 	mu sync.Mutex

@@ -46,12 +46,14 @@ func TestARawNodesClockIsOverruledOnlyByAllItsCallers(t *testing.T) {
 				assert.InDelta(t, now(), head.Clock, 2000)
 
 				var answer struct {
+					Data    struct{ Result []any }
 					Terrace struct {
 						AsOf float64 `json:"as_of"`
 					}
 				}
-				require.NoError(t, json.Unmarshal([]byte(w.get("http://a/api/v1/query?query=m")), &answer))
-				assert.InDelta(t, time.Now().Add(-c.lead).Unix(), answer.Terrace.AsOf, 2)
+				require.NoError(t, json.Unmarshal([]byte(w.get("http://a/api/v1/query?query=time()")), &answer))
+				assert.InDelta(t, time.Now().Add(-max(c.lead, 0)).Unix(), answer.Terrace.AsOf, 2, "as_of is true whichever side is wrong")
+				assert.InDelta(t, time.Now().Unix(), answer.Data.Result[0], 2, "a query without a time goes by the node's own clock")
 			})
 		})
 	}

@@ -27,7 +27,7 @@ import (
 func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
 	shown := n.unlessEmptied(replica.View(n.client))
 	answerer := query.New(nil, shown, n.config.Query, registry)
-	answerer.SetClock(n.clocks.now)
+	answerer.SetSecondClock(n.clocks.now)
 	answerer.SetStoreSlack(n.client.Slack)
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, n.metadataUnlessEmptied)

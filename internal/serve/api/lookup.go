@@ -21,7 +21,7 @@ import (
 
 // rawAnswer returns the promises of a response that is about to be read from the raw store.
 func (s *server) rawAnswer() *query.Answer {
-	now := s.answerer.Now().UnixMilli()
+	now := s.answerer.Arrival()
 	return &query.Answer{Origin: query.FromRaw, EvaluatedAt: now, AsOf: now}
 }
 

@@ -9,22 +9,39 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
+
+// cutAfterTheLargestWrite puts a write into blocks. It returns that, and a way to write with only just the memory that it needed.
+func (w *world) cutAfterTheLargestWrite() (sent []series.Series, send func([]series.Series) (header.Reply, error)) {
+	ceiling := int64(8 << 20)
+	send = func(all []series.Series) (header.Reply, error) {
+		hold := memory.New(ceiling).Open(memory.Upkeep, func(error) {})
+		return w.Write(memory.With(w.ctx, hold), Write{Writer: agent("a"), Series: all})
+	}
+	sent = pods("cpu", 0, 40_000, now())
+	for _, err := send(sent); err != nil; _, err = send(sent) {
+		require.ErrorIs(w.t, err, memory.ErrShort)
+		ceiling += 1 << 20
+	}
+	w.must(w.Cut)
+	return sent, send
+}
+
+func TestALateWriteFitsWhereATimelyOneDid(t *testing.T) {
+	xfail.OnRequest(t, "a nearly largest write that adds samples among those in blocks gets 503 for good")
+	inWorld(t, manual, func(w *world) {
+		sent, send := w.cutAfterTheLargestWrite()
+		w.restart() // so that no chunk is cached
+		sent[0].Samples[0].T--
+		_, err := send(sent)
+		require.NoError(w.t, err)
+	})
+}
 
 func TestTheRepeatOfAWriteThatOnlyJustFittedIsAcknowledged(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
-		ceiling := int64(8 << 20)
-		send := func(all []series.Series) (header.Reply, error) {
-			hold := memory.New(ceiling).Open(memory.Upkeep, func(error) {})
-			return w.Write(memory.With(w.ctx, hold), Write{Writer: agent("a"), Series: all})
-		}
-		sent := pods("cpu", 0, 40_000, now())
-		for _, err := send(sent); err != nil; _, err = send(sent) {
-			require.ErrorIs(w.t, err, memory.ErrShort)
-			ceiling += 1 << 20
-		}
-		w.must(w.Cut)
-
+		sent, send := w.cutAfterTheLargestWrite()
 		reply, err := send(sent)
 		require.NoError(w.t, err)
 		require.Len(w.t, reply.Receipts, 1)
