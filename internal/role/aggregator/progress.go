@@ -38,9 +38,10 @@ const (
 type sourceProgress struct {
 	// moved means that it has records which progress does not reflect.
 	moved bool
-	// uncounted means that its last call for progress is still open, or has failed. counted is when one last succeeded.
+	// uncounted means that progress is from before records that this census covers. Its last call is still open, or has failed.
 	uncounted bool
-	counted   int64
+	// called is when its last call began, and counted when the one that gave its progress did.
+	called, counted int64
 	// calling is set while a call is open for it. It gets no other meanwhile.
 	calling bool
 	// progress is nil once the source has ended, or has long been silent.
@@ -94,7 +95,11 @@ func (s *shard) takeCensus(ctx context.Context, through int64, region string) (c
 	defer turn.Leave()
 
 	now := s.now().UnixMilli()
-	calls, cut := s.progressCalls(now)
+	// A source gets no call while it has one, so those that have ended since the last census go first.
+	if ended := s.takeEndedCalls(); len(ended) > 0 {
+		s.takeIn(ctx, ended, now)
+	}
+	calls := s.progressCalls(now)
 	agents := &hedgeGroup{delay: progressHedgeDelay}
 	s.probe(ctx, agents)
 	for _, call := range calls {
@@ -107,11 +112,22 @@ func (s *shard) takeCensus(ctx context.Context, through int64, region string) (c
 		}
 	}
 	s.openCalls = append(s.openCalls, calls...)
-	fresh, fromAgent := s.noteReplies(s.takeEndedCalls())
-	s.addBacklogs(ctx, cut, fresh, fromAgent, now)
-	s.silences.note(s.noteProgress(fresh, now), now)
+	s.takeIn(ctx, s.takeEndedCalls(), now)
+	s.silences.note(s.observations(now), now)
 	s.silences.lookUp(waiting)
 	return s.census(through, region), nil
+}
+
+// takeIn gives sources the progress that some ended calls have found.
+func (s *shard) takeIn(ctx context.Context, calls []*progressCall, now int64) {
+	fresh, fromAgent, cut := s.noteReplies(calls)
+	s.addBacklogs(ctx, cut, fresh, fromAgent, now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for src, progress := range fresh {
+		src.progress, src.counted = progress, src.called
+		src.uncounted = src.moved && src.called != now
+	}
 }
 
 // takeEndedCalls removes the calls that have ended from those that are open. The caller holds s.counting.
@@ -130,7 +146,7 @@ func (s *shard) takeEndedCalls() (ended []*progressCall) {
 }
 
 // progressCalls returns the calls for the sources that have new records, or that another agent might now answer for.
-func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.Position) {
+func (s *shard) progressCalls(now int64) (calls []*progressCall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	open := map[*agent]*progressCall{}
@@ -155,6 +171,7 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.P
 		candidate := src.candidate()
 		if moved || candidate != src.asked || src.backlog.isDue(now) {
 			src.calling, src.uncounted = true, true
+			src.called = now
 			e := errandOf(candidate)
 			e.sources = append(e.sources, src)
 			e.size.add(src.name)
@@ -166,7 +183,7 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall, cut objectlog.P
 			e.request.Agent, e.agent.called = e.agent.id, time.Now()
 		}
 	}
-	return calls, s.table.cursor
+	return calls
 }
 
 // probe calls the agents that have had nothing to say lately, without waiting for them. That tells which are silent, or back.
@@ -271,9 +288,9 @@ func (s *shard) askProgress(ctx context.Context, e *progressCall) (pull.Progress
 }
 
 // noteReplies moves sources to and from the agents that have answered. It returns each source's progress, which may be nil,
-// and the sources for which an agent gave it.
+// the sources for which an agent gave it, and the table's cut.
 // What an agent says of a source that it was not asked about is ignored.
-func (s *shard) noteReplies(calls []*progressCall) (_ map[*source]*pane.Progress, fromAgent map[*source]bool) {
+func (s *shard) noteReplies(calls []*progressCall) (_ map[*source]*pane.Progress, fromAgent map[*source]bool, cut objectlog.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fresh, changed := map[*source]*pane.Progress{}, false
@@ -304,20 +321,15 @@ func (s *shard) noteReplies(calls []*progressCall) (_ map[*source]*pane.Progress
 	if changed {
 		s.table.regroup()
 	}
-	return fresh, fromAgent
+	return fresh, fromAgent, s.table.cursor
 }
 
-// noteProgress ends a census, and returns what it has learned of each source that may count as behind or silent.
-func (s *shard) noteProgress(fresh map[*source]*pane.Progress, now int64) (observations []observation) {
+// observations ends a census, and returns what it has learned of each source that may count as behind or silent.
+func (s *shard) observations(now int64) (observations []observation) {
 	catalog := s.follower.Catalog()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, src := range s.table.sources {
-		progress, refreshed := fresh[src]
-		if refreshed {
-			src.progress = progress
-			src.uncounted, src.counted = false, now
-		}
 		if max(src.newest.Time, src.span.To) < now-progressLasts {
 			src.progress, src.backlog = nil, nil
 		}

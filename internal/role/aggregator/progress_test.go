@@ -20,14 +20,7 @@ func TestARoundDoesNotWaitForASlowCensus(t *testing.T) {
 		a := w.agent("a")
 		a.write(sample("x", "h", w.at-2*minute, 1))
 		a.set(func() { a.dead = true })
-		w.raw.Net.Wrap(storetest.Host, func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, storeapi.ReadMethod) {
-					time.Sleep(20 * time.Second)
-				}
-				next.ServeHTTP(out, r)
-			})
-		})
+		w.delayReads(20 * time.Second)
 		for range 4 {
 			began := time.Now()
 			require.NotEmpty(w, w.round().Sources)
@@ -47,5 +40,34 @@ func TestASlowAgentThatAnswersPingsIsNotSilent(t *testing.T) {
 		a.write(sample("x", "h", w.at, 1))
 		w.round()
 		require.Empty(w, w.late())
+	})
+}
+
+// A call that outlives its round tells of that round's time. A source that has written since then is not behind.
+func TestALateReplyDoesNotMakeAPunctualSourceBehind(t *testing.T) {
+	for _, delay := range []time.Duration{4 * time.Second, 14 * time.Second, 16 * time.Second, 20 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.delayReads(delay)
+				w.raw.Write(queue("a", time.Minute, 0))
+				for round := range 6 {
+					next := time.After(15 * time.Second)
+					w.raw.Write(queue("a", 0, 0))
+					require.Zero(w, w.behind(), "round %d", round)
+					<-next
+				}
+			})
+		})
+	}
+}
+
+func (w *world) delayReads(delay time.Duration) {
+	w.raw.Net.Wrap(storetest.Host, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, storeapi.ReadMethod) {
+				time.Sleep(delay)
+			}
+			next.ServeHTTP(out, r)
+		})
 	})
 }
