@@ -33,6 +33,7 @@ var onBucket = storeKind{
 			{name: "kill all raw nodes", prepare: func(w *world) harm { return outage(w, storeKilled(w)) }},
 			{name: "pause all raw nodes", prepare: func(w *world) harm { return outage(w, pausedTogether(w, w.all("raw"))) }},
 			{name: "stall the bucket", prepare: bucketStalled},
+			{name: "slow the bucket", prepare: bucketSlowed},
 			{name: "mistreat requests to the bucket", prepare: requestsMistreated},
 			{name: "stop an owner", prepare: ownerStopped},
 			{name: "add a raw node", prepare: rawAdded},
@@ -224,6 +225,20 @@ func bucketStalled(w *world) harm {
 		w.awaitWrites(time.Now(), everyHost)
 		assert.Equal(w.T, before, epochs(), "a stall of the bucket deposed an owner")
 	}})
+}
+
+// bucketSlowed delays every request by 1.5 s, and excuses nothing. The simulation has other delays, for each kind of request.
+func bucketSlowed(w *world) harm {
+	delay := func(each time.Duration) {
+		for _, front := range w.Fronts {
+			front.Delay(each)
+		}
+	}
+	return harm{
+		begin:  func() { delay(1500 * time.Millisecond) },
+		during: func() { w.awaitWrites(w.faultBegan, everyHost) },
+		mend:   func() { delay(0) },
+	}
 }
 
 // requestsMistreated loses, delays, repeats or cuts short one request in twenty. Writes and graphs must go on.

@@ -24,6 +24,7 @@ type Front struct {
 	endpoint string
 	client   http.Client
 	percent  atomic.Int64
+	delay    atomic.Int64
 	// heldUntil is a Unix millisecond.
 	heldUntil  atomic.Int64
 	mistreated atomic.Int64
@@ -41,6 +42,9 @@ func (s *Server) NewFront(t testing.TB, location string) *Front {
 // Mistreat has a share of the requests meet a fault from now on.
 func (f *Front) Mistreat(percent int64) { f.percent.Store(percent) }
 
+// Delay has each request wait for so long from now on.
+func (f *Front) Delay(each time.Duration) { f.delay.Store(int64(each)) }
+
 // Mistreated counts the requests that have met a fault.
 func (f *Front) Mistreated() int64 { return f.mistreated.Load() }
 
@@ -57,6 +61,7 @@ func (f *Front) serve(w http.ResponseWriter, r *http.Request) {
 	for time.Now().UnixMilli() < f.heldUntil.Load() && f.ctx.Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
+	time.Sleep(time.Duration(f.delay.Load()))
 	fault := ""
 	if rand.Int64N(100) < f.percent.Load() {
 		fault = frontFaults[rand.IntN(len(frontFaults))]
