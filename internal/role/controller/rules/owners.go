@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -31,9 +32,16 @@ func (w *Wanted) SameNeeds(o *Wanted) bool { return slices.Equal(w.digests(), o.
 
 // sameEffect is SameNeeds for all that they hold.
 func (w *Wanted) sameEffect(o *Wanted) bool {
-	rest, others := w.Owned, o.Owned
-	rest.Queries, others.Queries = nil, nil
-	return w.SameNeeds(o) && encodeAlike(rest, others)
+	return w.SameNeeds(o) && encodeAlike(w.evaluatedGroups(), o.evaluatedGroups())
+}
+
+// evaluatedGroups returns the groups with their ids, and without where they were read.
+func (w *Wanted) evaluatedGroups() (groups []plan.RuleGroup) {
+	for _, group := range rulegroup.WithIDs(w.Groups) {
+		group.File, group.Object = "", ""
+		groups = append(groups, group)
+	}
+	return groups
 }
 
 func (w *Wanted) digests() []planner.Need {
