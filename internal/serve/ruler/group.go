@@ -62,6 +62,8 @@ type agenda struct {
 	begun, refused time.Time
 	// resend is when to repeat the firing alerts, and restore when to try to read them.
 	resend, restore time.Time
+	// retry is when a slow group next tries its postponed times.
+	retry time.Time
 }
 
 // restoreState reports whether it has read the group's alerts from the store.
@@ -80,6 +82,7 @@ func (g *group) restoreState(ctx context.Context) bool {
 			r.SetHealth(rules.HealthUnknown)
 		}
 	}
+	g.notePostponed()
 	g.restored.Store(true)
 	return true
 }
@@ -89,7 +92,7 @@ var errUnrestored = errors.New("reading the state of the group's alerts")
 // evaluate runs the rules in order for one time. Rules have been able to run on this engine since ableSince.
 func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 	defer g.finish(at)
-	ctx = schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
+	ctx = g.scheduled(ctx)
 	if ableSince.After(g.began) {
 		g.took, g.evaluated = 0, time.Time{}
 	}
@@ -133,6 +136,11 @@ func (g *group) evaluate(ctx context.Context, at, ableSince time.Time) {
 	}
 }
 
+// scheduled returns a context whose queries count as those of the owner's rules.
+func (g *group) scheduled(ctx context.Context) context.Context {
+	return schedule.For(ctx, schedule.Client{Origin: "rules", User: g.owner})
+}
+
 func (g *group) fail(err error) {
 	for _, r := range g.rules {
 		g.ruler.setOutcome(r, err)
@@ -164,12 +172,12 @@ func (g *group) evaluateRule(ctx context.Context, r *rule, out *batch, writers h
 		return nil
 	}
 	if r.alerting != nil {
-		return g.evaluateAlerts(ctx, r, out)
+		return g.evaluateAlerts(ctx, r, out, writers)
 	}
 	return g.evaluateRecording(ctx, r, out, writers)
 }
 
-func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
+func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch, writers hindrances) error {
 	a, at := r.alerting, out.at
 	if !at.After(a.tracked) { // Another engine has stored its alerts for this time.
 		g.ruler.setOutcome(r, nil)
@@ -180,7 +188,8 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
 	if unwatched >= leastUnwatched && !a.tracked.IsZero() {
 		a.discount(unwatched)
 	}
-	lagging := g.findLaggards(ctx, r, at)
+	lagging := g.awaitedBy(ctx, r, at, writers)
+	g.reviewAlerts(ctx, r, at, lagging)
 	v, err := g.judgeAlerts(ctx, r, at, lagging)
 	if err == nil && v.hostsReturn {
 		// The store has those hosts' samples by now, but the result may be from before they arrived.
@@ -194,6 +203,7 @@ func (g *group) evaluateAlerts(ctx context.Context, r *rule, out *batch) error {
 		return err
 	}
 	a.track(at, v.found, v.delays, a.periods())
+	r.dropReviewed()
 	a.sendResolved()
 	out.add(r, a.samples(), v.excess)
 	return nil
@@ -219,6 +229,7 @@ func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time, lagging 
 	if err != nil {
 		return v, err
 	}
+	r.addReviewed(v.found)
 	lack := g.ruler.missing()
 	lack.mayBegin = lack.mayBegin && g.interval <= quickInterval
 	lack.inputs, lack.lagging = g.inputs[r.spec.id], lagging

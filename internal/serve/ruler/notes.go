@@ -20,7 +20,7 @@ const (
 
 	// doneNote has a time up to which the rule is not to be evaluated.
 	doneNote = "done"
-	// postponedNote has the first of the times that a recording rule has yet to record.
+	// postponedNote has the first of the times that a rule has yet to record or review.
 	postponedNote = "postponed"
 	// These have an alert's labels, and the fields of its delay.
 	owedNote, heardNote = "owed", "heard"

@@ -198,14 +198,19 @@ func (g *group) awaitWriters(ctx context.Context, at, ableSince time.Time) hindr
 
 // finish says that an evaluation is over.
 func (g *group) finish(at time.Time) {
+	g.notePostponed()
+	g.finished.Store(at.UnixMilli())
+}
+
+// notePostponed brings that part of the group's progress up to date.
+func (g *group) notePostponed() {
 	postponed := map[string]int64{}
 	for _, r := range g.rules {
-		if len(r.postponed) > 0 {
+		if r.owesPoints() {
 			postponed[r.spec.id] = r.postponed[0].UnixMilli()
 		}
 	}
 	g.postponed.Store(&postponed)
-	g.finished.Store(at.UnixMilli())
 }
 
 // askProgress leaves out the groups of an engine that does not answer.

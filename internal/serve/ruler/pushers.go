@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -61,6 +62,24 @@ type laggards map[plan.Source]bool
 // bearOn reports whether they may change a result about a host, or about none.
 func (l laggards) bearOn(host Host) bool { return l[host.Source] || len(l) > 0 && host == Host{} }
 
+// awaitedBy returns the laggards of a rule that a page depends on. They stay so until the rules that it reads have their points.
+func (g *group) awaitedBy(ctx context.Context, r *rule, at time.Time, writers hindrances) laggards {
+	found := laggards{}
+	maps.Copy(found, g.findLaggards(ctx, r, at))
+	sinceBreak := g.ruler.env.Now().Sub(g.ruler.catchUp.lastBreak().ended).Abs()
+	if len(found) == 0 && sinceBreak < postponeFor && g.readsPostponed(r, at, writers) {
+		found[plan.Unlabelled] = true
+		maps.Copy(found, r.awaited)
+	}
+	r.awaited = found
+	if len(found) == 0 && r.readsHole { // The break has cost samples, and the times that waited would page for that.
+		r.postponed = nil
+		r.review = nil
+		clear(r.omitted)
+	}
+	return found
+}
+
 // findLaggards must precede the rule's query. If the store cannot tell, there are none.
 func (g *group) findLaggards(ctx context.Context, r *rule, at time.Time) laggards {
 	after, now := g.ruler.catchUp.lastBreak(), g.ruler.env.Now()
@@ -72,6 +91,7 @@ func (g *group) findLaggards(ctx context.Context, r *rule, at time.Time) laggard
 	ctx, release := g.ruler.charged(ctx)
 	defer release()
 	found, isSettled := laggards{}, true
+	r.readsHole = false
 	for _, selector := range g.inputs[r.spec.id] {
 		pushers := after.pushersOf(selector)
 		b, err := g.readBacklog(ctx, after, pushers, selector, at)
@@ -81,6 +101,7 @@ func (g *group) findLaggards(ctx context.Context, r *rule, at time.Time) laggard
 		if b.Of > 0 { // Summaries may not yet have what the store has.
 			g.writesBefore = g.ruler.env.Now()
 		}
+		r.readsHole = r.readsHole || census.Shortfall{Behind: b.holed, Of: b.Of}.IsLarge()
 		isSettled = isSettled && err == nil && b.Behind == 0 && b.heard == b.Of
 		// Once they have had time to retry, and others get through, no page waits for them.
 		isAwaited := !g.paging[r.spec.id] || after.mayRetry(now) || b.heard == 0
@@ -90,8 +111,10 @@ func (g *group) findLaggards(ctx context.Context, r *rule, at time.Time) laggard
 			}
 		}
 	}
-	if len(found) > 0 {
+	if len(found) > 0 && !r.lagged.Equal(after.ended) {
 		r.lagged = after.ended
+		g.ruler.env.Log.Info("a rule puts off some results, since senders with no `up` may have a backlog",
+			"owner", g.owner, "rule", r.Name(), "senders", len(found), "until", after.ended.Add(catchUpFor))
 	}
 	if isSettled {
 		r.caughtUp = after.ended
@@ -104,6 +127,8 @@ type backlog struct {
 	census.Shortfall
 	// heard counts those with a sample from after the break.
 	heard int
+	// holed counts those that have gone on, and lack samples from before that.
+	holed int
 	// sources are those of the ones that lack samples.
 	sources []plan.Source
 }
@@ -121,6 +146,9 @@ func (g *group) readBacklog(ctx context.Context, after aftermath, sources []plan
 			b.Of++
 			if !p.last.Before(back) {
 				b.heard++
+			}
+			if p.resumed.After(since) {
+				b.holed++
 			}
 			if p.lacksBacklog(back, at) || mayRetry && p.resumed.After(since) {
 				b.Behind++

@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
@@ -68,4 +72,94 @@ func TestRulesWaitForASlowSenderWithNoUpOrNoSourceLabel(t *testing.T) {
 			})
 		})
 	}
+}
+
+// between gives 1 from one time to another, and otherwise 0.
+func between(from, to time.Time) func(int) float64 {
+	return func(int) float64 {
+		if time.Now().After(from) && time.Now().Before(to) {
+			return 1
+		}
+		return 0
+	}
+}
+
+// requireNoHole checks that a series has a point at each step of some span of time.
+func (w *world) requireNoHole(metric string, from time.Time, span, step time.Duration) {
+	w.t.Helper()
+	result, err := rules.EngineQueryFunc(dialect.NewEngine(promql.EngineOpts{}), w)(w.t.Context(), fmt.Sprintf("min(count_over_time(%s[%v]))", metric, span), from.Add(span))
+	require.NoError(w.t, err)
+	require.Len(w.t, result, 1, metric)
+	require.EqualValues(w.t, span/step, result[0].F, metric)
+}
+
+func TestAWaitForAnEndedJobLosesNoPageAndNoPoint(t *testing.T) {
+	for _, restarts := range []int{1, 2} {
+		inWorld(t, 1, func(w *world) {
+			stop := time.Now().Add(3 * time.Minute)
+			w.scrape(20, "up", one)
+			w.scrape(20, "errors", between(stop.Add(10*time.Second), stop.Add(70*time.Second)))
+			w.push(stop.Add(-10*time.Second), stop.Add(time.Hour), "host", "job")
+			const sum = "(sum(errors) unless on() work == 0)"
+			w.install(time.Until(stop),
+				groupOf("g", `{alert: Direct, expr: `+sum+` > 0, for: 30s}`, `{alert: Patient, expr: `+sum+` > 0, for: 75s}`, `{record: total, expr: `+sum+`}`),
+				groupOf("readers", `{record: copy, expr: total}`, `{alert: Chained, expr: copy > 0, for: 30s}`))
+			for range restarts {
+				w.restartAfter("0", 0)
+				time.Sleep(30 * time.Second)
+			}
+			time.Sleep(5 * time.Minute)
+			w.requirePages("Direct resolved", "Chained resolved")
+			w.requireNoHole("copy", stop, 4*time.Minute, scrapeInterval)
+		})
+	}
+}
+
+func TestAPageThatWaitedFiresForAsLongAsItWouldHave(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		stop := time.Now().Add(3 * time.Minute)
+		w.scrape(1, "errors", between(stop.Add(10*time.Second), stop.Add(100*time.Second)))
+		w.push(stop.Add(-10*time.Second), stop.Add(time.Hour), "host", "job")
+		w.install(time.Until(stop), groupOf("g", `{alert: A, expr: sum(errors) > 0 unless on() work == 0, for: 30s}`))
+		w.restartAfter("0", 0)
+		time.Sleep(5 * time.Minute)
+		w.requirePages("A resolved")
+		w.stop("0")
+		page := w.pages[`{alertname="A"}`][0]
+		require.Equal(w.t, time.Minute, page.EndsAt.Sub(page.StartsAt))
+	})
+}
+
+func TestASlowGroupWaitsForPostponedPoints(t *testing.T) {
+	for _, reader := range []string{`{record: unread, expr: vector(1)}`, `{alert: Few, expr: points < 4}`} {
+		for _, interval := range []time.Duration{2 * time.Minute, 10 * time.Minute} {
+			inWorld(t, 1, func(w *world) {
+				w.scrape(20, "up", one)
+				w.install(0, groupOf("g", `{record: most, expr: max(queue) unless on() work == 0}`),
+					groupOf(fmt.Sprint("slow, interval: ", interval), `{record: points, expr: "count_over_time(most[1m])"}`, reader))
+				at := w.engines["0"].definitions()[1].timeUpTo(time.Now().Add(interval + 4*time.Minute))
+				stop := at.Add(-80 * time.Second)
+				w.scrape(1, "queue", one)
+				w.push(stop.Add(-10*time.Second), stop.Add(time.Hour), "host", "ended")
+				time.Sleep(time.Until(stop))
+				w.restartAfter("0", 0)
+				time.Sleep(160 * time.Second)
+				w.requireRecorded("points", at, 4)
+				w.requireNoHole("points", at.Add(-interval), interval, interval)
+			})
+		}
+	}
+}
+
+func TestASenderThatWasDownWithTheEngineCausesNoPage(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		stop := time.Now().Add(3 * time.Minute)
+		w.push(stop.Add(-10*time.Second), stop.Add(time.Hour), "host", "job")
+		w.install(time.Until(stop), groupOf("g", `{alert: Gone, expr: "absent_over_time(work[30s])"}`))
+		w.restartAfter("0", time.Minute)
+		time.Sleep(20 * time.Second)
+		w.push(stop, stop, "host", "job")
+		time.Sleep(4 * time.Minute)
+		w.requirePages()
+	})
 }

@@ -119,9 +119,17 @@ type rule struct {
 type course struct {
 	// doneUntil is a time up to which it is not to be evaluated, as when that is left to the rules which it replaces.
 	doneUntil time.Time
-	// postponed has the times that it has yet to record, in order. It postpones none while it is impatient.
+	// postponed has the times that it has yet to record or review, in order. It postpones none while it is impatient.
 	postponed []time.Time
 	impatient bool
+	// omitted has the laggards of those times that it has recorded in part, by Unix milliseconds.
+	omitted map[int64]laggards
+	// review is that of an alerting rule's postponed times.
+	review *review
+	// readsHole is set if many of its senders had gone on with no backlog when it last looked for laggards.
+	readsHole bool
+	// awaited is what awaitedBy last returned.
+	awaited laggards
 	// takenOver is set until it has found what other engines have recorded.
 	takenOver bool
 	// These are the ends of the last breaks after which it had laggards, and after which it found all its inputs whole.
@@ -132,7 +140,7 @@ type course struct {
 }
 
 func (r *Ruler) newRule(s *spec) *rule {
-	made := &rule{spec: s, written: seriesSet{}, course: course{noted: seriesSet{}}}
+	made := &rule{spec: s, written: seriesSet{}, course: course{noted: seriesSet{}, omitted: map[int64]laggards{}}}
 	if s.Alert == "" {
 		made.Rule = rules.NewRecordingRule(s.Record, s.expr, s.labels)
 	} else {

@@ -7,7 +7,7 @@
 //  2. A rule's id follows from its owner, its group's id, its name, its labels and its number among namesakes (rule.go).
 //  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
 //     from the store (missing.go). After a break, rules wait for senders to catch up (catchup.go, pushers.go).
-//     A point that no page depends on is postponed meanwhile (recording.go).
+//     What a rule puts off for senders with no `up`, it records (recording.go) or pages (review.go) afterwards.
 //  4. An alert outlives its engine (restore.go, notes.go, mirror.go), and belongs to an installed rule or is resolved (removal.go).
 //  5. If rules cannot run, something pages (builtin.go), or all alerts expire within validFor.
 //  6. Alerts take a fixed part of the engine's memory (room.go).
@@ -419,6 +419,10 @@ func (r *Ruler) advance(ctx context.Context, g *group, v view) {
 	case !g.restored.Load() && v.reachesStore && time.Now().After(g.restore):
 		g.restore = time.Now().Add(goneAfter)
 		r.begin(ctx, g, func(ctx context.Context) { g.restoreState(ctx) })
+	case g.interval > quickInterval && len(*g.postponed.Load()) > 0 && !v.waiting && time.Now().After(g.retry):
+		g.retry = time.Now().Add(retryEvery)
+		last, ableSince := g.begun, r.ableSince
+		r.begin(ctx, g, func(ctx context.Context) { g.retryPostponed(ctx, last, ableSince) })
 	}
 }
 

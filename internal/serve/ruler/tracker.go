@@ -13,6 +13,8 @@ type alert struct {
 	rules.Alert
 	// doubtful marks one that was restored from an old state. It is not sent until an evaluation finds it.
 	doubtful bool
+	// firesUntil is the earliest end of one that is sent late, after a review.
+	firesUntil time.Time
 }
 
 func (a *alert) resolve(at time.Time) {
@@ -60,9 +62,9 @@ func (t *tracker) changes(at time.Time, found alertSet, p periods) map[uint64]ch
 	defer t.mu.Unlock()
 	all := map[uint64]change{}
 	for key, fresh := range found {
-		c, activeAt := change{fresh.Labels, rules.StateInactive, rules.StatePending}, at
+		c, activeAt := change{fresh.Labels, rules.StateInactive, rules.StatePending}, fresh.ActiveAt
 		if old := t.alerts.active(key); old != nil {
-			c.from, activeAt = old.State, old.ActiveAt
+			c.from, activeAt = old.State, earlier(old.ActiveAt, fresh.ActiveAt)
 		}
 		if at.Sub(activeAt) >= p.pending {
 			c.to = rules.StateFiring
@@ -121,6 +123,7 @@ func (t *tracker) fitShare() {
 // refresh takes what an evaluation has found of the alert.
 func (a *alert) refresh(fresh *alert) {
 	a.Value, a.KeepFiringSince, a.doubtful = fresh.Value, time.Time{}, false
+	a.firesUntil = later(a.firesUntil, fresh.firesUntil)
 	if fresh.ActiveAt.Before(a.ActiveAt) {
 		a.ActiveAt = fresh.ActiveAt
 	}
@@ -144,7 +147,7 @@ func (a *alert) linger(at time.Time, p periods) {
 	if a.KeepFiringSince.IsZero() {
 		a.KeepFiringSince = at
 	}
-	if at.Sub(a.KeepFiringSince) >= p.keepFiring {
+	if at.Sub(a.KeepFiringSince) >= p.keepFiring && !at.Before(a.firesUntil) {
 		a.resolve(at)
 		return
 	}
