@@ -118,6 +118,7 @@ func (s *rulerStore) Check(ctx context.Context) (state ruler.StoreState, _ error
 		return state, err
 	}
 	state.Stalled = s.stall.observe(time.Now(), heads)
+	state.Slow = s.stall.isSlow(time.Now())
 	state.Gap, err = s.describeGaps(ctx, heads)
 	return state, err
 }

@@ -21,3 +21,16 @@ func TestAStoreIsStalledOnlyWhileNoLogAdvances(t *testing.T) {
 	require.Zero(t, after(2*time.Minute))
 	require.Equal(t, time.Minute, after(3*time.Minute))
 }
+
+func TestAStoreIsSlowOnlyOnceALongWriteEnds(t *testing.T) {
+	var w stallWatch
+	now, heads := time.Now(), []header.Head{{Stalled: 7000}, {}}
+	w.observe(now, heads)
+	heads[1].Position.Seq++
+	w.observe(now, heads)
+	require.False(t, w.isSlow(now))
+	heads[0].Position.Seq++
+	w.observe(now, heads)
+	require.True(t, w.isSlow(now))
+	require.False(t, w.isSlow(now.Add(slowFor)))
+}

@@ -9,8 +9,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
-// catchUpFor is the longest that rules wait for senders' backlogs once the store is back.
-const catchUpFor = 2 * time.Minute
+const (
+	// catchUpFor is the longest that rules wait for senders' backlogs once the store is back.
+	catchUpFor = 2 * time.Minute
+	// trailFor is the longest that rules keep behind hosts which a slow store makes late. It bounds the reads for that.
+	trailFor = 15 * time.Minute
+)
 
 var errWaiting = errors.New("rules wait for the raw store to answer, and then for senders to catch up")
 
@@ -20,8 +24,11 @@ type catchUp struct {
 	mu sync.Mutex
 	// began is when rules last ran, in the cluster's time, or zero if that is unknown.
 	began time.Time
-	// ended is when the break did. It is zero once the hosts have been heard from, or catchUpFor has passed.
-	ended time.Time
+	// ended is when the break did. It is zero once the hosts have been heard from, or the deadline has passed.
+	ended, deadline time.Time
+	// isLapse is set if the store failed too briefly to count as down.
+	isLapse   bool
+	delivered delivered
 	// judged is set if the hosts have been looked at since, and lacking if many were overdue or the store is down.
 	judged, lacking bool
 	// lacked is when rules last waited for either.
@@ -29,8 +36,8 @@ type catchUp struct {
 	// storeOutages counts those since rules last ran, and storeDown is set during one.
 	storeOutages int
 	storeDown    bool
-	// last is the last break that has been judged.
-	last aftermath
+	// watched is the last break that has been judged. So is last, unless that was a lapse in the aftermath of another.
+	watched, last aftermath
 }
 
 // noteBreak says that a break has lasted until now.
@@ -40,19 +47,37 @@ func (c *catchUp) noteBreak(ranUntil time.Time) {
 	if c.ended.IsZero() {
 		c.began = ranUntil
 	}
-	c.ended, c.judged = time.Now(), false
+	c.watchFor(catchUpFor)
+	c.isLapse = false
+}
+
+// noteLapse is noteBreak for a lapse. A busy store may have many, so one prolongs no wait, and rules soon go on if the
+// hosts cannot be read.
+func (c *catchUp) noteLapse(ranUntil time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended.IsZero() && !ranUntil.IsZero() {
+		c.watchFor(storeDownAfter)
+		c.began, c.isLapse, c.delivered.isKept = ranUntil, true, true
+	}
+}
+
+// watchFor begins to watch the hosts afresh. The caller holds the lock.
+func (c *catchUp) watchFor(d time.Duration) {
+	c.ended, c.deadline = time.Now(), time.Now().Add(d)
+	c.judged, c.delivered = false, delivered{}
 }
 
 // update reports whether rules must wait.
-func (c *catchUp) update(storeDown bool) (waiting bool) {
+func (c *catchUp) update(storeDown bool) (waiting bool, _ delivered) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if storeDown && !c.storeDown {
 		c.storeOutages++
 	}
 	c.storeDown, c.lacking = storeDown, c.lacking || storeDown
-	if time.Since(c.ended) >= catchUpFor {
-		c.ended, c.lacking = time.Time{}, false
+	if !time.Now().Before(c.deadline) {
+		c.ended, c.lacking, c.delivered.isTrailed = time.Time{}, false, false
 	}
 	if c.lacking {
 		c.lacked = time.Now()
@@ -61,7 +86,7 @@ func (c *catchUp) update(storeDown bool) (waiting bool) {
 	if !waiting {
 		c.storeOutages = 0
 	}
-	return waiting
+	return waiting, c.delivered
 }
 
 func (c *catchUp) isOver() bool {
@@ -94,32 +119,50 @@ func (c *catchUp) storeFlaps() bool {
 func (r *Ruler) checkBacklogs(ctx context.Context) {
 	c := &r.catchUp
 	c.mu.Lock()
-	began, ended, wasJudged, wasLacking, after := c.began, c.ended, c.judged, c.lacking, c.last
+	began, ended, isLapse, wasJudged, wasLacking, after := c.began, c.ended, c.isLapse, c.judged, c.lacking, c.watched
 	c.mu.Unlock()
 	if ended.IsZero() {
 		return
 	}
-	var lacking, unheard bool
 	var err error
+	back := r.env.Now().Add(-time.Since(ended))
 	other, isOtherCaughtUp := r.anotherCaughtUp()
+	if isLapse && other.ranUntil().Before(back) { // It may have said so before the lapse.
+		isOtherCaughtUp = false
+	}
 	switch {
 	case wasJudged:
 	case isOtherCaughtUp: // Rules ran meanwhile, so only the break that it knows of counts.
 		after, err = r.findSenders(ctx, timeOf(other.BreakBegan), timeOf(other.BreakEnded))
 	default:
-		after, err = r.findSenders(ctx, later(began, r.othersRanUntil()), r.env.Now().Add(-time.Since(ended)))
+		after, err = r.findSenders(ctx, later(began, r.othersRanUntil()), back)
 	}
+	found := backlogs{delivered: delivered{isKept: other.BacklogsKept}}
 	if err == nil && !isOtherCaughtUp {
-		lacking, unheard, err = r.judgeBacklogs(ctx, after, wasLacking)
+		found, err = r.judgeBacklogs(ctx, after, wasLacking)
 	}
+	if err == nil {
+		c.take(ended, after, found)
+	}
+}
+
+// take notes what was found after a break that ended at some time, unless there has been another since.
+func (c *catchUp) take(ended time.Time, after aftermath, found backlogs) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err != nil || !c.ended.Equal(ended) {
+	if !c.ended.Equal(ended) {
 		return
 	}
-	c.judged, c.lacking, c.last = true, lacking, after
+	c.judged, c.lacking, c.delivered, c.watched = true, found.lacking, found.delivered, after
+	if !c.isLapse || after.ended.Sub(c.last.ended).Abs() >= postponeFor {
+		c.last = after
+	}
+	c.deadline = later(c.deadline, ended.Add(catchUpFor))
+	if found.delivered.isTrailed {
+		c.deadline = earlier(time.Now().Add(catchUpFor), ended.Add(trailFor))
+	}
 	// After a short break no host is overdue yet, so rules run, but they stop again if many then fall overdue.
-	if !lacking && !unheard {
+	if !found.lacking && !found.unheard && !found.delivered.isTrailed {
 		c.ended = time.Time{}
 	}
 }
@@ -148,16 +191,39 @@ func (r *Ruler) findSenders(ctx context.Context, began, ended time.Time) (afterm
 	return after, err
 }
 
-// judgeBacklogs reports whether many of the hosts from before a break are missing, and whether many have not sent since it.
-// Once rules wait, they also wait for the last few hosts while those may still be trying.
-func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, wasLacking bool) (lacking, unheard bool, _ error) {
-	call, err := callRoll(ctx, r.env.Fleet, after.since().Add(-r.settings.QueryOffset), r.sealed())
+// backlogs is how the hosts from before a break stand.
+type backlogs struct {
+	// lacking is set if many are missing, and unheard if many have not sent since the break.
+	lacking, unheard bool
+	delivered        delivered
+}
+
+// judgeBacklogs reads that from the store. Once rules wait, they also wait for the last few hosts while those may still be trying.
+func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, wasLacking bool) (found backlogs, _ error) {
+	since := after.since().Add(-r.settings.QueryOffset)
+	call, err := callRoll(ctx, r.env.Fleet, since, r.sealed())
 	now := r.env.Now()
 	back, mayRetry := call.at.Add(after.ended.Sub(now)), after.mayRetry(now)
 	short := call.count(call.hosts, func(p pulse) bool {
 		// A sender with several queues may deliver new samples first.
 		return p.lacksBacklog(back, call.at) || mayRetry && p.resumed.After(after.began)
 	})
-	lacking = short.IsLarge() || wasLacking && mayRetry && short.Behind > 0
-	return lacking, call.count(call.hosts, func(p pulse) bool { return !p.ended && p.last.Before(back) }).IsLarge(), err
+	found.lacking = short.IsLarge() || wasLacking && mayRetry && short.Behind > 0
+	isUnheard := func(p pulse) bool { return !p.ended && p.last.Before(back) }
+	found.unheard = call.count(call.hosts, isUnheard).IsLarge()
+
+	hasHole := func(p pulse) bool { return p.resumed.After(since) }
+	unkept := call.count(call.hosts, func(p pulse) bool { return hasHole(p) || isUnheard(p) && call.isLate(p) })
+	found.delivered = delivered{
+		before: call.deliveredBefore(since, mayRetry),
+		isKept: 2*unkept.Behind <= unkept.Of && !call.count(call.hosts, hasHole).IsLarge(),
+	}
+	found.delivered.isTrailed = r.isStoreSlow() && call.at.Sub(found.delivered.before) < postponeFor-catchUpFor
+	return found, err
+}
+
+func (r *Ruler) isStoreSlow() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.storeSlow
 }

@@ -25,14 +25,19 @@ import (
 // Alertmanager's list of alerts is used for listReuse times as long as it took to read. One round of repeats may take many requests.
 const listReuse = 4
 
-// isCutOff goes on reporting true until the engine's rules have had time to run again.
-func (r *Ruler) isCutOff(now time.Time, v view) bool {
+// isAlone reports whether the engine lacks both the store and a peer.
+func (r *Ruler) isAlone(now time.Time) bool {
 	const silence = goneAfter - 2*tick // The others may have missed it first.
 	peers := r.env.Peers()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	lacksPeer := slices.ContainsFunc(peers, func(peer wire.Peer) bool { return now.Sub(r.heard[peer.ID].at) >= silence })
-	if lacksPeer && now.Sub(r.storeAnswered) >= silence || v.waiting && now.Sub(r.cutOffAt) < resendEvery {
+	return lacksPeer && now.Sub(r.storeAnswered) >= silence
+}
+
+// isCutOff reports whether the engine is alone, or its rules have not had time to run since it was.
+func (r *Ruler) isCutOff(now time.Time, v view) bool {
+	if v.alone || v.waiting && now.Sub(r.cutOffAt) < resendEvery {
 		r.cutOffAt = now
 	}
 	return now.Sub(r.cutOffAt) < resendEvery

@@ -60,6 +60,8 @@ type group struct {
 type agenda struct {
 	// begun is the last time whose evaluation any engine has begun, and refused the last that had to wait for the store.
 	begun, refused time.Time
+	// arrears is the first time that fell due in a wait and is still to be evaluated, or zero.
+	arrears time.Time
 	// resend is when to repeat the firing alerts, and restore when to try to read them.
 	resend, restore time.Time
 	// retry is when a slow group next tries its postponed times.

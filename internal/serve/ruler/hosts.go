@@ -67,8 +67,8 @@ type Read struct {
 // pulse is how a series or a host stood at some time. The zero value has no recent sample.
 type pulse struct {
 	last time.Time
-	// resumed is the time of the last sample that follows a hole.
-	resumed time.Time
+	// resumed is the time of the last sample that follows a hole, and paused that of the one before.
+	paused, resumed time.Time
 	// due is when the next sample is. It means nothing if ended is set, as by a staleness marker.
 	due      time.Time
 	interval time.Duration
@@ -99,7 +99,7 @@ func pulseOfSeries(s storage.Series, from, to time.Time) (p pulse, _ error) {
 			v = h.Sum
 		}
 		if n := len(times); n > 1 && at-times[n-1] > (times[n-1]-times[n-2])*3/2 {
-			p.resumed = time.UnixMilli(at)
+			p.paused, p.resumed = time.UnixMilli(times[n-1]), time.UnixMilli(at)
 		}
 		times = append(times[max(0, len(times)-2):], at)
 		p.last, p.ended = time.UnixMilli(at), value.IsStaleNaN(v)

@@ -21,7 +21,9 @@ import (
 const (
 	// goneAfter is how long an engine may fail to answer before its groups move.
 	goneAfter = 5 * time.Second
-	// storeDownAfter is how long the store may fail to answer before rules wait for it.
+	// leastLapse is the shortest time with no write stored after which senders may have a backlog, though no probe has failed.
+	leastLapse = 3 * tick
+	// storeDownAfter is how long the store may fail to answer before it counts as down.
 	storeDownAfter = 10 * time.Second
 	// yieldAfter is how long an engine keeps its groups while the store is down for it alone.
 	yieldAfter = 10 * time.Second
@@ -36,6 +38,8 @@ type health struct {
 	Mute bool
 	// CaughtUp is set unless it is still watching senders after a break.
 	CaughtUp bool
+	// BacklogsKept is set if most of them sent their samples from that break.
+	BacklogsKept bool
 	// Started tells its process from an earlier one.
 	Started int64
 	// These are Unix milliseconds. Installed is the time of the newest rules that it has. Up to RanUntil it has begun
@@ -133,11 +137,17 @@ func (r *Ruler) probeStore(ctx context.Context) {
 	state, err := r.env.Store.Check(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	hadFailed := r.storeErr != nil && !errors.Is(r.storeErr, errStalled)
 	r.storeErr = err
 	if err != nil {
 		return
 	}
-	r.storeAnswered, r.gap = later(r.storeAnswered, time.Now().Add(-state.Stalled)), state.Gap
+	answered := later(r.storeAnswered, time.Now().Add(-state.Stalled))
+	lapse := answered.Sub(r.storeAnswered)
+	if (hadFailed || lapse >= leastLapse) && lapse < storeDownAfter+tick { // survey notes a longer one.
+		r.catchUp.noteLapse(r.health.ranUntil())
+	}
+	r.storeAnswered, r.gap, r.storeSlow = answered, state.Gap, state.Slow
 	if state.Stalled > 0 {
 		r.storeErr = errStalled
 	}
@@ -164,8 +174,15 @@ func (r *Ruler) tellHealth(context.Context, wire.Empty) (health, error) { return
 
 // view is what an engine knows of the cluster at one step.
 type view struct {
-	// clock is the cluster's time, and stalledSince is by that. It is zero unless the store has writes that it has yet to take.
-	clock, stalledSince time.Time
+	// clock is the cluster's time.
+	clock time.Time
+	// storeFalters is set if the store has just failed to answer, or has writes that it has yet to take. It may then
+	// lack the times after storeHas.
+	storeFalters bool
+	storeHas     time.Time
+	delivered    delivered
+	// alone is what isAlone reports.
+	alone bool
 	// candidates has the engines that share the groups, by id, and until when each has run its own.
 	candidates map[string]time.Time
 	// waiting is set while this engine's rules wait, and othersRun if another engine's do not.
@@ -188,11 +205,13 @@ func (r *Ruler) survey(now, clock time.Time) view {
 	if storeDown {
 		r.catchUp.noteBreak(own.ranUntil())
 	}
-	v := view{clock: clock, candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, waiting: r.catchUp.update(storeDown), gap: r.gap}
-	if errors.Is(r.storeErr, errStalled) {
-		v.stalledSince = clock.Add(r.storeAnswered.Sub(now))
+	v := view{clock: clock, candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, gap: r.gap}
+	v.waiting, v.delivered = r.catchUp.update(storeDown)
+	v.storeFalters, v.storeHas = r.storeErr != nil || now.Sub(r.storeAnswered) >= leastLapse, clock.Add(r.storeAnswered.Sub(now))
+	if !errors.Is(r.storeErr, errStalled) {
+		v.storeHas = v.storeHas.Add(-r.env.SealDelay)
 	}
-	own.CaughtUp = r.catchUp.isOver()
+	own.CaughtUp, own.BacklogsKept = r.catchUp.isOver(), v.delivered.isKept
 	lastBreak := r.catchUp.lastBreak()
 	own.BreakBegan, own.BreakEnded = lastBreak.began.UnixMilli(), lastBreak.ended.UnixMilli()
 	if own.ReachesStore && !v.waiting {

@@ -147,7 +147,7 @@ func (g *group) readBacklog(ctx context.Context, after aftermath, sources []plan
 			if !p.last.Before(back) {
 				b.heard++
 			}
-			if p.resumed.After(since) {
+			if p.resumed.After(since) && p.paused.Before(after.ended) {
 				b.holed++
 			}
 			if p.lacksBacklog(back, at) || mayRetry && p.resumed.After(since) {

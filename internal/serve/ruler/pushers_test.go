@@ -155,9 +155,10 @@ func TestASenderThatWasDownWithTheEngineCausesNoPage(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		stop := time.Now().Add(3 * time.Minute)
 		w.push(stop.Add(-10*time.Second), stop.Add(time.Hour), "host", "job")
-		w.install(time.Until(stop), groupOf("g", `{alert: Gone, expr: "absent_over_time(work[30s])"}`))
+		time.Sleep(time.Minute)
+		w.install(time.Until(stop), groupOf("g", `{alert: Gone, expr: "absent_over_time(work[30s])", for: 15s}`))
 		w.restartAfter("0", time.Minute)
-		time.Sleep(20 * time.Second)
+		time.Sleep(40 * time.Second)
 		w.push(stop, stop, "host", "job")
 		time.Sleep(4 * time.Minute)
 		w.requirePages()

@@ -37,7 +37,6 @@ import (
 //   - Prometheus is run at the engines' times, and in their order of groups.
 //   - A removed rule's alerts are resolved at once, and its series end at another time. If no engine is up, both expire.
 //   - A fault may cost evaluations and delay notices, and a rule that reads another then sees an older point.
-//   - Rules do not wait after an outage of the store of a few seconds, so a point may lack the samples that it has made late.
 //
 // TERRACE_TEST_RULE_SEEDS runs more seeds.
 func TestRandomRulesEditsAndFaultsBesidePrometheus(t *testing.T) {
@@ -77,8 +76,6 @@ type comparison struct {
 	expired time.Time
 	// These have the times of the points that edits and faults may have touched.
 	edited, disturbed pane.Spans
-	// late has those for which samples may have arrived after the evaluation.
-	late pane.Spans
 }
 
 type randomRule struct {
@@ -127,12 +124,7 @@ func (c *comparison) chooseFault() func(isOn bool) {
 		},
 	}
 	name := slices.Sorted(maps.Keys(kinds))[c.random.IntN(len(kinds))]
-	var began time.Time
 	return func(isOn bool) {
-		if name == "store" && !isOn && time.Since(began) < storeDownAfter {
-			c.late = c.late.Union(pane.Spans{{From: began.UnixMilli(), To: time.Now().Add(scrapeInterval).UnixMilli()}})
-		}
-		began = time.Now()
 		c.t.Log(time.Now(), name, isOn, "engine", id, "of", len(c.engines), "with no disk", losesDisk)
 		kinds[name](isOn)
 	}
@@ -202,7 +194,7 @@ func (c *comparison) requireSamePoints() {
 	ours, theirs := c.points(), c.theirs.points()
 	for _, p := range slices.Concat(slices.Collect(maps.Keys(ours)), slices.Collect(maps.Keys(theirs))) {
 		isIn := func(spans pane.Spans) bool { return len(spans.Intersect(pane.Spans{{From: p.at, To: p.at}})) > 0 }
-		isValueFromRaw := strings.Contains(p.series, "raw:") && ours[p] != "" && ours[p] != "NaN" && !isIn(c.late)
+		isValueFromRaw := strings.Contains(p.series, "raw:") && ours[p] != "" && ours[p] != "NaN"
 		if !isIn(c.edited) && (isValueFromRaw || !isIn(c.disturbed)) {
 			require.Equal(c.t, theirs[p], ours[p], "%s at %v", p.series, time.UnixMilli(p.at))
 		}

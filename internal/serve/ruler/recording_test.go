@@ -123,7 +123,6 @@ func TestAResultThatOnlySomeLogsTookIsCompleted(t *testing.T) {
 }
 
 func TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore(t *testing.T) {
-	xfail.Always(t, "rules wait for backlogs only after an outage of 10 s or more")
 	inWorld(t, 1, func(w *world) {
 		w.work(12)
 		w.install(time.Minute, groupOf("g", `{record: total, expr: "sum(count_over_time(work[1m]))"}`))

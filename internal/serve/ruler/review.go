@@ -83,7 +83,7 @@ func (g *group) reviewFirst(ctx context.Context, r *rule, now time.Time) error {
 			continue
 		}
 		// Alertmanager notifies nobody of an alert that is resolved within its group_wait.
-		then.ActiveAt, then.firesUntil = activeAt[key], now.Add(g.interval)
+		then.ActiveAt, then.FiredAt, then.firesUntil = activeAt[key], now, now.Add(g.interval)
 		if before := missed[key]; before != nil {
 			then.firesUntil = before.firesUntil.Add(g.interval)
 		}

@@ -6,7 +6,8 @@
 //     what it replaces ends just then (removal.go). A group sees all that those which it reads record up to its time (order.go).
 //  2. A rule's id follows from its owner, its group's id, its name, its labels and its number among namesakes (rule.go).
 //  3. Missing data only puts off the change of an alert. That is judged by the alert's own host, at the evaluation's time,
-//     from the store (missing.go). After a break, rules wait for senders to catch up (catchup.go, pushers.go).
+//     from the store (missing.go). After a break, rules wait for senders to catch up (catchup.go, pushers.go),
+//     and then evaluate the times that fell due meanwhile (arrears.go).
 //     What a rule puts off for senders with no `up`, it records (recording.go) or pages (review.go) afterwards.
 //  4. An alert outlives its engine (restore.go, notes.go, mirror.go), and belongs to an installed rule or is resolved (removal.go).
 //  5. If rules cannot run, something pages (builtin.go), or all alerts expire within validFor.
@@ -54,6 +55,8 @@ type StoreState struct {
 	Gap string
 	// Stalled is how long the store has had writes and no log has stored any, as on a full disk.
 	Stalled time.Duration
+	// Slow is set if a write has lately taken longer than rules allow for.
+	Slow bool
 }
 
 // Env is what a Ruler needs of its engine.
@@ -116,8 +119,9 @@ type Ruler struct {
 	// storeAnswered is when the store last answered and took writes, and storeErr is the outcome of the last probe.
 	storeAnswered time.Time
 	storeErr      error
-	// gap is what the store last said of its gaps.
-	gap string
+	// gap is what the store last said of its gaps, and storeSlow of its writes.
+	gap       string
+	storeSlow bool
 	// awake is since when the engine has had rules, and has not been paused.
 	awake time.Time
 	// noWorse is when it last reached the store, or no other engine did.
@@ -261,6 +265,7 @@ func (r *Ruler) step(ctx context.Context, now, clock time.Time) {
 	defined := r.definitions()
 	anyRanUntil := later(r.ownHealth().ranUntil(), r.othersRanUntil())
 	v := r.survey(now, clock)
+	v.alone = r.isAlone(now)
 	last := r.lastView.Swap(&v)
 	if v.waiting || last == nil || last.waiting {
 		r.ableSince = r.env.Now()
@@ -344,9 +349,13 @@ func (r *Ruler) adopt(ctx context.Context, d *definition, ranUntil time.Time) *g
 	case old.installed.Text == d.installed.Text && slices.Equal(old.installed.RuleNumbers, d.installed.RuleNumbers):
 		g.continueFrom(old)
 		g.rules = old.rules
+		if !g.arrears.IsZero() { // Its times may have moved by milliseconds.
+			g.arrears = d.timeUpTo(g.arrears.Add(d.interval / 2))
+		}
 	default:
 		g.continueFrom(old)
 		g.rules = r.newRules(d)
+		g.arrears = time.Time{} // They may be from before the edit.
 		r.retireOwn(ctx, old.definition, g.inherit(old))
 		if d.interval != old.interval { // Its new times begin with the install.
 			g.begun = later(g.begun, d.due(earlier(d.since, now)))
@@ -396,32 +405,42 @@ func (r *Ruler) advance(ctx context.Context, g *group, v view) {
 	if !time.Now().Before(g.resend) {
 		g.sendFiring()
 	}
-	at := g.due(v.clock)
-	isDue := g.follows(at, g.begun)
+	newest := g.due(v.clock)
 	switch {
 	case g.key == builtInKey:
-		if !at.Equal(g.begun) {
-			g.begun = at
-			g.report(at, v)
+		if !newest.Equal(g.begun) {
+			g.begun = newest
+			g.report(newest, v)
 		}
-	case g.busy.Load():
-	case isDue && !v.waiting && !v.stalledSince.IsZero() && v.stalledSince.Before(at): // The store answers, but lacks that time.
-	case isDue && !v.waiting:
+	case !g.busy.Load():
+		r.advanceIdle(ctx, g, newest, v)
+	}
+}
+
+// advanceIdle begins the next job of a group that has none. The newest time that is due is given.
+func (r *Ruler) advanceIdle(ctx context.Context, g *group, newest time.Time, v view) {
+	isDue, ableSince := g.follows(newest, g.begun), r.ableSince
+	switch at, waits := g.nextTime(newest, v); {
+	case isDue && !waits:
 		if !g.evaluated.IsZero() && g.refused.Before(g.begun) {
 			r.metrics.missed.Add(float64(max(0, at.Sub(g.begun)/g.interval-1)))
 		}
-		g.begun = at
-		ableSince := r.ableSince
+		if !g.arrears.IsZero() { // The groups that it reads may be in arrears too.
+			ableSince = v.clock
+		}
+		g.noteBegun(at, newest)
 		r.begin(ctx, g, func(ctx context.Context) { g.evaluate(ctx, at, ableSince) })
-	case isDue && at.After(g.refused):
-		g.refused = at
-		g.fail(errWaiting)
+	case isDue && newest.After(g.refused):
+		g.refused, g.arrears = newest, at
+		if v.waiting {
+			g.fail(errWaiting)
+		}
 	case !g.restored.Load() && v.reachesStore && time.Now().After(g.restore):
 		g.restore = time.Now().Add(goneAfter)
 		r.begin(ctx, g, func(ctx context.Context) { g.restoreState(ctx) })
 	case g.interval > quickInterval && len(*g.postponed.Load()) > 0 && !v.waiting && time.Now().After(g.retry):
 		g.retry = time.Now().Add(retryEvery)
-		last, ableSince := g.begun, r.ableSince
+		last := g.begun
 		r.begin(ctx, g, func(ctx context.Context) { g.retryPostponed(ctx, last, ableSince) })
 	}
 }

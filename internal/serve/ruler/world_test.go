@@ -54,6 +54,8 @@ type faults struct {
 	tearsWrites bool
 	// fullSince is when the store says that it last took a write.
 	fullSince time.Time
+	// slow is what the store says of itself.
+	slow bool
 	// queryTakes is how long each does.
 	queryTakes time.Duration
 	// gapIn is a metric of which queries are refused.
@@ -134,7 +136,7 @@ func (w *world) Check(context.Context) (StoreState, error) {
 	if w.wrong().storeDown {
 		return StoreState{}, errDown
 	}
-	state := StoreState{Gap: w.wrong().gapIn}
+	state := StoreState{Gap: w.wrong().gapIn, Slow: w.wrong().slow}
 	if full := w.wrong().fullSince; !full.IsZero() {
 		state.Stalled = time.Since(full)
 	}

@@ -1,0 +1,70 @@
+package ruler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/census"
+)
+
+// A group is in arrears if some of its times fell due while rules waited. It evaluates those in order, each once the
+// hosts have delivered it. It gives them up if the first is postponeFor old, if the hosts turn out to have no backlog,
+// or if it is too slow to catch up.
+
+// delivered is how far the hosts from before a break have come.
+type delivered struct {
+	// before is the time before which they have sent their samples.
+	before time.Time
+	// isKept is set if most have sent their samples from the break.
+	isKept bool
+	// isTrailed is set if the store is slow, and they keep within a minute of the present. Rules then keep behind them.
+	isTrailed bool
+}
+
+// deliveredBefore returns the time before which the hosts have sent all samples since another. Unless each counts, it
+// leaves out as many as rules would not wait for.
+func (c rollCall) deliveredBefore(since time.Time, eachCounts bool) time.Time {
+	var times []time.Time
+	for _, host := range c.hosts {
+		switch p := c.pulses[host.Source]; {
+		case p.resumed.After(since):
+			times = append(times, time.Time{})
+		case !p.ended:
+			times = append(times, p.due)
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	for i, t := range times {
+		if eachCounts || (census.Shortfall{Behind: i + 1, Of: len(c.hosts)}).IsLarge() {
+			return earlier(t, c.at)
+		}
+	}
+	return c.at
+}
+
+// nextTime returns the time that a group which is not busy is to evaluate next, and whether it must wait for that.
+// The newest that is due is given.
+func (g *group) nextTime(newest time.Time, v view) (_ time.Time, waits bool) {
+	isHeld, isSlow := v.waiting || v.delivered.isTrailed, g.took >= g.interval
+	switch {
+	case g.arrears.IsZero():
+	case newest.Sub(g.arrears) >= postponeFor, g.arrears.After(newest), v.alone: // Others may have run the groups of an engine that is alone.
+		g.arrears = time.Time{}
+	case isHeld && isSlow:
+		g.arrears = later(g.arrears, earlier(newest, g.timeUpTo(v.delivered.before.Add(-time.Millisecond))))
+	case isHeld, v.storeFalters && v.storeHas.Before(g.arrears):
+	case isSlow, !v.delivered.isKept, newest.Sub(g.refused) >= catchUpFor:
+		g.arrears = time.Time{}
+	}
+	at := cmp.Or(g.arrears, newest)
+	return at, isHeld && !at.Before(v.delivered.before) || v.storeFalters && v.storeHas.Before(at)
+}
+
+// noteBegun says that the evaluation for a time has begun, when the newest that is due is another or the same.
+func (g *group) noteBegun(at, newest time.Time) {
+	g.begun, g.arrears = at, time.Time{}
+	if at.Before(newest) {
+		g.arrears = at.Add(g.interval)
+	}
+}

@@ -1,0 +1,90 @@
+package ruler
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// deliverLate has the hosts' samples arrive late for some time. They must be stalled.
+func (w *world) deliverLate(late, lasts time.Duration) {
+	for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(time.Second) {
+		w.mu.Lock()
+		w.stall.From = math.MaxInt64 // Summaries keep up.
+		w.backlog = slices.DeleteFunc(w.backlog, func(s series.Series) bool {
+			isDue := time.Since(time.UnixMilli(s.Samples[0].T)) >= late
+			if isDue {
+				w.put(s.Labels, s.Samples[0].T, s.Samples[0].F)
+			}
+			return isDue
+		})
+		w.mu.Unlock()
+	}
+}
+
+const (
+	countPoints = `{record: points, expr: "sum(count_over_time(work[1m]))"}`
+	rollUp      = `{record: rollup, expr: "count_over_time(points[1m])"}`
+)
+
+func TestASlowStoreCostsNoPageAndNoPoint(t *testing.T) {
+	eachSeed(t, 4, func(w *world, random *rand.Rand) {
+		w.work(12)
+		w.install(2*time.Minute+upTo(random, time.Minute), groupOf("g", countPoints, `{alert: Hot, expr: hot > 0, for: 15s}`), groupOf("reader", rollUp))
+		began := time.Now()
+		w.scrape(2, "hot", func(host int) float64 {
+			from := began.Add(30*time.Second + time.Duration(host)*3*time.Minute)
+			return between(from, from.Add(time.Minute))(host)
+		})
+		w.set(faults{stalled: true, fullSince: began})
+		time.Sleep(6*time.Second + upTo(random, 10*time.Second))
+		w.set(faults{stalled: true, slow: true})
+		w.deliverLate(25*time.Second, 5*time.Minute)
+		w.set(faults{})
+		time.Sleep(3 * time.Minute)
+		w.requirePages("Hot 0 resolved", "Hot 1 resolved")
+		w.requireRecorded("points", time.Time{}, 48)
+		w.requireRecorded("rollup", began, 4)
+		w.requireNoHole("rollup", began, 7*time.Minute, scrapeInterval)
+	})
+}
+
+func TestAWaitForHostsThatDiedInABreakCostsOthersNoPage(t *testing.T) {
+	for _, lasts := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(fmt.Sprint(lasts), func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				began, dies := time.Now().Add(2*time.Minute), oneFor(2*time.Minute-10*time.Second, math.NaN())
+				w.scrape(4, "up", func(host int) float64 { return []func(int) float64{one, dies}[host/3](host) })
+				w.scrape(1, "hot", between(began.Add(30*time.Second), began.Add(90*time.Second)))
+				w.install(time.Until(began), groupOf("g", `{record: copy, expr: hot}`, `{alert: Hot, expr: hot > 0, for: 15s}`))
+				w.set(faults{storeDown: true})
+				time.Sleep(lasts)
+				w.set(faults{})
+				time.Sleep(5 * time.Minute)
+				w.requirePages("Hot 0 resolved")
+				w.requireNoHole("copy", began, 4*time.Minute, scrapeInterval)
+			})
+		})
+	}
+}
+
+func TestAStoreThatFailsEveryFewSecondsStopsNoRule(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.work(12)
+		w.install(time.Minute, groupOf("g", countPoints, `{alert: Hot, expr: hot > 0, for: 15s}`))
+		w.scrape(1, "hot", one)
+		for range 12 {
+			w.set(faults{storeDown: true})
+			time.Sleep(1500 * time.Millisecond)
+			w.set(faults{})
+			time.Sleep(5500 * time.Millisecond)
+		}
+		w.requirePages("Hot 0")
+		w.requireRecorded("points", time.Time{}, 48)
+	})
+}
