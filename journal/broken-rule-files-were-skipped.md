@@ -15,4 +15,7 @@ refuses the install if one of them has running rules.
 
 **Cost.** A folder with an unrendered template is refused with `--evaluate`.
 
-**Left.** An error page that never had rules is skipped with a note. Entries of a ConfigMap are still told by a pattern, now a wider one.
+**Left.** An error page that never had rules is skipped with a note. It looks like any unrelated file, and ends no rule.
+
+**ConfigMaps.** An entry that became an error page, beside a sound one, still dropped its rules, since only whole files were named as skipped. Entries now are too.
+`TestAnErrorPageInAConfigMapIsNamedAsSkipped` and `TestAnEntryOfAConfigMapWithRunningRulesMayNotBeSkipped` show this.

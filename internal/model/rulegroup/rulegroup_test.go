@@ -58,3 +58,11 @@ func TestAFileWithRunningRulesMayNotBeSkipped(t *testing.T) {
 		require.Equal(t, want, found, skipped)
 	}
 }
+
+func TestAnEntryOfAConfigMapWithRunningRulesMayNotBeSkipped(t *testing.T) {
+	running := []plan.RuleGroup{{File: "rules/map.yaml:4", Object: "prod/fans/a.yml", Text: "groups: [{name: g}]"}}
+	for skipped, want := range map[string]bool{"rules/map.yaml#prod/fans/a.yml": true, "rules/map.yaml#prod/fans/README": false, "rules/other.yaml#prod/fans/a.yml": false} {
+		_, found := SkippedFileOf(nil, running, []string{skipped})
+		require.Equal(t, want, found, skipped)
+	}
+}

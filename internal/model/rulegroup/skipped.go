@@ -3,6 +3,7 @@ package rulegroup
 import (
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
@@ -24,7 +25,9 @@ func SkippedFileOf(groups, before []plan.RuleGroup, skipped []string) (file stri
 }
 
 // mayBeFrom compares the names of the files and of their folders, since the rest of a path depends on where the command ran.
+// A file may be followed by "#" and one object in it.
 func (g located) mayBeFrom(file string) bool {
+	file = strings.TrimSuffix(file, "#"+g.Object)
 	folder := path.Base(path.Dir(file))
 	return path.Base(file) == g.title.file && (folder == g.folders[0] || folder == "." || g.folders[0] == ".")
 }

@@ -33,7 +33,7 @@ func (r *reader) readEmbedded(plain, encoded []entry) error {
 	result, outer, object := errUnrelated, r.file, r.object
 	defer func() { r.file, r.object = outer, object }()
 	for i, named := range append(plain, encoded...) {
-		file := named.value
+		file, entryName := named.value, outer+"#"+path.Join(object, named.key.text())
 		text, err := file.text(), error(nil)
 		if i >= len(plain) {
 			text, err = r.unpack(text)
@@ -41,11 +41,15 @@ func (r *reader) readEmbedded(plain, encoded []entry) error {
 		hasQueries := exprKey.MatchString(text) && (listKey.MatchString(text) || ruleKey.MatchString(text)) || groupsStart.MatchString(text)
 		if err == nil {
 			if !hasQueries && !strings.Contains(text, "datasources") && !strings.Contains(strings.ToLower(text), "librarypanel") {
+				r.noteSkipped(entryName, text)
 				continue
 			}
 			r.file = fmt.Sprintf("%s:%d", outer, file.line())
 			r.object = path.Join(object, named.key.text())
 			err = r.readDocuments(text)
+			if err != nil {
+				r.noteSkipped(entryName, text)
+			}
 			if err != nil && !hasQueries {
 				continue
 			}

@@ -35,6 +35,7 @@ type Result struct {
 	// Notes say what was passed over, and why.
 	Notes []string
 	// Skipped has the files that were passed over though they are not empty, if Options.Evaluate is set.
+	// An entry of a ConfigMap is named FILE#OBJECT, by the fields of a plan.RuleGroup.
 	Skipped []string
 
 	// panels has, by name, what Requests needs of each query of a dashboard.
@@ -179,8 +180,8 @@ func (r *reader) readContents(name string, contents io.Reader) error {
 	// UTF-16 with no byte order mark has a zero beside each letter.
 	letters := strings.ReplaceAll(text, "\x00", "")
 	mayHoldQueries := r.options.Evaluate || exprKey.MatchString(letters) || groupsStart.MatchString(letters)
-	if r.options.Evaluate && errors.Is(err, errUnrelated) && contentLine.MatchString(text) {
-		r.Skipped = append(r.Skipped, name)
+	if errors.Is(err, errUnrelated) {
+		r.noteSkipped(name, text)
 	}
 	if _, broken := errors.AsType[syntaxError](err); broken && !mayHoldQueries {
 		return fmt.Errorf("%w: %w", errUnrelated, err)
@@ -189,6 +190,12 @@ func (r *reader) readContents(name string, contents io.Reader) error {
 		return fmt.Errorf("there are more than %d queries", maxQueries)
 	}
 	return err
+}
+
+func (r *reader) noteSkipped(name, text string) {
+	if r.options.Evaluate && contentLine.MatchString(text) {
+		r.Skipped = append(r.Skipped, name)
+	}
 }
 
 func (r *reader) readDocuments(text string) error {

@@ -124,3 +124,12 @@ func TestAGroupNamesItsObject(t *testing.T) {
 	require.Equal(t, "fans/a.yml", read.Groups[1].Object)
 	require.Empty(t, read.Groups[2].Object)
 }
+
+func TestAnErrorPageInAConfigMapIsNamedAsSkipped(t *testing.T) {
+	for _, page := range []string{"404: Not Found\n", "<html>Bad Gateway</html>\n", "datasources: [\n"} {
+		result, err := readInFolder(t, configMap+indented("    ", "groups:\n"+groupList)+"  b.yml: |\n"+indented("    ", page)+"  empty.yml: ''\n")
+		require.NoError(t, err)
+		require.Len(t, result.Skipped, 1)
+		require.True(t, strings.HasSuffix(result.Skipped[0], "/other.yaml#fans/b.yml"), result.Skipped)
+	}
+}
