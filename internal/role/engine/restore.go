@@ -16,7 +16,7 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.log.Warn("rebuilding all summaries", "err", err)
 	}
-	if err != nil || saved.Version != checkpointVersion {
+	if err != nil || saved.Version < oldestCheckpoint || saved.Version > checkpointVersion {
 		return
 	}
 	c.disk.most = saved.DefaultDisk
