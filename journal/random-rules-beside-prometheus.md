@@ -13,5 +13,5 @@ It found these bugs, besides [two in the fix of 4.11](a-cut-off-engine-reopened-
 
 One more seed edited a rule while the only engine was down, and its series was not ended. A Prometheus that was down would do the same, so the manual now says so and the test allows it.
 Of the next 400 seeds, two failed by faults of the test: it ran a cycle of groups in another order, and it expected a sample that a 5 s outage of the store had made late.
-The second is also an open bug. With a real vmagent, a model testing rules got 3 low points and 3 false pages from 7 restarts of the store that took 5 to 8 s.
-`TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore` is marked as an expected failure. No fix was tried.
+The second was [a bug](a-short-outage-gave-low-sums.md) after all, and its allowance is gone.
+The allowance for an edit with no engine up once covered all rules' points. It now covers only that rule's, and those of the rules that read it.

@@ -18,4 +18,4 @@ At first one stalled log was enough. A model testing that failed the writes of 1
 **Cost.** An optional field in a head. No rule runs while no log takes writes, so a user's own alert for that disk cannot begin then. `TerraceRawStoreDown` names the cause.
 
 **Left.** While only some logs stall, rules go on without their hosts, as [without a lost region](a-lost-region-was-recorded-as-low-sums.md).
-When every PUT took 7 s for 2 minutes, 7 of 20 hosts paged and two points were lost. Before this fix 8 paged and none was lost. No test shows this.
+When every PUT took 7 s for 2 minutes, 7 of 20 hosts paged and two points were lost. Before this fix 8 paged and none was lost. That was [20.14](a-slow-bucket-stopped-rules.md).

@@ -17,4 +17,5 @@ its points and puts off the alerts that they bear on. Alerts about hosts that ar
 its alerts about no one host wait up to 2 minutes, and a sum that an alert reads has a hole that long.
 
 **Left.** A sum that an alert reads can be low if a sender takes much longer than the break did while others get through. That sender looks just like a job that has ended. See [4.15](a-lost-region-was-recorded-as-low-sums.md).
-By the code, two faults found there remain for the 2 minutes after a break: a group slower than a minute does not wait for postponed points, and renaming a group loses them.
+`TestNoSumThatAnAlertReadsLacksAVerySlowSenderWithNoUp` is marked as an expected failure. A longer wait would make every such page that late whenever jobs end, and was not built.
+By the code, renaming a group in the 2 minutes after a break loses its postponed points. This fix also caused [20.17](a-wait-for-an-ended-job-lost-a-page.md) and [20.18](a-slow-group-read-postponed-points.md).

@@ -47,6 +47,10 @@ func (c rollCall) deliveredBefore(since time.Time, eachCounts bool) time.Time {
 // The newest that is due is given.
 func (g *group) nextTime(newest time.Time, v view) (_ time.Time, waits bool) {
 	isHeld, isSlow := v.waiting || v.delivered.isTrailed, g.took >= g.interval
+	next := g.timeUpTo(g.begun.Add(g.interval * 3 / 2))
+	if v.delivered.isTrailed && g.arrears.IsZero() && g.begun.Equal(g.evaluated) && next.After(g.since) {
+		g.arrears = next // Its last results may have taken longer than its interval to store.
+	}
 	switch {
 	case g.arrears.IsZero():
 	case newest.Sub(g.arrears) >= postponeFor, g.arrears.After(newest), v.alone: // Others may have run the groups of an engine that is alone.

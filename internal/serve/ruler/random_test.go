@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,7 +43,7 @@ import (
 func TestRandomRulesEditsAndFaultsBesidePrometheus(t *testing.T) {
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	eachSeed(t, max(seeds, 6), func(w *world, random *rand.Rand) {
-		c := &comparison{world: w, random: random, theirs: startPrometheus(w.t)}
+		c := &comparison{world: w, random: random, expiring: map[string]pane.Spans{}, theirs: startPrometheus(w.t)}
 		defer c.theirs.Stop()
 		c.changeLevels()
 		for _, each := range []*world{w, c.theirs.world} {
@@ -76,6 +77,8 @@ type comparison struct {
 	expired time.Time
 	// These have the times of the points that edits and faults may have touched.
 	edited, disturbed pane.Spans
+	// expiring has, by metric, the times in which its series are left to expire.
+	expiring map[string]pane.Spans
 }
 
 type randomRule struct {
@@ -159,11 +162,38 @@ func (c *comparison) editRules() {
 	case kind == 0 || len(*file) < 2:
 		c.addRule()
 	case kind == 1:
-		(*file)[c.random.IntN(len(*file))].threshold = c.random.IntN(8)
+		edited := &(*file)[c.random.IntN(len(*file))]
+		edited.threshold = c.random.IntN(8)
+		c.noteEnd(*edited)
 	default: // Prometheus pairs namesakes off in order, so only the last rule can go with no effect on others.
+		c.noteEnd((*file)[len(*file)-1])
 		*file = (*file)[:len(*file)-1]
 	}
 	c.installRules()
+}
+
+var recordName = regexp.MustCompile(`record: "(.*?)"`)
+
+// metric returns the one that the rule records, or "".
+func (r randomRule) metric() string {
+	match := recordName.FindStringSubmatch(r.format)
+	if match == nil {
+		return ""
+	}
+	return match[1]
+}
+
+// noteEnd says that a rule is edited or removed. If no engine is up, its series expire, and so do those made from them.
+func (c *comparison) noteEnd(ended randomRule) {
+	if len(c.engines) > 1 || !c.engines["0"].down.Load() {
+		return
+	}
+	c.expired = time.Now().Add(dialect.Lookback + time.Minute)
+	for _, r := range slices.Concat(c.files[:]...) {
+		if r == ended || strings.Contains(r.format, "'"+ended.metric()+" + ") {
+			c.expiring[r.metric()] = c.expiring[r.metric()].Union(around(time.Now(), c.expired))
+		}
+	}
 }
 
 func (c *comparison) installRules() {
@@ -178,10 +208,6 @@ func (c *comparison) installRules() {
 	c.t.Log(time.Now(), groups)
 	c.install(0, groups...)
 	c.theirs.install(groups)
-	if len(c.engines) == 1 && c.engines["0"].down.Load() {
-		c.expired = time.Now().Add(dialect.Lookback + time.Minute)
-		c.edited = c.edited.Union(around(time.Now(), c.expired))
-	}
 	c.edited = c.edited.Union(around(time.Now().Add(-30*time.Second), time.Now()))
 }
 
@@ -195,15 +221,15 @@ func (c *comparison) requireSamePoints() {
 	for _, p := range slices.Concat(slices.Collect(maps.Keys(ours)), slices.Collect(maps.Keys(theirs))) {
 		isIn := func(spans pane.Spans) bool { return len(spans.Intersect(pane.Spans{{From: p.at, To: p.at}})) > 0 }
 		isValueFromRaw := strings.Contains(p.series, "raw:") && ours[p] != "" && ours[p] != "NaN"
-		if !isIn(c.edited) && (isValueFromRaw || !isIn(c.disturbed)) {
+		if !isIn(c.edited) && !isIn(c.expiring[p.metric]) && (isValueFromRaw || !isIn(c.disturbed)) {
 			require.Equal(c.t, theirs[p], ours[p], "%s at %v", p.series, time.UnixMilli(p.at))
 		}
 	}
 }
 
 type point struct {
-	series string
-	at     int64
+	metric, series string
+	at             int64
 }
 
 // points returns the recorded ones.
@@ -212,7 +238,7 @@ func (w *world) points() map[point]string {
 	w.eachSeries(0, math.MaxInt64, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, "(raw|chained):.*"), func(s storage.Series) {
 		for samples := s.Iterator(nil); samples.Next() != chunkenc.ValNone && time.Since(time.UnixMilli(samples.AtT())) > time.Minute; {
 			at, v := samples.At()
-			all[point{s.Labels().String(), at}] = fmt.Sprint(v)
+			all[point{s.Labels().Get(model.MetricNameLabel), s.Labels().String(), at}] = fmt.Sprint(v)
 		}
 	})
 	return all
