@@ -18,25 +18,25 @@ type delivered struct {
 	before time.Time
 	// isKept is set if most have sent their samples from the break.
 	isKept bool
-	// isTrailed is set if the store is slow, and they keep within a minute of the present. Rules then keep behind them.
+	// isTrailed is set while rules keep behind them: just after a lapse, or while a slow store makes them late.
 	isTrailed bool
 }
 
-// deliveredBefore returns the time before which the hosts have sent all samples since another. Unless each counts, it
-// leaves out as many as rules would not wait for.
-func (c rollCall) deliveredBefore(since time.Time, eachCounts bool) time.Time {
+// deliveredBefore returns the time before which the hosts have sent all samples since another. Of those that are at least
+// patience behind, it leaves out as many as rules would not wait for.
+func (c rollCall) deliveredBefore(since time.Time, patience time.Duration) time.Time {
 	var times []time.Time
 	for _, host := range c.hosts {
 		switch p := c.pulses[host.Source]; {
 		case p.resumed.After(since):
-			times = append(times, time.Time{})
+			times = append(times, p.paused)
 		case !p.ended:
 			times = append(times, p.due)
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	for i, t := range times {
-		if eachCounts || (census.Shortfall{Behind: i + 1, Of: len(c.hosts)}).IsLarge() {
+		if c.at.Sub(t) < patience || (census.Shortfall{Behind: i + 1, Of: len(c.hosts)}).IsLarge() {
 			return earlier(t, c.at)
 		}
 	}

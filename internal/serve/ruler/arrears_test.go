@@ -88,3 +88,22 @@ func TestAStoreThatFailsEveryFewSecondsStopsNoRule(t *testing.T) {
 		w.requireRecorded("points", time.Time{}, 48)
 	})
 }
+
+func TestAfterAShortOutageRulesWaitForEvenOneHostThatMayRetry(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(20)
+		w.install(time.Minute+10*time.Second, groupOf("g, interval: 5s", countPoints))
+		w.set(faults{storeDown: true, stalled: true})
+		time.Sleep(7 * time.Second)
+		w.mu.Lock()
+		all := w.backlog
+		w.backlog = slices.DeleteFunc(slices.Clone(all), func(s series.Series) bool { return s.Labels.Get("host") == "0" })
+		w.mu.Unlock()
+		w.set(faults{})
+		time.Sleep(10 * time.Second)
+		_, _ = w.Write(w.t.Context(), all)
+		time.Sleep(time.Minute)
+		w.requireRecorded("points", time.Time{}, 80)
+		w.requireNoHole("points", w.installed, 2*time.Minute, 5*time.Second)
+	})
+}

@@ -14,6 +14,8 @@ const (
 	catchUpFor = 2 * time.Minute
 	// trailFor is the longest that rules keep behind hosts which a slow store makes late. It bounds the reads for that.
 	trailFor = 15 * time.Minute
+	// trailBy is how late those hosts may be.
+	trailBy = postponeFor - catchUpFor
 )
 
 var errWaiting = errors.New("rules wait for the raw store to answer, and then for senders to catch up")
@@ -139,7 +141,7 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 	}
 	found := backlogs{delivered: delivered{isKept: other.BacklogsKept}}
 	if err == nil && !isOtherCaughtUp {
-		found, err = r.judgeBacklogs(ctx, after, wasLacking)
+		found, err = r.judgeBacklogs(ctx, after, isLapse, wasLacking)
 	}
 	if err == nil {
 		c.take(ended, after, found)
@@ -199,7 +201,7 @@ type backlogs struct {
 }
 
 // judgeBacklogs reads that from the store. Once rules wait, they also wait for the last few hosts while those may still be trying.
-func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, wasLacking bool) (found backlogs, _ error) {
+func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, isLapse, wasLacking bool) (found backlogs, _ error) {
 	since := after.since().Add(-r.settings.QueryOffset)
 	call, err := callRoll(ctx, r.env.Fleet, since, r.sealed())
 	now := r.env.Now()
@@ -214,11 +216,18 @@ func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, wasLacking b
 
 	hasHole := func(p pulse) bool { return p.resumed.After(since) }
 	unkept := call.count(call.hosts, func(p pulse) bool { return hasHole(p) || isUnheard(p) && call.isLate(p) })
+	isSlow, patience := r.isStoreSlow(), time.Duration(0)
+	switch {
+	case mayRetry:
+		patience = restoreWithin
+	case isSlow:
+		patience = trailBy
+	}
 	found.delivered = delivered{
-		before: call.deliveredBefore(since, mayRetry),
+		before: call.deliveredBefore(since, patience),
 		isKept: 2*unkept.Behind <= unkept.Of && !call.count(call.hosts, hasHole).IsLarge(),
 	}
-	found.delivered.isTrailed = r.isStoreSlow() && call.at.Sub(found.delivered.before) < postponeFor-catchUpFor
+	found.delivered.isTrailed = (isSlow || isLapse && mayRetry) && call.at.Sub(found.delivered.before) < trailBy
 	return found, err
 }
 

@@ -271,7 +271,7 @@ func (r *Ruler) step(ctx context.Context, now, clock time.Time) {
 		r.ableSince = r.env.Now()
 	}
 	if v.delivered.isTrailed && (last == nil || !last.delivered.isTrailed) {
-		r.env.Log.Warn("writes to the raw store are slow, so rules wait for each time's samples, and pages may be late")
+		r.env.Log.Warn("the raw store has faltered or is slow, so rules wait for each time's samples, and pages may be late")
 	}
 	r.notifier.SetCutOff(r.isCutOff(now, v))
 	removed, ranUntil := maps.Clone(r.running), make(map[string]time.Time, len(defined))
