@@ -9,3 +9,7 @@
 Sending each division by a sketch's zero to raw was rejected: idle services make that common.
 
 **Tests,** seen to fail without the fix: `TestAQuantileKeepsTheSignOfZero`, `TestAWindowKeepsItsFractionOfAMillisecond` and `TestAnInstantFromThePrometheusEngineIsSortedUnlessItsQueryOrdersIt`.
+
+**A rest,** found later by a model testing the clients. An anchored window, or a subquery of a join, was still cut, and 5e-6 off. Agents print those parts with Prometheus's printer.
+`dialect.Text` now puts the fractions back. `TestAWindowIsPrintedWithItsFractionOfAMillisecond` failed without that.
+Handing the engine a tree in place of text would end such bugs for good. It was begun and dropped, since the rule for ties is applied as the engine parses.

@@ -61,7 +61,7 @@ func (p *printer) expr(expr parser.Expr) {
 		}
 		p.write("(")
 		p.expr(e.Expr)
-		p.write(")[", windowText(e.Range), ":", model.Duration(step).String(), "]")
+		p.write(")[", dialect.WindowText(e.Range), ":", model.Duration(step).String(), "]")
 		p.offset(e.OriginalOffset)
 	case *parser.Call:
 		if p.in.rename != "" && e == p.in.expr {
@@ -184,20 +184,12 @@ func (p *printer) selector(e *parser.VectorSelector, window time.Duration) {
 		p.write("}")
 	}
 	if window > 0 {
-		p.write("[", windowText(window), "]")
+		p.write("[", dialect.WindowText(window), "]")
 	}
 	if e.Anchored {
 		p.write(" anchored")
 	}
 	p.offset(e.OriginalOffset - time.Duration(p.in.shift)*time.Millisecond)
-}
-
-// windowText keeps a fraction of a millisecond, since a rate divides by the whole window.
-func windowText(window time.Duration) string {
-	if window%time.Millisecond != 0 {
-		return strconv.FormatFloat(window.Seconds(), 'f', -1, 64)
-	}
-	return model.Duration(window).String()
 }
 
 func (p *printer) offset(d time.Duration) {

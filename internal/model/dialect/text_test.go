@@ -25,3 +25,15 @@ func TestALabelWithAKeywordsNameIsParsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowIsPrintedWithItsFractionOfAMillisecond(t *testing.T) {
+	for _, query := range []string{
+		`rate(x[100.0005] anchored)`,
+		`rate((rate(x[1m]) + rate(y{a="["}[2.0005]))[100.0005:10s]) / rate(z[5m])`,
+		`topk(scalar(rate(x[3.0005])), rate(y[1m]))`,
+	} {
+		expr, err := Parse(query)
+		require.NoError(t, err)
+		require.Equal(t, query, Text(expr))
+	}
+}
