@@ -10,3 +10,7 @@ If the store does not answer in 0.5 s, or over 255 names match, the count is for
 **Test.** `TestAPatternOnTheNameCountsOnlyTheHostsOfItsMetrics`. It failed, with the old count, while an empty list still stood for all. The script passes.
 
 **Left.** A label with over 8 values on a host matches anything there. The last round's count stands if over 500 sources are suspects.
+`TestALateHostOfManyJobsIsNotBehindOnOneThatItLacks` shows the first.
+
+A model reviewing the guarantees found that a raw answer also counts hosts that have just come back as silent, until the next round: `TestAHostThatIsBackIsNotSilentInARawAnswer` gets 12 for 0.
+A census counts silent hosts and does not name them, so the engine cannot ask the store about them. No fix was tried.
