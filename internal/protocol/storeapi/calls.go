@@ -197,6 +197,8 @@ type SourcesRequest struct {
 	Shards  []int
 	// AtLeast is a position that the answer must reflect. Zero stands for the head.
 	AtLeast objectlog.Position
+	// Since, unless it is 0, lets the answer leave out the sources with no sample from that time on.
+	Since int64 `cbor:",omitempty"`
 }
 
 // SourcesReply is the table as of Position.

@@ -214,7 +214,7 @@ func sampleRank(h ruler.Host) uint64 {
 
 // listHosts returns those of some sources of a log, or of all, that not only rules write, and that have a sample since a time.
 func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Source, since int64) (hosts []ruler.Host, _ error) {
-	table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources})
+	table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{Sources: sources, Since: since})
 	if err != nil {
 		return nil, err
 	}
@@ -227,7 +227,7 @@ func (f rulerFleet) listHosts(ctx context.Context, log int, sources []plan.Sourc
 		regions[shard.ID] = shard.Region
 	}
 	for _, row := range table.Sources {
-		if host, isHost := hostOf(row, regions[row.Shard]); isHost && hasSampleSince(row, since) {
+		if host, isHost := hostOf(row, regions[row.Shard]); isHost && row.HasSampleSince(since) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -246,13 +246,13 @@ func (f rulerFleet) Pushers(ctx context.Context, since time.Time) (pushers []rul
 	}
 	alike := map[uint32]int{}
 	for _, log := range layout.SampleLogs() {
-		table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{})
+		table, err := f.raw.Sources(ctx, log, storeapi.SourcesRequest{Since: since.UnixMilli()})
 		if err != nil {
 			return nil, err
 		}
 		for _, row := range table.Sources {
 			isUnlabelled := row.Source == plan.Unlabelled
-			if !hasSampleSince(row, since.UnixMilli()) || !isUnlabelled && row.Metrics.Meets(ruler.UpSeries.Metrics()) {
+			if !row.HasSampleSince(since.UnixMilli()) || !isUnlabelled && row.Metrics.Meets(ruler.UpSeries.Metrics()) {
 				continue
 			}
 			kind := crc32.ChecksumIEEE(fmt.Append(nil, row.Metrics))
@@ -263,10 +263,6 @@ func (f rulerFleet) Pushers(ctx context.Context, since time.Time) (pushers []rul
 		}
 	}
 	return pushers, nil
-}
-
-func hasSampleSince(row header.Source, since int64) bool {
-	return len(row.Spans) > 0 && row.Spans.Hull().To >= since
 }
 
 func (f rulerFleet) Read(ctx context.Context, read ruler.Read, visit func(plan.Source, storage.Series) error) error {

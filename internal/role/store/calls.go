@@ -234,7 +234,8 @@ func sources(ctx context.Context, log *samplelog.Log, request storeapi.SourcesRe
 	if err != nil {
 		return storeapi.SourcesReply{}, err
 	}
-	rows := snapshot.Sources(request.Shards...)
+	isWanted := func(row header.Source) bool { return request.Since == 0 || row.HasSampleSince(request.Since) }
+	rows := snapshot.SourcesWhere(isWanted, request.Shards...)
 	bytes := rowBytes * len(rows)
 	for _, row := range rows {
 		bytes += metricBytes * len(row.Metrics)

@@ -40,6 +40,9 @@ type catchUp struct {
 	storeDown    bool
 	// watched is the last break that has been judged. So is last, unless that was a lapse in the aftermath of another.
 	watched, last aftermath
+
+	// reported belongs to checkBacklogs. It is the end of the last break after which it logged a failure.
+	reported time.Time
 }
 
 // noteBreak says that a break has lasted until now.
@@ -143,8 +146,12 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 	if err == nil && !isOtherCaughtUp {
 		found, err = r.judgeBacklogs(ctx, after, isLapse, wasLacking)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		c.take(ended, after, found)
+	case time.Since(ended) >= goneAfter && !c.reported.Equal(ended) && ctx.Err() == nil:
+		c.reported = ended
+		r.env.Log.Warn("cannot tell whether senders have caught up, so rules may wait for 2 minutes", "err", err)
 	}
 }
 

@@ -164,3 +164,26 @@ func TestASenderThatWasDownWithTheEngineCausesNoPage(t *testing.T) {
 		w.requirePages()
 	})
 }
+
+func TestTwoRestartsDropNoHostFromARecordedPoint(t *testing.T) {
+	for _, reader := range []string{`{record: unread, expr: vector(1)}`, `{alert: Negative, expr: most < 0}`} {
+		for _, apart := range []time.Duration{50 * time.Second, 100 * time.Second} {
+			for _, secondEnd := range []time.Duration{apart, time.Hour} {
+				inWorld(t, 1, func(w *world) {
+					stop := time.Now().Add(2 * time.Minute)
+					ends := stop.Add(-10 * time.Second)
+					w.push(stop, stop, "host", "other")
+					w.push(stop, stop, "host", "job")
+					w.push(ends, stop.Add(time.Hour), "host", "job", "task", "first")
+					w.push(ends.Add(secondEnd), stop.Add(time.Hour), "host", "job", "task", "second")
+					w.install(time.Until(stop), groupOf("g", `{record: most, expr: 'max by (host) (work) unless on() work{task="first"} == 0'}`, reader))
+					w.restartAfter("0", 0)
+					time.Sleep(apart)
+					w.restartAfter("0", 0)
+					time.Sleep(3 * time.Minute)
+					w.requireNoHole("most", stop.Add(-time.Minute), 4*time.Minute, scrapeInterval)
+				})
+			}
+		}
+	}
+}

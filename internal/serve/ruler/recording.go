@@ -77,12 +77,19 @@ func (g *group) recordPast(ctx context.Context, r *rule, at time.Time) error {
 	}
 	delete(r.omitted, at.UnixMilli())
 	g.writesBefore = later(g.writesBefore, g.ruler.env.Fleet.Census().Taken)
-	out, open := newBatch(g.ruler, at), maps.Clone(r.written)
+	if g.paging[r.spec.id] {
+		// It has recorded a part of this time and of later ones. So a stored point does not show that the time is
+		// whole, and a series that ends here may be open again.
+		takenOver, open := r.takenOver, maps.Clone(r.written)
+		r.takenOver = false
+		defer func() {
+			r.takenOver = takenOver
+			maps.Copy(r.written, open)
+		}()
+	}
+	out := newBatch(g.ruler, at)
 	err := g.record(ctx, r, out, isWanted)
 	out.flush(ctx)
-	if g.paging[r.spec.id] { // They may have later points.
-		maps.Copy(r.written, open)
-	}
 	return err
 }
 

@@ -160,9 +160,16 @@ func (s *Snapshot) inShards(shards []int, seq uint64) (found []*source) {
 }
 
 // Sources returns the sources of some shards, or of all if none is given, in order.
-func (s *Snapshot) Sources(shards ...int) (rows []header.Source) {
+func (s *Snapshot) Sources(shards ...int) []header.Source {
+	return s.SourcesWhere(func(header.Source) bool { return true }, shards...)
+}
+
+// SourcesWhere is Sources, but keeps only the rows that are wanted.
+func (s *Snapshot) SourcesWhere(isWanted func(header.Source) bool, shards ...int) (rows []header.Source) {
 	for _, src := range s.inShards(shards, 0) {
-		rows = append(rows, s.row(src))
+		if row := s.row(src); isWanted(row) {
+			rows = append(rows, row)
+		}
 	}
 	return rows
 }

@@ -132,3 +132,6 @@ func GapWarnings(gaps []objectlog.Gap, from, to int64) (warnings annotations.Ann
 	}
 	return warnings
 }
+
+// HasSampleSince reports whether the source may have one at or after a time.
+func (s Source) HasSampleSince(t int64) bool { return len(s.Spans) > 0 && s.Spans.Hull().To >= t }
