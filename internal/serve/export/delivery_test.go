@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -395,5 +396,37 @@ func TestAHoleBehindAHalfSentBacklogCostsNoOtherSeries(t *testing.T) {
 		s.write(eachMinute(150*time.Minute, 135*time.Minute, "host", "0"))
 		s.start()
 		s.check()
+	})
+}
+
+func TestASourceThatKeepsWritingThePastHoldsUpNoOther(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.raw.Net.Wrap(storetest.Host, withSlowReads)
+		quiet := samplesOf(0, 0, "host", "quiet").Labels.String()
+		for n := range 600 {
+			queue := fmt.Sprint(n)
+			recent := samplesOf(1, 20*time.Second, "host", "busy", "recent", queue)
+			recent.Samples = append(recent.Samples, samplesOf(1, 0).Samples...)
+			s.write(recent)
+			s.write(samplesOf(1, 10*time.Minute, "host", "busy", "late", queue))
+			if n%10 == 0 {
+				s.write(samplesOf(1, 0, "host", "quiet"))
+			}
+			time.Sleep(100 * time.Millisecond)
+			s.to.mu.Lock()
+			secondsBehind := s.want[quiet] - s.to.counts[quiet]
+			s.to.mu.Unlock()
+			require.Less(s, secondsBehind, 15)
+		}
+		s.check()
+	})
+}
+
+func withSlowReads(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/read") {
+			time.Sleep(300 * time.Millisecond)
+		}
+		next.ServeHTTP(w, r)
 	})
 }

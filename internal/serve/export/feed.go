@@ -1,12 +1,15 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -16,6 +19,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
+
+// firstMargin is how far a second read reaches beyond the times that the first lacked.
+const firstMargin = 30 * time.Second
 
 // feed reads one source's part of a backlog, each series in order.
 //
@@ -36,90 +42,97 @@ type feed struct {
 }
 
 // sendDue can be called again after a failure.
+//
+// All that is due comes from one snapshot. A read that lacks some of it sends nothing, and the next is wider.
+// The margin doubles, so that a source which keeps writing the past cannot hold the export up.
 func (f *feed) sendDue(ctx context.Context, sent *ledger, to *sender) error {
-	for len(f.due) > 0 {
-		err := f.sendInOrder(ctx, newBatcher(f, sent, to))
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sendInOrder sends what is due, until it finds that older samples must go first. Those are then due too.
-func (f *feed) sendInOrder(ctx context.Context, batches *batcher) error {
+	batches := newBatcher(f, sent, to)
 	defer batches.record()
-	var older pane.Spans
-	rest := f.due
-	for len(rest) > 0 {
-		var err error
-		older, err = f.read(ctx, rest[0], batches)
+	spans := pane.Spans{f.due.Hull()}
+	for margin := firstMargin.Milliseconds(); ; margin *= 2 {
+		lacking, err := f.read(ctx, spans, batches)
 		if err != nil {
 			return err
 		}
-		if len(older) > 0 {
-			break
+		if len(lacking) == 0 {
+			return batches.flush(ctx)
 		}
-		rest = rest[1:]
+		for _, span := range lacking {
+			spans = spans.Union(pane.Spans{{From: span.From - margin, To: span.To + margin}})
+		}
 	}
-	err := batches.flush(ctx)
-	if err != nil {
-		return err
-	}
-	f.due = older.Union(rest)
-	f.unplanned = f.unplanned.Subtract(older)
-	return nil
 }
 
-// read adds the samples of a span to some batches, or else returns the older times that must be sent first.
-func (f *feed) read(ctx context.Context, span pane.Span, into *batcher) (older pane.Spans, err error) {
+// read adds the samples that are due to some batches, or else returns the times of those that lie outside the spans.
+func (f *feed) read(ctx context.Context, spans pane.Spans, into *batcher) (lacking pane.Spans, err error) {
 	var view atomic.Pointer[storeapi.View]
 	querier, err := replica.View(f.store.Queryable(storeapi.ReadOptions{
 		Sources: []plan.Source{f.source},
 		AtLeast: storeapi.Cut{f.log: f.known},
 		Observe: func(_ int, v storeapi.View) { view.Store(&v) },
-	})).Querier(span.From, span.To)
+	})).Querier(spans.Hull().From, spans.Hull().To)
 	if err != nil {
 		return nil, err
 	}
 	defer querier.Close()
 	// Which replica leads can change afterwards, so each one's own samples are sent.
-	set := querier.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchRegexp, replica.ShownLabel, ".*"))
-	if !set.Next() {
-		return nil, set.Err()
+	eachReplica := labels.MustNewMatcher(labels.MatchRegexp, replica.ShownLabel, ".*")
+	var sets []storage.SeriesSet
+	for _, span := range spans {
+		sets = append(sets, querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, eachReplica))
 	}
-	older, err = f.olderWrites(ctx, span, view.Load().Newest[f.source])
-	if err != nil || len(older) > 0 {
-		return older, err
+	for len(sets) > 0 && !sets[0].Next() {
+		if sets[0].Err() != nil {
+			return nil, sets[0].Err()
+		}
+		sets = sets[1:]
 	}
-	for more := true; more; more = set.Next() {
-		samples, err := blocks.AppendSamples(nil, set.At().Iterator(nil))
+	if len(sets) == 0 {
+		return nil, nil
+	}
+	err = f.addOlderWrites(ctx, view.Load().Newest[f.source])
+	lacking = f.due.Subtract(spans)
+	if err != nil || len(lacking) > 0 {
+		return lacking, err
+	}
+	err = f.addDue(ctx, sets[0].At(), into)
+	for _, set := range sets {
+		for err == nil && set.Next() {
+			err = f.addDue(ctx, set.At(), into)
+		}
+		err = cmp.Or(err, set.Err())
 		if err != nil {
 			return nil, err
 		}
-		samples = slices.DeleteFunc(samples, func(s series.Sample) bool { return !span.Has(s.T) })
-		err = into.add(ctx, set.At().Labels(), samples)
-		if err != nil {
-			return nil, err
-		}
 	}
-	return nil, set.Err()
+	return nil, nil
 }
 
-// olderWrites returns the unplanned times before a span, if the writes up to a position have any inside it.
-func (f *feed) olderWrites(ctx context.Context, span pane.Span, newest objectlog.Position) (pane.Spans, error) {
+func (f *feed) addDue(ctx context.Context, one storage.Series, into *batcher) error {
+	samples, err := blocks.AppendSamples(nil, one.Iterator(nil))
+	if err != nil {
+		return err
+	}
+	return into.add(ctx, one.Labels(), slices.DeleteFunc(samples, func(s series.Sample) bool { return !f.due.Has(s.T) }))
+}
+
+// addOlderWrites makes all unplanned times up to the last due one due, if the writes up to a position have any that is.
+func (f *feed) addOlderWrites(ctx context.Context, newest objectlog.Position) error {
 	if f.known.Seq < newest.Seq {
 		times, err := f.written(ctx, f.known, newest)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		f.unplanned = f.unplanned.Union(times)
 		f.known = newest
 	}
-	if len(f.unplanned.Intersect(pane.Spans{span})) == 0 {
-		return nil, nil
+	if len(f.unplanned.Intersect(f.due)) == 0 {
+		return nil
 	}
-	return f.unplanned.Subtract(pane.Spans{{From: span.From, To: math.MaxInt64}}), nil
+	older := f.unplanned.Intersect(pane.Spans{{From: math.MinInt64, To: f.due.Hull().To}})
+	f.due = f.due.Union(older)
+	f.unplanned = f.unplanned.Subtract(older)
+	return nil
 }
 
 // newestBeforeBacklog returns the newest time that was written before the cursor, or math.MinInt64.
