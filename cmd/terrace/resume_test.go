@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -41,4 +43,23 @@ func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
 
 	up("--demo", "--queries", "q", "--replace-store", "id")
 	require.Equal(t, changed, up(), "these act once")
+}
+
+func TestOnlyAFolderThatReplacesALostOneGetsTheSavedNumberOfLogs(t *testing.T) {
+	dir := t.TempDir()
+	var saved launch.Settings
+	up := func(given int) int {
+		c, next := upCommand{Logs: given}, launch.Settings{}
+		c.Data = dir
+		require.NoError(t, c.resumeLogs(saved, next))
+		saved = next
+		return c.Logs
+	}
+	up(-1) // It is refused.
+	require.Equal(t, 8, up(8))
+	require.NoError(t, os.MkdirAll(filepath.Join(dir, "raw", "store"), 0o750))
+	require.Equal(t, 4, up(4))
+	require.Zero(t, up(0))
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, "raw")))
+	require.Equal(t, 8, up(0))
 }
