@@ -21,3 +21,4 @@ The answer is still the engine's own.
 The row's other half, a controller that took minutes to lead, was seen once and has not been looked into.
 
 **Tests.** `TestOneStepOfTheLargestHistogramsStopsAtItsTimeout` was marked as expected to fail. Its queries now end after 1.1 to 1.2 s of their 2 s. `TestARehearsedQueryHasItsAnswer`.
+`TestOneStepAboveSummariesStopsAtItsTimeout` is marked as expected to fail. An agent refused a step of 40 such histograms for its memory, before it added any.

@@ -13,4 +13,4 @@ One selector for each long name was not tried, since each read would carry all t
 
 **Tests.** `TestSelectorsOfLongNamesTakeLittleMemory`, `TestAStandInNamesLongSourcesOnlyInItsScope` and `TestTheWantsThatWaitForChildrenKeepToTheCeiling`.
 
-**Still open, and not tried.** A census still holds one source's series at once.
+**Still open, and not tried.** A census still holds one source's series at once: 40 MiB for 500,000, in the marked `TestACensusOfOneLargeSourceKeepsToTheCeiling`.

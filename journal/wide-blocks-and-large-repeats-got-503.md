@@ -12,5 +12,5 @@
 
 **Cost.** A read whose blocks' headers pass an eighth of the ceiling makes one more round of requests for each batch. That was not timed.
 
-**Left.** A look-up whose answer alone is too large is refused. So is a write of nearly the largest size that adds samples among those in blocks.
+**Left.** A look-up whose answer alone is too large is refused. So is a write of nearly the largest size that adds samples among those in blocks, as the marked `TestALateWriteFitsWhereATimelyOneDid` shows.
 One block's header must still fit, as it does on the node that wrote it.

@@ -229,6 +229,7 @@ func (a *Agent) syncSamples() (nextWAL uint64, _ error) {
 		return next, err
 	}
 	a.mu.Lock()
+	a.holdings.Version = holdingsVersion
 	a.holdings.NextWAL = next
 	note, err := encodeFile(&a.holdings)
 	a.mu.Unlock()

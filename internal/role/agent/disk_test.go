@@ -60,3 +60,20 @@ func TestTheSamplesOfAnotherVersionStayUntilTheStoreAnswersAndNeverCount(t *test
 		})
 	}
 }
+
+// Release 0.4.0 deletes a copy whose files begin otherwise. After going back to it by a backup, it must resend from them.
+func TestTheFourthReleaseKnowsTheHeaderOfEveryFile(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(point("c", "one", now(), 1))
+		disk := m.disk.Snapshot().Mount(func(string) error { return nil })
+		names, err := disk.List()
+		require.NoError(t, err)
+		require.NotEmpty(t, names)
+		for _, name := range names {
+			file, err := disk.Read(name)
+			require.NoError(t, err)
+			require.Equal(t, "TRAG\x03", string(file[:5]))
+		}
+	})
+}

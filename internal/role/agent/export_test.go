@@ -1,6 +1,12 @@
 package agent
 
-import "github.com/prometheus/prometheus/storage"
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
 
 // Querier reads the agent's copy, whatever the holdings say of it.
 func (a *Agent) Querier(from, to int64) (q storage.Querier, err error) {
@@ -16,4 +22,9 @@ func (a *Agent) FindDamage() {
 	a.local.damaged.Store(true)
 	a.local.unusable.Store(true)
 	a.local.found.Send()
+}
+
+// NewestScraped is what the scraper of a process that begins now is given.
+func (a *Agent) NewestScraped(ctx context.Context, scraped ...series.Series) ([]int64, error) {
+	return a.newestScraped(ctx, scraped, a.now())
 }

@@ -18,6 +18,7 @@ const sourceBytes, entryBytes = 1200, 600
 
 // holdings describes the copy. It does no I/O. Its exported fields are saved with the samples.
 type holdings struct {
+	Version      int
 	SourceLabels plan.SourceLabels
 	Sources      map[plan.Source]*holding
 	Retention    retention

@@ -14,12 +14,12 @@ import (
 
 // Every file of an agent is a header and then frames. docs/formats/agent-disk.md describes them.
 const (
-	magic   = "TRAG"
-	version = 4
-	// Version 3 only lacks some keys of the holdings.
-	version3Header = magic + "\x03"
-	fileHeader     = magic + string(rune(version))
-	frameHeader    = 8
+	magic = "TRAG"
+	// The header names the oldest version whose reader can use a file, since any other deletes the copy.
+	// Version 4 only adds keys to the holdings, which state their own version.
+	version, holdingsVersion = 3, 4
+	fileHeader               = magic + string(rune(version))
+	frameHeader              = 8
 )
 
 var errDamaged = errors.New("damaged")
@@ -46,9 +46,6 @@ func appendBody(file, body []byte) []byte {
 // A file of any other version counts as damaged: the raw store has all that it held.
 func readFrames[T any](file []byte) ([]T, error) {
 	rest, ok := bytes.CutPrefix(file, []byte(fileHeader))
-	if !ok {
-		rest, ok = bytes.CutPrefix(file, []byte(version3Header))
-	}
 	if !ok {
 		return nil, errDamaged
 	}

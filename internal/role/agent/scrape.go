@@ -30,9 +30,13 @@ func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *nod
 	if cfg.ScrapeConfig == "" {
 		return nil, nil
 	}
+	began := a.now()
+	newest := func(ctx context.Context, scraped []series.Series) ([]int64, error) {
+		return a.newestScraped(ctx, scraped, began)
+	}
 	s, err := scraper.New(ctx, scraper.Options{
 		Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
-		Source: a.scrapedSource, Write: a.writeScraped, WritePieces: a.writeScrapedPieces, Newest: a.newestScraped,
+		Source: a.scrapedSource, Write: a.writeScraped, WritePieces: a.writeScrapedPieces, Newest: newest,
 		Account: n.Memory, Log: n.Log, Metrics: n.Metrics,
 	})
 	if err != nil {
@@ -83,14 +87,15 @@ func (a *Agent) writeScrapedPieces(ctx context.Context, scraped series.Pieces) (
 	return scraped.WriteChanged(ctx, withOwnSource, a.WritePieces)
 }
 
-// newestScraped implements scraper.Options.Newest from the agent's own copy.
-func (a *Agent) newestScraped(ctx context.Context, scraped []series.Series) ([]int64, error) {
+// newestScraped implements scraper.Options.Newest from the agent's own copy. began is when this process began to scrape.
+func (a *Agent) newestScraped(ctx context.Context, scraped []series.Series, began int64) ([]int64, error) {
 	err := a.awaitOpen(ctx)
 	if err != nil {
 		return nil, err
 	}
 	newest, places := make([]int64, len(scraped)), map[string]int{}
-	for i, s := range a.asStored(a.withOwnSource(scraped)) {
+	stored := a.asStored(a.withOwnSource(scraped))
+	for i, s := range stored {
 		newest[i] = math.MinInt64
 		places[string(s.Labels.Bytes(nil))] = i
 	}
@@ -112,7 +117,24 @@ func (a *Agent) newestScraped(ctx context.Context, scraped []series.Series) ([]i
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the newest samples of scraped series: %w", err)
 	}
+	a.ignoreOtherAgents(stored, newest, began)
 	return newest, nil
+}
+
+// ignoreOtherAgents clears the newest times of the series of shared sources that an earlier process scraped.
+// Another agent may have taken over their target since, and the copy does not say whose a sample is.
+func (a *Agent) ignoreOtherAgents(scraped []series.Series, newest []int64, began int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, s := range scraped {
+		if newest[i] == math.MinInt64 || isEmpty(s) || s.Samples[0].T >= began {
+			continue
+		}
+		held := a.holdings.Sources[a.layout.SourceLabels.Of(s.Labels)]
+		if held != nil && held.Shared {
+			newest[i] = math.MinInt64
+		}
+	}
 }
 
 // withOwnSource names the source of scraped series. Every host may have a target called localhost:9100,

@@ -89,6 +89,25 @@ scrape_configs:
 	require.Eventually(t, func() bool { return last("scrapes").Stale() && last("up").Stale() }, time.Minute, 10*time.Millisecond)
 }
 
+func TestAnotherAgentsSamplesDoNotPutWaitingScrapesBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		first, second := w.machine("first"), w.machine("second")
+		waiting, later, ahead := ago(10*time.Minute), ago(time.Minute), ago(-time.Minute)
+		first.write(point("c", "moved", ago(time.Hour), 1), point("c", "kept", later, 1), point("d", "moved", ahead, 1))
+		second.write(point("c", "moved", later, 2))
+		first.requireLevel("moved")
+
+		newest, err := first.agent.NewestScraped(t.Context(), point("c", "moved", waiting, 1), point("c", "kept", waiting, 1))
+		require.NoError(t, err)
+		require.Less(t, newest[0], waiting)
+		require.Equal(t, later, newest[1], "the agent's own later sample shows that its clock was set back")
+
+		newest, err = first.agent.NewestScraped(t.Context(), point("d", "moved", now(), 1))
+		require.NoError(t, err)
+		require.Equal(t, ahead, newest[0], "a new scrape is checked as ever")
+	})
+}
+
 func TestBadScrapeConfig(t *testing.T) {
 	for text, want := range map[string]string{
 		"scrape_configs: [{job_name: j, ec2_sd_configs: [{}]}]": "static, file or HTTP discovery",
