@@ -42,10 +42,10 @@ func TestDamageNeverYieldsAWrongRecord(t *testing.T) {
 	}
 }
 
-func TestOnlyVersions3And4AreRead(t *testing.T) {
+func TestOnlyTheHeaderOfVersion3IsRead(t *testing.T) {
 	records, file := sampleLog(t)
-	require.EqualValues(t, 4, file[len(magic)])
-	for version, want := range map[byte][]walRecord{2: nil, 3: records, 4: records, 5: nil} {
+	require.EqualValues(t, 3, file[len(magic)])
+	for version, want := range map[byte][]walRecord{2: nil, 3: records, 4: nil} {
 		file[len(magic)] = version
 		read, _ := readFrames[walRecord](file)
 		require.Equal(t, want, read, version)
