@@ -11,6 +11,14 @@ Never believing it would cost two requests for each sample of a backlog that is 
 **Tests.** `TestAHoleThatIsFilledTooLateCostsNoOtherSeries`, seen to fail, and `TestABackfillThatIsTooOldIsGivenUpInFewRequests`. The script gets 6,120.
 
 A model testing the fix stopped the export in mid-backlog, which leaves the cursor behind what was sent: 60 samples were given up. The saved
-ledger now counts too (`TestAHoleBehindAHalfSentBacklogCostsNoOtherSeries`, seen to fail). **Left:** a crash in mid-backlog saves no ledger.
+ledger now counts too (`TestAHoleBehindAHalfSentBacklogCostsNoOtherSeries`, seen to fail).
+
+**After a crash** in mid-backlog there is no such ledger, so the export can still misread "too old". It now offers every batch once, and gives
+up only one that is refused itself. "Out of bounds" has one meaning, and still spares those requests.
+`TestAHoleAfterACrashCostsNoOtherSource` failed before. The cost is that a backlog which gets "too old" takes as many requests as one that is taken.
+
+**Left.** After such a crash, late series of the same source are given up with the refused one, as the marked
+`TestAHoleAfterACrashCostsNoOtherSeriesOfItsSource` shows. Distrusting the whole first backlog after a start was not built. A crash also repeats what
+was sent, each repeat would take two requests, and a large export would never catch up.
 
 **Assumes** that the receiver has a series' newer samples only from this export, and that it takes in-order samples for an hour, as by default.

@@ -29,6 +29,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // strict has the harshest habit of each real receiver. Like Prometheus, it stores nothing of a request with a sample that is
@@ -428,5 +429,43 @@ func withSlowReads(next http.Handler) http.Handler {
 			time.Sleep(300 * time.Millisecond)
 		}
 		next.ServeHTTP(w, r)
+	})
+}
+
+// crashAndFillAHole ends the export in mid-backlog with no ledger saved. The host "0" then writes before what was sent of it.
+func (s *scene) crashAndFillAHole() {
+	s.stop()
+	s.to.onlyReason = "too old sample"
+	s.to.delay.Store(int64(time.Second))
+	s.write(eachMinute(130*time.Minute, 100*time.Minute, "host", "0", "hole", "1"))
+	s.start()
+	time.Sleep(2500 * time.Millisecond)
+	s.stop()
+	require.NoError(s, newLedger(ledgerBytes).save(s.export.Ledger))
+	s.to.delay.Store(0)
+	hole := eachMinute(150*time.Minute, 135*time.Minute, "host", "0", "hole", "1")
+	s.raw.Write(hole)
+	s.want[hole.Labels.String()]++ // The receiver takes its newest sample again.
+}
+
+func TestAHoleAfterACrashCostsNoOtherSource(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.crashAndFillAHole()
+		for host := range 200 {
+			s.write(eachMinute(150*time.Minute, 148*time.Minute, "host", fmt.Sprint(1+host)))
+			s.write(eachMinute(144*time.Minute, 143*time.Minute, "host", fmt.Sprint(1+host)))
+		}
+		s.start()
+		s.check()
+	})
+}
+
+func TestAHoleAfterACrashCostsNoOtherSeriesOfItsSource(t *testing.T) {
+	xfail.Always(t, "after a crash, a series that is out of order makes its whole batch pass for too old")
+	inScene(t, func(s *scene) {
+		s.crashAndFillAHole()
+		s.write(eachMinute(150*time.Minute, 135*time.Minute, "host", "0"))
+		s.start()
+		s.check()
 	})
 }

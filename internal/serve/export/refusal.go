@@ -30,12 +30,16 @@ func (r refusal) says(phrases ...string) bool {
 	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(r.reason, phrase) })
 }
 
+// isAmbiguous reports whether the receiver has the same words for a sample that is only out of order in its series.
+func (r refusal) isAmbiguous() bool { return r.says("too old") }
+
 // isForAge reports whether the receiver takes no sample of any series that is as old as a batch's oldest.
+// It can be wrong about an ambiguous refusal after a crash, which leaves no record of what was sent since the cursor.
 func (r refusal) isForAge(ctx context.Context, oldest int64, from *batcher) (bool, error) {
 	if time.Since(time.UnixMilli(oldest)) <= leastRefusedAge {
 		return false, nil
 	}
-	if !r.says("too old") {
+	if !r.isAmbiguous() {
 		return r.says("out of bounds"), nil
 	}
 	// A receiver counts ages from its newest sample, which is old too if the export has been away.

@@ -30,19 +30,21 @@ type sender struct {
 	Export
 
 	mu sync.Mutex
-	// tooOld is the newest time that the receiver has refused for its age.
-	tooOld int64
+	// tooOld is the newest time that the receiver seems to have refused for its age. surelyTooOld leaves out ambiguous refusals.
+	tooOld, surelyTooOld int64
 	// givenUp counts samples, and last is the answer that the latest of them got.
 	givenUp int
 	last    refusal
 }
 
-func newSender(e Export) *sender { return &sender{Export: e, tooOld: math.MinInt64} }
+func newSender(e Export) *sender {
+	return &sender{Export: e, tooOld: math.MinInt64, surelyTooOld: math.MinInt64}
+}
 
 // deliver tells a batcher of each part of a batch that the receiver takes, or refuses for good.
 // Prometheus stores nothing of a request with one bad sample, so a refused batch is split until only the bad ones are left.
 func (s *sender) deliver(ctx context.Context, all []series.Series, from *batcher) error {
-	if s.giveUpIfTooOld(all) {
+	if s.giveUpIfSurelyTooOld(all) {
 		from.noteAnswered(all)
 		return nil
 	}
@@ -58,6 +60,10 @@ func (s *sender) deliver(ctx context.Context, all []series.Series, from *batcher
 	var first, second []series.Series
 	switch {
 	case refused == refusal{}:
+		from.noteAnswered(all)
+		return nil
+	case refused.isAmbiguous() && s.seemsTooOld(span.To):
+		s.giveUp(all, refused, forAge)
 		from.noteAnswered(all)
 		return nil
 	case forAge && span.From < span.To:
@@ -76,12 +82,19 @@ func (s *sender) deliver(ctx context.Context, all []series.Series, from *batcher
 	return s.deliver(ctx, second, from)
 }
 
-// giveUpIfTooOld spares each source the search that an earlier one has made.
-func (s *sender) giveUpIfTooOld(all []series.Series) bool {
+// seemsTooOld spares a refused batch the search that an earlier one has made.
+func (s *sender) seemsTooOld(t int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return t <= s.tooOld
+}
+
+// giveUpIfSurelyTooOld spares a batch its request.
+func (s *sender) giveUpIfSurelyTooOld(all []series.Series) bool {
 	newest := series.Hull(all).To
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if newest > s.tooOld {
+	if newest > s.surelyTooOld {
 		return false
 	}
 	s.givenUp += countSamples(all)
@@ -93,8 +106,13 @@ func (s *sender) giveUp(all []series.Series, refused refusal, forAge bool) {
 	defer s.mu.Unlock()
 	s.givenUp += countSamples(all)
 	s.last = refused
-	if forAge {
-		s.tooOld = max(s.tooOld, series.Hull(all).From)
+	if !forAge {
+		return
+	}
+	oldest := series.Hull(all).From
+	s.tooOld = max(s.tooOld, oldest)
+	if !refused.isAmbiguous() {
+		s.surelyTooOld = max(s.surelyTooOld, oldest)
 	}
 }
 
