@@ -4,13 +4,20 @@
 
 **Cause.** For its first 5 to 10 s, a new owner knew neither its own quiet series nor the other logs' counts, and took both for nothing. Other nodes took its low counts for true.
 
-**Fix.** Each log saves the teams that are at their quota in its checkpoint, when they change. A new owner goes by that until every log has counted.
-It marks its own counts as partial meanwhile, and other nodes then keep the larger ones that they had.
+**Fix.** Each log saves the teams' sizes in its checkpoint, with its own part apart from the other logs'. A new owner goes by each part until that has been counted,
+and adds the series that it admits meanwhile. It marks its own counts as partial until then, and other nodes keep the larger ones that they had.
 Answering 503 until all have counted needs nothing stored, but one log that is down would then hold up the writes of the others.
 
-**Test.** `TestAChangeOfOwnerLetsNoTeamPastItsQuota`.
+**What failed.** The first fix saved only the teams that were at their quota. A model testing it took a team with 99 series of 100 several times past its quota.
+That script now ends with 103.
 
-**Cost.** A key in the checkpoint, and one more checkpoint whenever a team reaches or leaves its quota, at most every 5 s.
-A team that fell below its quota during an outage is refused new series until all logs have counted.
+**Tests.** `TestAChangeOfOwnerLetsNoTeamPastItsQuota`, `TestANewOwnerGivesATeamJustItsRoom`, and `TestARestartGivesATeamOnlyTheRoomThatItHad`,
+in which the first fix admitted 931 series into room for 4. `TestSeriesThatWentIdleInAnOutageLeaveTheirRoom` bounds the cost.
 
-**Left.** A team that is just under its quota may still pass it by what arrives in those seconds, as the limits allow. The first restart after 0.4.0 has nothing saved.
+**Cost.** A key in the checkpoint. While any team has over a fifth of its quota, each log writes a checkpoint every 5 minutes. It writes one too, at most every 5 s,
+when a team reaches or leaves its quota, or moves by a quarter of its room and 1% of its quota.
+Until a new owner has counted its own series, such a team's first write of a source may wait for a read of blocks.
+Series that went idle during the outage count until all logs have counted. That ends 7 minutes after the sizes were saved, or 55 for a team that was full.
+
+**Left.** The first restart after 0.4.0 has nothing saved, and after a longer outage only full teams are known. A team can then pass its quota by what arrives in the first
+5 to 10 s, as the limits allow.

@@ -132,3 +132,33 @@ func TestAChangeOfOwnerLetsNoTeamPastItsQuota(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartGivesATeamOnlyTheRoomThatItHad(t *testing.T) {
+	const logs, quota, each = 4, 1000, 249
+	inWorld(t, logs, oneNode, func(t *testing.T, w *world) {
+		require.NoError(t, w.admin().SetLimits(t.Context(), cardinality.Limits{SeriesPerTeam: quota}))
+		a := w.agent("agent")
+		hosts := map[int][]string{}
+		for i := range 200 {
+			host := fmt.Sprint("h", i)
+			log := series.LogOf(sourceOf(host), logs)
+			hosts[log] = append(hosts[log], host)
+		}
+		for log := range logs {
+			require.Empty(t, a.write(users("cart", hosts[log][0], 0, each)...).Refusals)
+		}
+		time.Sleep(30 * time.Second)
+
+		w.nodes["a"].kill()
+		w.start("a")
+		taken := 0
+		for log := range logs {
+			for _, host := range hosts[log][1:] {
+				taken += 10 - len(a.write(users("cart", host, 0, 10)...).Refusals)
+			}
+		}
+		const room = quota - logs*each
+		assert.GreaterOrEqual(t, taken, room)
+		assert.LessOrEqual(t, taken, logs*room, "each log may use the room before it hears of the others")
+	})
+}

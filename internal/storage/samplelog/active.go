@@ -34,11 +34,13 @@ type activeCounts struct {
 	// elsewhere has the series of each team in the other logs, as last heard.
 	elsewhere map[string]int64
 	// hasOwn says that the log's quiet series are counted, and hasOthers that those of all other logs are.
-	// Until both hold, no team counts as smaller than inherited has it.
+	// Until then, that part of a team counts as no smaller than inherited has it.
 	hasOwn, hasOthers bool
-	inherited         fullTeams
-	reported          usage
-	closed            bool
+	inherited         teamSizes
+	// added counts the series that the inherited teams have gained in this log, until hasOwn.
+	added    map[string]int64
+	reported usage
+	closed   bool
 }
 
 // rows has a row for each metric or team that has active series.
@@ -86,7 +88,7 @@ type activeChange struct {
 }
 
 func newActiveCounts(resources *Resources) *activeCounts {
-	return &activeCounts{resources: resources, metrics: rows[pane.Metric]{}, teams: rows[teamID]{}}
+	return &activeCounts{resources: resources, metrics: rows[pane.Metric]{}, teams: rows[teamID]{}, added: map[string]int64{}}
 }
 
 func (t *activeCounts) apply(changes []activeChange) {
@@ -118,29 +120,46 @@ func (t *activeCounts) weightOf(metric pane.Metric) int64 {
 	return int64(t.metrics[metric].weight)
 }
 
-// seriesInStore counts a team's active series in all logs.
-func (t *activeCounts) seriesInStore(team string) int64 {
+// seriesInStore counts a team's active series in all logs. isInherited says that the count of this log's rests on an earlier owner's.
+func (t *activeCounts) seriesInStore(team string, quota int64) (series int64, isInherited bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	series := int64(t.teams[teamOf(team)].series) + t.elsewhere[team]
-	if t.hasOwn && t.hasOthers {
-		return series
+	size := teamSize{Own: int64(t.teams[teamOf(team)].series), Elsewhere: t.elsewhere[team]}
+	inherited := t.inherited.of(team, quota)
+	isInherited = !t.hasOwn && inherited.Own > 0
+	if isInherited {
+		size.Own = max(size.Own, inherited.Own+t.added[team])
 	}
-	return max(series, t.inherited.seriesOf(team))
+	if !t.hasOthers {
+		size.Elsewhere = max(size.Elsewhere, inherited.Elsewhere)
+	}
+	return size.total(), isInherited
 }
 
-// teamsInStore is seriesInStore for each team, once all logs have counted.
-func (t *activeCounts) teamsInStore() (_ map[string]int64, known bool) {
+// noteAdded counts a series that was not active under an earlier owner.
+func (t *activeCounts) noteAdded(team string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.hasOwn && t.inherited.Teams[team].Own > 0 {
+		t.added[strings.Clone(team)]++
+	}
+}
+
+// teamsInStore returns the size of each team, once all logs have counted.
+func (t *activeCounts) teamsInStore() (_ map[string]teamSize, known bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.hasOwn || !t.hasOthers {
 		return nil, false
 	}
-	counts := t.teams.byName()
+	sizes := map[string]teamSize{}
 	for team, series := range t.elsewhere {
-		counts[team] += series
+		sizes[team] = teamSize{Elsewhere: series}
 	}
-	return counts, true
+	for team, series := range t.teams.byName() {
+		sizes[team] = teamSize{Own: series, Elsewhere: t.elsewhere[team]}
+	}
+	return sizes, true
 }
 
 func (t *activeCounts) edit(change func(*activeCounts)) {

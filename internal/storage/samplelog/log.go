@@ -166,7 +166,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.compactLoop(background) })
 	l.workers.Go(func() { l.surveyLoop(background) })
 	l.workers.Go(func() { l.countQuietLoop(background) })
-	l.workers.Go(func() { l.saveFullTeamsLoop(background) })
+	l.workers.Go(func() { l.saveTeamSizesLoop(background) })
 	l.workers.Go(func() { l.mendingLoop(background) })
 	l.workers.Go(func() {
 		<-objects.Done()
@@ -180,7 +180,7 @@ var logsOpened atomic.Uint64
 // prepare runs between the replay and the first call.
 func (l *Log) prepare(ctx context.Context, m *machine) error {
 	l.change(l.begin)
-	inherited := l.current().FullTeams
+	inherited := l.current().TeamSizes
 	l.active.edit(func(t *activeCounts) { t.inherited = inherited })
 	disownedFrom := l.objects.DisownedFrom()
 	if disownedFrom == 0 {

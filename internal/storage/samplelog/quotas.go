@@ -113,7 +113,7 @@ func (t *transaction) admitActive(s *knownSeries, name labels.Labels) *limitViol
 	team := name.Get(t.limits.TeamLabel)
 	_, counted := t.growth.teams[team]
 	if !counted {
-		t.growth.teams[team] = t.appender.active.seriesInStore(team)
+		t.growth.teams[team] = t.seriesOfTeam(team)
 	}
 	passed := t.firstViolation(s, name.Get(model.MetricNameLabel), team, ofMetric)
 	if passed != nil && !t.isActiveWithoutReplica(s, name) {
@@ -127,6 +127,19 @@ func (t *transaction) admitActive(s *knownSeries, name labels.Labels) *limitViol
 	ofMetric.seriesOfSource++
 	ofMetric.weightOnNode += int64(s.weight)
 	return nil
+}
+
+// seriesOfTeam counts those that were active in the whole store before the transaction, if the team has a quota.
+func (t *transaction) seriesOfTeam(team string) int64 {
+	quota, hasQuota := t.limits.Quota(team)
+	if !hasQuota {
+		return 0
+	}
+	count, isInherited := t.appender.active.seriesInStore(team, quota)
+	if isInherited {
+		t.needActive() // The count may have this very series.
+	}
+	return count
 }
 
 func (t *transaction) firstViolation(s *knownSeries, metric, team string, ofMetric *metricGrowth) *limitViolation {
@@ -167,8 +180,21 @@ func (t *transaction) isActiveWithoutReplica(s *knownSeries, name labels.Labels)
 // needActive asks for the series that blocks show to be active, unless the appender knows them all.
 // After a takeover, those that only blocks have look new.
 func (t *transaction) needActive() {
-	if !t.appender.knowsActive && t.rules.isRecent(t.view.source.latestInBlocks) {
+	if !t.knowsActive() {
 		t.existing.wantsActive = true
+	}
+}
+
+func (t *transaction) knowsActive() bool {
+	return t.appender.knowsActive || !t.rules.isRecent(t.view.source.latestInBlocks)
+}
+
+// activate has a series that was not active count towards the limits.
+func (t *transaction) activate(at uint32, name labels.Labels) {
+	t.appender.activate(at, name)
+	team := name.Get(t.limits.TeamLabel)
+	if team != "" && t.knowsActive() {
+		t.appender.active.noteAdded(team)
 	}
 }
 

@@ -44,7 +44,7 @@ type archive struct {
 	// Limits are as an admin set them, without defaults. LimitsSet is when, in Unix milliseconds, or 0 if that is not known.
 	Limits    cardinality.Limits `cbor:"limits,omitzero"`
 	LimitsSet int64              `cbor:"limits_set,omitzero"`
-	FullTeams fullTeams          `cbor:"full_teams,omitzero"`
+	TeamSizes teamSizes          `cbor:"team_sizes,omitzero"`
 }
 
 type shard struct {

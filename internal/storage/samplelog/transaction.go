@@ -421,7 +421,7 @@ func (t *transaction) commit(u *update, seq uint64) {
 			a.byRef = append(a.byRef, k.at)
 		}
 		if !s.active && t.rules.isRecent(last.T) {
-			a.activate(k.at, k.labels)
+			t.activate(k.at, k.labels)
 		}
 	}
 	t.commitBacklog()

@@ -1,0 +1,52 @@
+package samplelog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+)
+
+// offerToTeam returns how many of some series of the team "x" are refused.
+func (w *world) offerToTeam(host string, count int) int {
+	return len(w.write(numbered(0, count, now(), alike("host", host, "team", "x"))...))
+}
+
+// leaveRoomForTen gives the team "x" 50 series in this log and 40 in others, of 100.
+func (w *world) leaveRoomForTen() {
+	w.limit(cardinality.Limits{SeriesPerTeam: 100})
+	w.SetTeamsElsewhere(Elsewhere{Series: map[string]int64{"x": 40}})
+	require.Zero(w.t, w.offerToTeam("busy", 25))
+	require.Zero(w.t, w.offerToTeam("quiet", 25))
+	time.Sleep(time.Minute)
+}
+
+func TestANewOwnerGivesATeamJustItsRoom(t *testing.T) {
+	for name, inBlocks := range map[string]bool{"in the tail": false, "in blocks": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				w.leaveRoomForTen()
+				if inBlocks {
+					w.must(w.Cut)
+				}
+				w.restart()
+				require.Zero(w.t, w.offerToTeam("busy", 28))
+				require.Zero(w.t, w.offerToTeam("new", 4))
+				require.Equal(w.t, 7, w.offerToTeam("newer", 10))
+			})
+		})
+	}
+}
+
+func TestSeriesThatWentIdleInAnOutageLeaveTheirRoom(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.leaveRoomForTen()
+		time.Sleep(50 * time.Minute)
+		w.Close()
+		time.Sleep(15 * time.Minute)
+		w.takeOver()
+		require.Zero(w.t, w.offerToTeam("new", 50))
+	})
+}
