@@ -24,4 +24,5 @@ On real processes, with either of two roll-ups lost, agents brought back all 532
 Manifests and checkpoints each gain a key. If a full roll-up, an import's or one of 0.4.0 loses a piece, agents resend all their two days to that log.
 
 **Left.** If headers are lost and a block's index is damaged too, the log stays shut, since that block could be put back with no headers.
+The marked `TestALogThatLosesAPieceAndABlocksIndexOpens` shows that.
 An agent that only the lost piece knew is awaited only if it calls.

@@ -10,6 +10,7 @@ An engine's checkpoint and an aggregator's archive name the release's version of
 
 Having `wait` wait for the new generation was not built. Answers would have been wrong meanwhile, and old nodes under a new controller would still have built it.
 
-**Test.** `TestNoPaneOfTheFourthReleasesRulesForPairsIsServed`, seen to fail while the engine kept its panes. No Go test has a node that is upgraded late.
+**Test.** `TestNoPaneOfTheFourthReleasesRulesForPairsIsServed`, seen to fail while the engine kept its panes.
+`TestAnAgentThatIsUpgradedLateBuildsNoPaneByItsOldRules`, seen to fail with the old name of the agent's call.
 
 **Cost.** After the upgrade, queries come from raw until summaries are built again, also in a cluster with no pairs.

@@ -13,3 +13,4 @@ If it took over 20 s, the next node deposed it and began again. It now beats unt
 
 **Left.** After two recent takeovers the wait is 40 s by design, which would explain the 49 s that was seen. A replay on overloaded nodes is bound by processor time.
 The one takeover of 207 s came before [four other causes](takeovers-that-took-minutes.md) were fixed, and was not reproduced.
+In the marked `TestATakeoverOfALogThatIsSlowToReplayEndsWithin45Seconds`, with three takeovers in a row, a write waits 55 s.

@@ -21,3 +21,4 @@ A second upgrade makes a store with other logs and positions, so it cannot share
 
 **What remains.** Nodes on several machines need `--replace-store`, as the manual says. They cannot tell this store from a trial upgrade of a copy, which they must refuse.
 So does a `terrace up` that is killed between the upgrade and its nodes' start.
+The script backup-from-before-the-upgrade-is-refused.py shows the first case.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
@@ -26,5 +27,21 @@ func TestTheLossOfASegmentFromTheSecondBeforeACrashIsAGap(t *testing.T) {
 		w.fill().Close()
 		w.Lose(slices.Max(w.Keys("/0/segment/")))
 		assert.NotEmpty(t, w.take().gaps(t))
+	})
+}
+
+func TestOneLostSegmentIsOneGap(t *testing.T) {
+	xfail.Always(t, "a gap for damage does not stand for the positions that it lost")
+	inWorld(t, func(t *testing.T, w *world) {
+		owner := w.fill()
+		lost := owner.write(t, "c")
+		time.Sleep(2 * time.Second)
+		owner.Close()
+		w.Lose(slices.Max(w.Keys("/0/segment/")))
+		next := w.take()
+		verdicts, err := next.Check(t.Context(), lost)
+		assert.NoError(t, err)
+		assert.Equal(t, []objectlog.Verdict{objectlog.Lacking}, verdicts)
+		assert.Len(t, next.gaps(t), 1)
 	})
 }

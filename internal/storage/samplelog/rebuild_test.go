@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // losePiece loses both copies of a roll-up's first piece, and returns what puts them back.
@@ -186,5 +187,18 @@ func TestSamplesAfterALostPieceAreKeptUnlessItDefinedTheirSeries(t *testing.T) {
 		w.inEveryForm(func() {
 			w.requireStored(floats(`old{host="h"}`, 1, at, at+2, at+3), floats(`new{host="h"}`, 3, at+2, at+3))
 		})
+	})
+}
+
+func TestALogThatLosesAPieceAndABlocksIndexOpens(t *testing.T) {
+	xfail.Always(t, "the lost headers of a block are derived from its index")
+	inWorld(t, manual, func(w *world) {
+		w.put("a", floats(`disk{host="h"}`, 1, now()-hour))
+		w.must(w.Cut)
+		w.Close()
+		w.losePiece(w.saved.rollUps[0])
+		w.memory.Lose(w.memory.Keys("/index")...)
+		w.takeOver()
+		require.NotEmpty(w.t, w.look().Head().Gaps)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // scrape writes a sample of each host through the agent of its number, for two minutes.
@@ -127,5 +128,20 @@ func TestAnAggregatorsWrongClockHidesNoDeadHost(t *testing.T) {
 		s.crash(s.all("agent")[1], s.rng)
 		s.scrape(0)
 		require.Equal(s.t, 1, s.refresh(s.all("engine")[0]).SourcesBehind)
+	})
+}
+
+func TestAnAgentWithHostsInSeveralShardsCountsOnce(t *testing.T) {
+	xfail.Always(t, "readiness adds up each shard's count of agents")
+	tellOn(t, layout{logs: 4, nodes: 1}, func(s *story) {
+		for range 8 {
+			time.Sleep(interval * time.Millisecond)
+			for host := range 8 {
+				s.writeOne(s.all("agent")[0], sample{host, time.Now().UnixMilli()})
+			}
+		}
+		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
+		require.NoError(s.t, err)
+		require.Equal(s.t, 1, status.Generations[len(status.Generations)-1].Readiness[0].Total)
 	})
 }
