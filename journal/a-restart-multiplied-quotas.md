@@ -12,12 +12,12 @@ Answering 503 until all have counted needs nothing stored, but one log that is d
 That script now ends with 103.
 
 **Tests.** `TestAChangeOfOwnerLetsNoTeamPastItsQuota`, `TestANewOwnerGivesATeamJustItsRoom`, and `TestARestartGivesATeamOnlyTheRoomThatItHad`,
-in which the first fix admitted 931 series into room for 4. `TestSeriesThatWentIdleInAnOutageLeaveTheirRoom` bounds the cost.
+in which the first fix admitted 931 series into room for 4.
 
 **Cost.** A key in the checkpoint. While any team has over a fifth of its quota, each log writes a checkpoint every 5 minutes. It writes one too, at most every 5 s,
 when a team reaches or leaves its quota, or moves by a quarter of its room and 1% of its quota.
 Until a new owner has counted its own series, such a team's first write of a source may wait for a read of blocks.
-Series that went idle during the outage count until all logs have counted. That ends 7 minutes after the sizes were saved, or 55 for a team that was full.
+After a long outage, [writes may wait for the counts](a-restart-refused-a-team-under-its-quota.md).
 
-**Left.** The first restart after 0.4.0 has nothing saved, and after a longer outage only full teams are known. A team can then pass its quota by what arrives in the first
+**Left.** The first restart after 0.4.0 has nothing saved. A team can then pass its quota by what arrives in the first
 5 to 10 s, as the limits allow.

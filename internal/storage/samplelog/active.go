@@ -36,7 +36,7 @@ type activeCounts struct {
 	// hasOwn says that the log's quiet series are counted, and hasOthers that those of all other logs are.
 	// Until then, that part of a team counts as no smaller than inherited has it.
 	hasOwn, hasOthers bool
-	inherited         teamSizes
+	inherited         inheritedSizes
 	// added counts the series that the inherited teams have gained in this log, until hasOwn.
 	added    map[string]int64
 	reported usage
@@ -120,20 +120,31 @@ func (t *activeCounts) weightOf(metric pane.Metric) int64 {
 	return int64(t.metrics[metric].weight)
 }
 
-// seriesInStore counts a team's active series in all logs. isInherited says that the count of this log's rests on an earlier owner's.
-func (t *activeCounts) seriesInStore(team string, quota int64) (series int64, isInherited bool) {
+// teamCount is a team's active series in all logs.
+type teamCount struct {
+	// doubted is the part of series that only stale sizes show.
+	series, doubted int64
+	// isInherited says that this log's part rests on an earlier owner's count.
+	isInherited bool
+}
+
+func (t *activeCounts) seriesInStore(team string) teamCount {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	size := teamSize{Own: int64(t.teams[teamOf(team)].series), Elsewhere: t.elsewhere[team]}
-	inherited := t.inherited.of(team, quota)
-	isInherited = !t.hasOwn && inherited.Own > 0
-	if isInherited {
+	counted := teamSize{Own: int64(t.teams[teamOf(team)].series), Elsewhere: t.elsewhere[team]}
+	size, inherited := counted, t.inherited.of(team)
+	count := teamCount{isInherited: !t.hasOwn && inherited.Own > 0}
+	if count.isInherited {
 		size.Own = max(size.Own, inherited.Own+t.added[team])
 	}
 	if !t.hasOthers {
 		size.Elsewhere = max(size.Elsewhere, inherited.Elsewhere)
 	}
-	return size.total(), isInherited
+	count.series = size.total()
+	if t.inherited.isStale {
+		count.doubted = size.total() - counted.total()
+	}
+	return count
 }
 
 // noteAdded counts a series that was not active under an earlier owner.

@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 			uncompared = append(uncompared, g)
 			continue
 		}
-		if errors.Is(err, memory.ErrShort) || errors.Is(err, ErrReserved) {
+		if errors.Is(err, memory.ErrShort) || errors.Is(err, ErrReserved) || errors.Is(err, errUncounted) {
 			// A source that has to wait must not keep the write's other sources out.
 			short = err
 		} else if err != nil {
@@ -275,7 +276,7 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 		return v, true, nil
 	}
 	if err == nil && e.suffices() {
-		err = t.checkReservations()
+		err = cmp.Or(t.checkReservations(), t.checkCounted())
 	}
 	mustSweep := t.atLimit && !e.swept && distance(r.now, a.sweptAt) >= sweepEvery.Milliseconds()
 	switch {

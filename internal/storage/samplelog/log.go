@@ -180,7 +180,7 @@ var logsOpened atomic.Uint64
 // prepare runs between the replay and the first call.
 func (l *Log) prepare(ctx context.Context, m *machine) error {
 	l.change(l.begin)
-	inherited := l.current().TeamSizes
+	inherited := inheritSizes(l.current())
 	l.active.edit(func(t *activeCounts) { t.inherited = inherited })
 	disownedFrom := l.objects.DisownedFrom()
 	if disownedFrom == 0 {

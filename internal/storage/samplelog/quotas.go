@@ -73,7 +73,9 @@ type growth struct {
 	series, weight int64
 	metrics        map[pane.Metric]*metricGrowth
 	// teams has the series of each in the whole store, with those of the transaction.
-	teams map[string]int64
+	teams map[string]*teamCount
+	// needsCounts says that a series has met a quota only by doubted series.
+	needsCounts bool
 }
 
 // metricGrowth includes the series that were active before the transaction.
@@ -82,7 +84,7 @@ type metricGrowth struct{ seriesOfSource, weightOnNode int64 }
 func (t *transaction) growthOf(metric pane.Metric) *metricGrowth {
 	if t.growth.metrics == nil {
 		t.growth.metrics = map[pane.Metric]*metricGrowth{}
-		t.growth.teams = map[string]int64{}
+		t.growth.teams = map[string]*teamCount{}
 	}
 	g := t.growth.metrics[metric]
 	if g == nil {
@@ -111,35 +113,45 @@ const (
 func (t *transaction) admitActive(s *knownSeries, name labels.Labels) *limitViolation {
 	ofMetric := t.growthOf(s.metric)
 	team := name.Get(t.limits.TeamLabel)
-	_, counted := t.growth.teams[team]
-	if !counted {
-		t.growth.teams[team] = t.seriesOfTeam(team)
-	}
+	ofTeam := t.countOf(team)
 	passed := t.firstViolation(s, name.Get(model.MetricNameLabel), team, ofMetric)
 	if passed != nil && !t.isActiveWithoutReplica(s, name) {
 		t.atLimit = true
 		t.needActive()
+		quota, _ := t.limits.Quota(team)
+		if passed.kind == cardinality.Team && ofTeam.series-ofTeam.doubted < quota {
+			t.growth.needsCounts = true
+		}
 		return passed
 	}
 	t.growth.series++
 	t.growth.weight += int64(s.weight)
-	t.growth.teams[team]++
+	ofTeam.series++
 	ofMetric.seriesOfSource++
 	ofMetric.weightOnNode += int64(s.weight)
 	return nil
 }
 
-// seriesOfTeam counts those that were active in the whole store before the transaction, if the team has a quota.
-func (t *transaction) seriesOfTeam(team string) int64 {
-	quota, hasQuota := t.limits.Quota(team)
-	if !hasQuota {
-		return 0
+// countOf returns the series of a team in the whole store, with those of the transaction.
+func (t *transaction) countOf(team string) *teamCount {
+	count := t.growth.teams[team]
+	if count != nil {
+		return count
 	}
-	count, isInherited := t.appender.active.seriesInStore(team, quota)
-	if isInherited {
-		t.needActive() // The count may have this very series.
+	count = new(t.appender.active.seriesInStore(team))
+	t.growth.teams[team] = count
+	if count.isInherited {
+		t.needActive() // The count may have the very series that looks new.
 	}
 	return count
+}
+
+// checkCounted fails if a series was refused only by a count that is in doubt.
+func (t *transaction) checkCounted() error {
+	if t.growth.needsCounts {
+		return errUncounted
+	}
+	return nil
 }
 
 func (t *transaction) firstViolation(s *knownSeries, metric, team string, ofMetric *metricGrowth) *limitViolation {
@@ -152,7 +164,7 @@ func (t *transaction) firstViolation(s *knownSeries, metric, team string, ofMetr
 	// An alert's state is kept in these, and must outlast the very blow-up that it pages for.
 	isAlert := metric == "ALERTS" || metric == "ALERTS_FOR_STATE"
 	switch {
-	case !isAlert && hasQuota && t.growth.teams[team] >= quota:
+	case !isAlert && hasQuota && t.growth.teams[team].series >= quota:
 		return newViolation(cardinality.Team, team, "the team %.200q is at its quota of %d series; %s", team, quota, raiseLimit)
 	case !isAlert && int64(a.counted)+t.growth.series >= t.limits.SeriesPerSource:
 		return newViolation(cardinality.Source, source, "the source %.200q is at its series limit of %d; %s", source, t.limits.SeriesPerSource, raiseLimit)

@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -14,11 +15,15 @@ import (
 const (
 	// teamSizesSavedEvery is how often they are saved while they stay about the same.
 	teamSizesSavedEvery = 5 * time.Minute
-	// teamSizesLast is how long they count. Series go idle in a longer outage, and their room must not stay closed.
-	teamSizesLast = teamSizesSavedEvery + 2*time.Minute
-	// fullTeamsLast is that for a team at its quota. After a longer outage none of its series is active.
-	fullTeamsLast = activeFor - teamSizesSavedEvery
+	// teamSizesStaleAfter is the outage after which they refuse no series, since some of theirs may have gone idle.
+	// A running owner takes as long to notice that.
+	teamSizesStaleAfter = sweepEvery
+	// countsAwaitedFor is how long stale sizes hold up new series. A log that stays down must not hold up the others' writes.
+	countsAwaitedFor = time.Minute
 )
+
+// errUncounted means that a write must be sent again once the logs have counted their series.
+var errUncounted = errors.New("a team may be at its quota, and the raw store is still counting its series")
 
 // teamSizes is the sizes of the teams with quotas at some time. It leaves out those that were far below theirs.
 type teamSizes struct {
@@ -44,16 +49,29 @@ func (s teamSize) isNear(other teamSize, quota int64) bool {
 
 func (s teamSizes) age() time.Duration { return time.Since(time.UnixMilli(s.Saved)).Abs() }
 
-// of returns a team's size, or zero if that is too old to count.
-func (s teamSizes) of(team string, quota int64) teamSize {
-	size, lasts := s.Teams[team], teamSizesLast
-	if size.isFull(quota) {
-		lasts = fullTeamsLast
+// inheritedSizes is what a new owner has from the last one.
+type inheritedSizes struct {
+	teamSizes
+	// since is when the owner took over, and isStale says that a long outage may have come before.
+	since   time.Time
+	isStale bool
+}
+
+func inheritSizes(s *state) inheritedSizes {
+	// An owner keeps the sizes up to date, so they held until its last write.
+	heldAt := s.TeamSizes.Saved
+	for _, src := range s.sources.written() {
+		heldAt = max(heldAt, src.newest().Time)
 	}
-	if s.age() > lasts {
+	return inheritedSizes{teamSizes: s.TeamSizes, since: time.Now(), isStale: time.Since(time.UnixMilli(heldAt)) > teamSizesStaleAfter}
+}
+
+// of returns a team's size, or zero if that no longer counts.
+func (s inheritedSizes) of(team string) teamSize {
+	if s.age() > activeFor || s.isStale && time.Since(s.since) > countsAwaitedFor {
 		return teamSize{}
 	}
-	return size
+	return s.Teams[team]
 }
 
 // saveTeamSizes stores the sizes of teams, if the log knows them and the stored ones are out of date.

@@ -41,12 +41,26 @@ func TestANewOwnerGivesATeamJustItsRoom(t *testing.T) {
 }
 
 func TestSeriesThatWentIdleInAnOutageLeaveTheirRoom(t *testing.T) {
-	inWorld(t, manual, func(w *world) {
-		w.leaveRoomForTen()
-		time.Sleep(50 * time.Minute)
-		w.Close()
-		time.Sleep(15 * time.Minute)
-		w.takeOver()
-		require.Zero(w.t, w.offerToTeam("new", 50))
-	})
+	for name, othersAnswer := range map[string]bool{"the other logs answer": true, "another log stays down": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				w.leaveRoomForTen()
+				require.Zero(w.t, w.offerToTeam("last", 10))
+				time.Sleep(57 * time.Minute)
+				w.Close()
+				time.Sleep(4 * time.Minute)
+				w.takeOver()
+				_, err := w.Write(w.ctx, Write{Writer: agent("a"), Series: numbered(0, 50, now(), alike("host", "new", "team", "x"))})
+				require.ErrorContains(w.t, err, "still counting")
+
+				if othersAnswer {
+					w.SetTeamsElsewhere(Elsewhere{})
+					time.Sleep(2 * countQuietEvery)
+				} else {
+					time.Sleep(61 * time.Second)
+				}
+				require.Zero(w.t, w.offerToTeam("new", 100))
+			})
+		})
+	}
 }
