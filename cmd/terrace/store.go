@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"os"
 	"slices"
 	"text/tabwriter"
@@ -33,6 +34,9 @@ type storeCommands struct {
 type storeFlags struct {
 	URL   []string `required:"" placeholder:"URL" help:"Address of any raw node, such as http://127.0.0.1:8500: with --certs, that of its peer port."`
 	Certs string   `type:"path" env:"TERRACE_CERTS" placeholder:"DIR" help:"The admin folder from terrace certs, if the store has certificates."`
+
+	// http, if set, takes the place of the network.
+	http *http.Client
 }
 
 func (f storeFlags) client() (_ *storeapi.Client, err error) {
@@ -43,7 +47,7 @@ func (f storeFlags) client() (_ *storeapi.Client, err error) {
 			return nil, err
 		}
 	}
-	return storeapi.NewClient(storeapi.Config{Addresses: f.URL, HTTP: node.PeerClient(credential)})
+	return storeapi.NewClient(storeapi.Config{Addresses: f.URL, HTTP: cmp.Or(f.http, node.PeerClient(credential))})
 }
 
 // storeTimeout ends a command whose store is paused. It outlasts a takeover.
@@ -159,7 +163,7 @@ func (c storeClearGapCommand) Run(ctx context.Context) error {
 		fmt.Println("The store has no gap.")
 		return nil
 	}
-	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error { return c.clear(ctx, client, gaps) })
+	return c.use(ctx, func(_ context.Context, client *storeapi.Client) error { return c.clear(ctx, client, gaps) })
 }
 
 // awaitAgents returns once every agent that is not given up has mended some gaps.
@@ -183,8 +187,11 @@ func (c storeClearGapCommand) awaitAgents(ctx context.Context, client *storeapi.
 	return nil
 }
 
+// clear gives each call a time limit of its own, since there may be any number of gaps.
 func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client, gaps []objectlog.Gap) error {
-	logs, err := client.Status(ctx)
+	limited, cancel := client.WithTimeout(ctx, storeTimeout)
+	logs, err := client.Status(limited)
+	cancel()
 	if err != nil {
 		return err
 	}
@@ -200,7 +207,9 @@ func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client
 		if c.DryRun {
 			continue
 		}
-		err = client.ClearGap(ctx, gap)
+		limited, cancel = client.WithTimeout(ctx, storeTimeout)
+		err = client.ClearGap(limited, gap)
+		cancel()
 		if err != nil {
 			return err
 		}
@@ -234,13 +243,24 @@ func printMended(ctx context.Context, client *storeapi.Client, gap objectlog.Gap
 	if gap.Log == objectlog.Catalog {
 		return nil
 	}
-	table, err := client.Sources(ctx, gap.Log, storeapi.SourcesRequest{})
+	limited, cancel := client.WithTimeout(ctx, storeTimeout)
+	head, err := client.Head(limited, gap.Log)
+	cancel()
 	if err != nil {
 		return err
 	}
 	fmt.Println("  A source may lack more than this. An agent that is down sends its samples when it is back.")
-	for _, row := range table.Sources {
-		fmt.Printf("  %q: %s\n", row.Source, describeMending(row, gap))
+	// A raw node may lack the memory for a whole log's sources in one reply.
+	for _, shard := range head.Shards {
+		limited, cancel = client.WithTimeout(ctx, storeTimeout)
+		table, err := client.Sources(limited, gap.Log, storeapi.SourcesRequest{Shards: []int{shard.ID}})
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, row := range table.Sources {
+			fmt.Printf("  %q: %s\n", row.Source, describeMending(row, gap))
+		}
 	}
 	return nil
 }
