@@ -7,3 +7,7 @@
 **Fix.** A tie goes to the replaced store only if its log has all the backup's records.
 
 **Test.** `TestARestoreOrdersLimitsWithNoTimeByTheLogsHistory`.
+
+**A second restore** undid that, as another such model found: the store from Monday's backup lacks Tuesday's records, though it has Friday's limits.
+A restore now notes when the replaced log last had the limits that it keeps, and those beat any backup that ended sooner. That costs a key in the checkpoint.
+The test is `TestLimitsWithNoTimeOutlastSeveralRestores`.

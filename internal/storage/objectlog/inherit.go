@@ -21,6 +21,8 @@ type ReplacedLog struct {
 	State []byte
 	// FollowsBackup says that the log had all the backup's records by then. One that has itself gone back may not have.
 	FollowsBackup bool
+	// EndedAt and BackupEndedAt are the times of the last records of that checkpoint's manifest and of the backup.
+	EndedAt, BackupEndedAt int64
 }
 
 // FindWriters returns a WriterFinder for a log that a backup is to replace. backedUp is when the backup began.
@@ -74,7 +76,10 @@ func (m *backupMark) inheritFromStore(ctx context.Context, replaced *Store, inhe
 			continue
 		}
 		saved := &m.Logs[log-Catalog]
-		state, err := inherit(saved.Manifest.State, ReplacedLog{State: newest.State, FollowsBackup: newest.reaches(saved.Manifest.Head)})
+		state, err := inherit(saved.Manifest.State, ReplacedLog{
+			State: newest.State, FollowsBackup: newest.reaches(saved.Manifest.Head),
+			EndedAt: newest.Head.Time, BackupEndedAt: saved.Manifest.Head.Time,
+		})
 		if err != nil {
 			all = false
 			continue

@@ -78,9 +78,23 @@ func KeepSettings(restoredState []byte, replacedLog objectlog.ReplacedLog) ([]by
 		return nil, err
 	}
 	restored.Archive.Retention = max(restored.Archive.Retention, replaced.Archive.Retention)
-	lead := replaced.Archive.LimitsSet - restored.Archive.LimitsSet
-	if lead > 0 || lead == 0 && replacedLog.FollowsBackup { // Release 0.4.0 did not record when limits were set.
-		restored.Archive.Limits, restored.Archive.LimitsSet = replaced.Archive.Limits, replaced.Archive.LimitsSet
-	}
+	restored.Archive.keepLaterLimits(replaced.Archive, replacedLog)
 	return cbor.Marshal(restored)
+}
+
+// keepLaterLimits gives a backup's archive the limits of a replaced log, if those are the later ones.
+func (a *archive) keepLaterLimits(replaced archive, log objectlog.ReplacedLog) {
+	if replaced.LimitsSet > a.LimitsSet {
+		a.Limits, a.LimitsSet = replaced.Limits, replaced.LimitsSet
+	}
+	if a.LimitsSet != 0 {
+		return
+	}
+	// Release 0.4.0 did not record when limits were set.
+	switch {
+	case log.FollowsBackup:
+		a.Limits, a.LimitsHeld = replaced.Limits, log.EndedAt
+	case replaced.LimitsHeld != 0 && replaced.LimitsHeld >= log.BackupEndedAt:
+		a.Limits, a.LimitsHeld = replaced.Limits, replaced.LimitsHeld
+	}
 }

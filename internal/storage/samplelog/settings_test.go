@@ -146,3 +146,27 @@ func TestARestoreOrdersLimitsWithNoTimeByTheLogsHistory(t *testing.T) {
 		requireLater(backups[1])
 	})
 }
+
+func TestLimitsWithNoTimeOutlastSeveralRestores(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		var backups []*buckettest.Memory
+		for _, limit := range []int64{1000, 1000, 2000, 3000} {
+			time.Sleep(time.Minute)
+			w.put("a", floats(`cpu{host="h"}`, 1, now()))
+			require.NoError(w.t, w.changeArchive(w.ctx, func(a *archive) { a.Limits.SeriesPerSource = limit })) // As 0.4.0 did.
+			backup := buckettest.NewMemory()
+			must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backup, nil))
+			backups = append(backups, backup)
+		}
+		limitAfter := func(backup int, inherit objectlog.Inherit) int64 {
+			w.Close()
+			must(objectlog.Restore(w.ctx, backups[backup], w.memory, objectlog.RestoreOptions{Replace: true, Inherit: inherit}))
+			w.takeOver()
+			return w.SeriesLimits().SeriesPerSource
+		}
+		require.EqualValues(w.t, 2000, limitAfter(2, nil))
+		require.EqualValues(w.t, 2000, limitAfter(0, KeepSettings))
+		require.EqualValues(w.t, 2000, limitAfter(1, KeepSettings))
+		require.EqualValues(w.t, 3000, limitAfter(3, KeepSettings))
+	})
+}
