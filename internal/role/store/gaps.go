@@ -89,8 +89,23 @@ func (n *Node) shareRostersWith(owned map[int]*ownedLog, gaps []objectlog.Gap) {
 		return
 	}
 	n.rosterRelay.update(logs)
+	if n.isFolder() {
+		shareLosses(ctx, owned, gaps)
+	}
 	for _, gap := range gaps {
 		owned[gap.Log].samples.SetAwaitedElsewhere(gap.ID, awaitedElsewhere(logs, gap))
+	}
+}
+
+// shareLosses tells the logs of one disk of each other's gaps.
+func shareLosses(ctx context.Context, owned map[int]*ownedLog, gaps []objectlog.Gap) {
+	for _, log := range slices.Sorted(maps.Keys(owned)) {
+		if owned[log].samples == nil {
+			continue
+		}
+		for _, gap := range gaps {
+			_ = owned[log].objects.ShareLoss(ctx, gap) // The next round tries again.
+		}
 	}
 }
 

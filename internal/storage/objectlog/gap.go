@@ -29,7 +29,7 @@ const (
 	Restored Cause = "restore"
 	// Damaged means that an owner found an object missing or damaged.
 	Damaged Cause = "damage"
-	// LostEpoch means that a node showed a position that the log no longer has.
+	// LostEpoch means that a node showed a position that the log, or another of the store, no longer has.
 	LostEpoch Cause = "lost_epoch"
 	// Replaced means that the store has taken the place of another, which is gone.
 	Replaced Cause = "replaced"
@@ -49,6 +49,8 @@ type Gap struct {
 	WholeAt int64 `cbor:",omitempty"`
 	// BackedUp is when the backup began, if the cause is Restored.
 	BackedUp int64 `cbor:",omitempty"`
+	// LostAt is the time of the record that a node has shown, if the cause is LostEpoch.
+	LostAt int64 `cbor:",omitempty"`
 	// Mended says that every known agent has sent back what it has. See SetRoster.
 	Mended bool `cbor:",omitempty"`
 }
@@ -213,6 +215,7 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, lost.Time)
 	gap.Nonce = lost.Nonce
+	gap.LostAt = lost.Time
 	gap.WholeAt = l.manifest.wholeAt(l.manifest.sharedUntil(lost))
 	return l.enqueueGap(gap)
 }

@@ -1,0 +1,42 @@
+package objectlog
+
+import (
+	"context"
+	"fmt"
+)
+
+// A disk's snapshot takes all logs back, but a log learns that only from a node that has one of its lost positions.
+// All those may be down. So one log's lost epoch is a gap in each log that may have gone back with it.
+
+// ShareLoss returns once the log has a durable gap for a loss like another log's, unless it cannot have had one.
+func (l *Log) ShareLoss(ctx context.Context, other Gap) error {
+	pending, err := l.enqueueSharedLoss(other)
+	if pending == nil {
+		return err
+	}
+	_, err = pending.Wait(ctx)
+	return err
+}
+
+// enqueueSharedLoss returns the gap's record, or nil if that is durable already or is not needed.
+func (l *Log) enqueueSharedLoss(other Gap) (*Pending, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// A log cannot go back under a running owner.
+	ownedSince := l.manifest.Epochs[len(l.manifest.Epochs)-1].ID.Time
+	if other.LostAt == 0 || ownedSince < other.LostAt {
+		return nil, nil
+	}
+	pending, found := l.findGapRecord(func(g storedGap) bool { return g.foundSetbackAfter(other.LostAt) })
+	if found {
+		return pending, nil
+	}
+	gap := newGap(l.number, LostEpoch, fmt.Sprintf("log %d has gone back, so this one may have too", other.Log), other.LostAt)
+	gap.WholeAt = l.manifest.wholeAt(other.WholeAt)
+	return l.enqueueGap(gap)
+}
+
+// foundSetbackAfter reports whether the gap is for a return to an earlier state, which was found no sooner than some time.
+func (g Gap) foundSetbackAfter(moment int64) bool {
+	return (g.Cause == Restored || g.Cause == LostEpoch) && g.To-GapAfter.Milliseconds() >= moment
+}
