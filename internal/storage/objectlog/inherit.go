@@ -22,6 +22,7 @@ type ReplacedLog struct {
 	// FollowsBackup says that the log had all the backup's records by then. One that has itself gone back may not have.
 	FollowsBackup bool
 	// EndedAt and BackupEndedAt are the times of the last records of that checkpoint's manifest and of the backup.
+	// EndedAt is 0 if the log has gone back since the backup, since its state may then be older than its records.
 	EndedAt, BackupEndedAt int64
 }
 
@@ -78,7 +79,7 @@ func (m *backupMark) inheritFromStore(ctx context.Context, replaced *Store, inhe
 		saved := &m.Logs[log-Catalog]
 		state, err := inherit(saved.Manifest.State, ReplacedLog{
 			State: newest.State, FollowsBackup: newest.reaches(saved.Manifest.Head),
-			EndedAt: newest.Head.Time, BackupEndedAt: saved.Manifest.Head.Time,
+			EndedAt: newest.unbrokenUntil(saved.Manifest.Head.Time), BackupEndedAt: saved.Manifest.Head.Time,
 		})
 		if err != nil {
 			all = false
@@ -87,6 +88,14 @@ func (m *backupMark) inheritFromStore(ctx context.Context, replaced *Store, inhe
 		saved.Manifest.State = state
 	}
 	return all
+}
+
+// unbrokenUntil returns the time of the manifest's last record, or 0 if the log has gone back since some moment.
+func (m *manifest) unbrokenUntil(since int64) int64 {
+	if slices.ContainsFunc(m.Gaps, func(g storedGap) bool { return g.foundSetbackAfter(since) }) {
+		return 0
+	}
+	return m.Head.Time
 }
 
 // writersOf returns, by log, the sorted writers of the replaced stores. Those stores must have stopped acknowledging.

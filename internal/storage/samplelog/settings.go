@@ -93,7 +93,7 @@ func (a *archive) keepLaterLimits(replaced archive, log objectlog.ReplacedLog) {
 	// Release 0.4.0 did not record when limits were set.
 	switch {
 	case log.FollowsBackup:
-		a.Limits, a.LimitsHeld = replaced.Limits, log.EndedAt
+		a.Limits, a.LimitsHeld = replaced.Limits, max(log.EndedAt, replaced.LimitsHeld)
 	case replaced.LimitsHeld != 0 && replaced.LimitsHeld >= log.BackupEndedAt:
 		a.Limits, a.LimitsHeld = replaced.Limits, replaced.LimitsHeld
 	}
