@@ -11,3 +11,4 @@
 **A second restore** undid that, as another such model found: the store from Monday's backup lacks Tuesday's records, though it has Friday's limits.
 A restore now notes when the replaced log last had the limits that it keeps, and those beat any backup that ended sooner. That costs a key in the checkpoint.
 The test is `TestLimitsWithNoTimeOutlastSeveralRestores`.
+A first version dated them by any log's end, so a store that had itself been restored beat a later backup. Such a store's limits now get no date, and a second restore can still undo those.

@@ -34,3 +34,10 @@ It got past with an import too, and through a full agent: see `TestAnImportWaits
 **What no fix can do.** While the agent with the only copy is down, a second value and a backlog look alike. The store must take both, or hold every backlog until an admin acts.
 It takes them after 45 s, and at once if their times are after the gap was found. Letting the resend replace the second value would break that one's acknowledgement instead.
 `TestALostValueKeepsItsPlaceWhileItsAgentIsDown` shows this, and is marked as expected to fail.
+
+**Two more ways, while the agent runs.** A model checking a record of requests found them, with second-value-wins-while-its-agent-runs.py. Both last until that agent's next call, at most 15 s.
+
+- The store's disk was lost, and the agent joined after the backup, so no roster has it. Reserving for unknown agents would hold up every sender's queue after every loss.
+- The sample is from a fast clock, and so is after the gap was found. Reserving those times would refuse all fresh samples for 45 s whenever one agent is down.
+
+Neither was built.

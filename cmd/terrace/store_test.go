@@ -65,6 +65,7 @@ func requireCleared(t *testing.T, logs, hosts int, link narrowLink) {
 		flags := storeFlags{URL: []string{storetest.URL}, http: &http.Client{Transport: link}}
 		require.NoError(t, storeClearGapCommand{storeFlags: flags, All: true, NoWait: true}.Run(t.Context()))
 		require.Empty(t, raw.Gaps())
+		time.Sleep(time.Minute) // A search for a log's owner outlasts the call that began it.
 	})
 }
 

@@ -164,9 +164,11 @@ func TestLimitsWithNoTimeOutlastSeveralRestores(t *testing.T) {
 			w.takeOver()
 			return w.SeriesLimits().SeriesPerSource
 		}
-		require.EqualValues(w.t, 2000, limitAfter(2, nil))
+		require.EqualValues(w.t, 3000, limitAfter(0, KeepSettings))
+		require.EqualValues(w.t, 3000, limitAfter(1, KeepSettings))
+
+		require.EqualValues(w.t, 2000, limitAfter(2, nil)) // As onto an empty disk.
 		require.EqualValues(w.t, 2000, limitAfter(0, KeepSettings))
-		require.EqualValues(w.t, 2000, limitAfter(1, KeepSettings))
 		require.EqualValues(w.t, 3000, limitAfter(3, KeepSettings))
 	})
 }
