@@ -66,9 +66,10 @@ var (
 	// Locate returns the node to call for a log.
 	Locate = Method[wire.Empty, Located]{"raw/locate"}
 	// Weigh tells a node that is stopping whether the callee can take its logs.
-	Weigh = Method[wire.Empty, Load]{"raw/weigh"}
+	Weigh = Method[wire.Empty, Load]{"raw/weigh2"}
 	// Share asks the callee to hand one of its logs to the caller, if that evens them out. It reports whether it did.
-	Share = Method[Load, bool]{"raw/share"}
+	// It and Weigh need new names whenever the logs get a format that an earlier release cannot open.
+	Share = Method[Load, bool]{"raw/share2"}
 )
 
 // The owner of any log answers these.

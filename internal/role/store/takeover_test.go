@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
@@ -506,5 +507,23 @@ func TestANewOwnerIsNotDeposedWhileItPreparesItsLog(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		assert.Equal(t, before.Epoch+1, w.status(0).Epoch)
+	})
+}
+
+func TestANodeOfTheFourthReleaseIsHandedNoLog(t *testing.T) {
+	inWorld(t, 4, twoNodes, func(t *testing.T, w *world) {
+		layout, err := w.admin().Layout(t.Context())
+		require.NoError(t, err)
+		owners := map[string]objectlog.Owner{}
+		for log := range 4 {
+			owners[w.status(log).Owner.ID] = w.status(log).Owner
+		}
+		before := w.epochs()
+		transport := wire.HTTPTransport{Client: w.net.Client(wire.Identity{Role: wire.Raw, ID: "b"})}
+		request := storeapi.Envelope[storeapi.Load]{Store: layout.Store, Request: storeapi.Load{Node: owners["b"], FreeBytes: 1 << 40}}
+		oldShare := storeapi.Method[storeapi.Load, bool]{Name: "raw/share"}
+		_, err = oldShare.Call(t.Context(), transport, storeapi.PeerOf(owners["a"]), request)
+		require.Error(t, err)
+		assert.Equal(t, before, w.epochs())
 	})
 }
