@@ -16,3 +16,6 @@ A sender that was down with the engine has no backlog, and a review would page f
 
 **Cost.** The page is still late, by 75 s in two real runs. In a group slower than a minute it comes with the first evaluation after the wait.
 Each time that waited costs one more query, and for a recording rule one more write.
+
+**A bug in the fix.** A model testing it edited a rule during the wait, and the review paged for times before the edit. An edit of `expr` or `for` now gives those times up.
+An engine that takes a group over cannot tell what the last install changed, so it gives up all times before that. `TestAnEditInAWaitPagesForNoEarlierTime` shows this.

@@ -19,3 +19,4 @@ refuses the install if one of them has running rules.
 
 **ConfigMaps.** An entry that became an error page, beside a sound one, still dropped its rules, since only whole files were named as skipped. Entries now are too.
 `TestAnErrorPageInAConfigMapIsNamedAsSkipped` and `TestAnEntryOfAConfigMapWithRunningRulesMayNotBeSkipped` show this.
+A model testing that found that it also refused an entry of `groups: []`, which is now taken.

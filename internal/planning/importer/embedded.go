@@ -9,6 +9,7 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -41,14 +42,14 @@ func (r *reader) readEmbedded(plain, encoded []entry) error {
 		hasQueries := exprKey.MatchString(text) && (listKey.MatchString(text) || ruleKey.MatchString(text)) || groupsStart.MatchString(text)
 		if err == nil {
 			if !hasQueries && !strings.Contains(text, "datasources") && !strings.Contains(strings.ToLower(text), "librarypanel") {
-				r.noteSkipped(entryName, text)
+				r.noteSkippedEntry(entryName, text)
 				continue
 			}
 			r.file = fmt.Sprintf("%s:%d", outer, file.line())
 			r.object = path.Join(object, named.key.text())
 			err = r.readDocuments(text)
 			if err != nil {
-				r.noteSkipped(entryName, text)
+				r.noteSkippedEntry(entryName, text)
 			}
 			if err != nil && !hasQueries {
 				continue
@@ -61,6 +62,17 @@ func (r *reader) readEmbedded(plain, encoded []entry) error {
 		}
 	}
 	return result
+}
+
+// noteSkippedEntry leaves out a rule file that has no rules.
+func (r *reader) noteSkippedEntry(name, text string) {
+	if r.options.Evaluate && strings.Contains(text, "groups") {
+		documents, err := parseDocuments(text)
+		if err == nil && slices.ContainsFunc(documents, func(d value) bool { return d.has("groups") }) {
+			return
+		}
+	}
+	r.noteSkipped(name, text)
 }
 
 // unpack decodes base64, and then gzip if that is what it holds.

@@ -127,7 +127,7 @@ func TestAGroupNamesItsObject(t *testing.T) {
 
 func TestAnErrorPageInAConfigMapIsNamedAsSkipped(t *testing.T) {
 	for _, page := range []string{"404: Not Found\n", "<html>Bad Gateway</html>\n", "datasources: [\n"} {
-		result, err := readInFolder(t, configMap+indented("    ", "groups:\n"+groupList)+"  b.yml: |\n"+indented("    ", page)+"  empty.yml: ''\n")
+		result, err := readInFolder(t, configMap+indented("    ", "groups:\n"+groupList)+"  b.yml: |\n"+indented("    ", page)+"  empty.yml: ''\n  none.yml: 'groups: []'\n")
 		require.NoError(t, err)
 		require.Len(t, result.Skipped, 1)
 		require.True(t, strings.HasSuffix(result.Skipped[0], "/other.yaml#fans/b.yml"), result.Skipped)

@@ -51,7 +51,7 @@ func (r *rule) notes(at time.Time) (all promql.Vector) {
 }
 
 // takeNote takes up the last sample of a note, unless this engine has written the rule's notes since.
-func (r *rule) takeNote(s storedState, interval time.Duration) {
+func (r *rule) takeNote(s storedState, d *definition) {
 	if !s.seen.After(r.notedAt) {
 		return
 	}
@@ -69,8 +69,11 @@ func (r *rule) takeNote(s storedState, interval time.Duration) {
 	case !s.current:
 	case kind == postponedNote && s.seen.Sub(t) <= dialect.Lookback:
 		r.postponed = nil
-		for ; !t.After(s.seen); t = t.Add(interval) {
+		for ; !t.After(s.seen); t = t.Add(d.interval) {
 			r.postponed = append(r.postponed, t)
+		}
+		if d.paging[r.spec.id] { // The last install may have edited it.
+			r.postponed = slices.DeleteFunc(r.postponed, d.since.After)
 		}
 	case r.alerting != nil:
 		r.alerting.takeDelay(kind, s, t)

@@ -73,9 +73,7 @@ func (g *group) awaitedBy(ctx context.Context, r *rule, at time.Time, writers hi
 	}
 	r.awaited = found
 	if len(found) == 0 && r.readsHole { // The break has cost samples, and the times that waited would page for that.
-		r.postponed = nil
-		r.review = nil
-		clear(r.omitted)
+		r.dropPostponed()
 	}
 	return found
 }

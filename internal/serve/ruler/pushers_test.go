@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
@@ -185,5 +186,30 @@ func TestTwoRestartsDropNoHostFromARecordedPoint(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestAnEditInAWaitPagesForNoEarlierTime(t *testing.T) {
+	rulesOver := func(threshold int, wait string) plan.RuleGroup {
+		const form = "sum(errors) > %d unless on() work == 0"
+		over := fmt.Sprintf(form, threshold)
+		return groupOf("g", `{alert: Direct, expr: `+over+`}`, `{record: high, expr: `+over+`}`, `{alert: Chained, expr: high}`,
+			`{alert: Patient, expr: `+fmt.Sprintf(form, 0)+`, for: `+wait+`}`)
+	}
+	for _, restartsAgain := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			stop := time.Now().Add(2 * time.Minute)
+			w.scrape(1, "errors", between(stop.Add(10*time.Second), stop.Add(50*time.Second)))
+			w.push(stop.Add(-10*time.Second), stop.Add(time.Hour), "host", "job")
+			w.install(time.Until(stop), rulesOver(5, "5m"))
+			w.restartAfter("0", 0)
+			time.Sleep(90 * time.Second)
+			w.install(0, rulesOver(0, "15s"))
+			if restartsAgain {
+				w.restartAfter("0", 0)
+			}
+			time.Sleep(3 * time.Minute)
+			w.requirePages()
+		})
 	}
 }

@@ -47,7 +47,7 @@ func (r *Ruler) restoreRules(ctx context.Context, d *definition, all []*rule) er
 	if len(byID) == 0 {
 		return nil
 	}
-	err := r.readStates(ctx, d, noteMetric, slices.Sorted(maps.Keys(byID)), func(s storedState) { byID[s.series.Get(ruleLabel)].takeNote(s, d.interval) })
+	err := r.readStates(ctx, d, noteMetric, slices.Sorted(maps.Keys(byID)), func(s storedState) { byID[s.series.Get(ruleLabel)].takeNote(s, d) })
 	if err != nil || len(known) == 0 {
 		return err
 	}

@@ -139,6 +139,12 @@ type course struct {
 	notedAt time.Time
 }
 
+// dropPostponed gives up those times.
+func (c *course) dropPostponed() {
+	c.postponed, c.review = nil, nil
+	clear(c.omitted)
+}
+
 func (r *Ruler) newRule(s *spec) *rule {
 	made := &rule{spec: s, written: seriesSet{}, course: course{noted: seriesSet{}, omitted: map[int64]laggards{}}}
 	if s.Alert == "" {

@@ -383,10 +383,15 @@ func (g *group) inherit(old *group) (removed []*rule) {
 		byID[r.spec.id] = r
 	}
 	for _, before := range old.rules {
-		if r := byID[before.spec.id]; r != nil {
-			r.continueFrom(before)
-		} else {
+		r := byID[before.spec.id]
+		if r == nil {
 			removed = append(removed, before)
+			continue
+		}
+		r.continueFrom(before)
+		isEdited := r.spec.Expr != before.spec.Expr || r.spec.For != before.spec.For
+		if isEdited && g.paging[r.spec.id] { // It must not page for a time before the edit.
+			r.dropPostponed()
 		}
 	}
 	return removed
