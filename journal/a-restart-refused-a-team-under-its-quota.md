@@ -4,12 +4,13 @@
 
 **Cause.** [The fix of 12.1](a-restart-multiplied-quotas.md) had a new owner refuse series by saved sizes that were up to 55 minutes old.
 
-**Fix.** Saved sizes are stale if the log took no write and saved none in the minute before the takeover. A series that only stale sizes would refuse gets its write a 503, until the logs have counted.
-After a minute stale sizes no longer count, so a log that stays down holds up no other.
-Dropping them at once would bring 12.1 back after each longer outage. Doubting all saved sizes would add 5 to 10 s to every takeover, for each sender of a full team.
+**Fix.** Saved sizes refuse nothing. A series that only they would refuse gets its write a 503, until the logs have counted.
+After a minute they no longer count, so a log that stays down holds up no other.
 
-**Test.** `TestSeriesThatWentIdleInAnOutageLeaveTheirRoom`.
+**What failed.** A first fix still trusted the sizes if the log had taken a write in the last minute. A model testing it got a false 400 in two ways: from a team that had
+shrunk just before a quick restart, and from a log that was handed on just after a long outage.
 
-**Cost.** After such an outage, a write with series past a quota waits until all logs have counted.
+**Tests.** `TestSeriesThatWentIdleInAnOutageLeaveTheirRoom` and `TestATeamThatShrankJustBeforeARestartLosesNoSeries`.
+`TestAChangeOfOwnerLetsNoTeamPastItsQuota` demanded the refusal at once. It now repeats the write after that one error, for up to 15 s.
 
-**Left.** A series that goes idle in a shorter outage counts for about a minute too long, as under a running owner. So do older ones for some seconds, if a second restart follows before the logs have counted.
+**Cost.** After each change of owner, a write with series past a quota waits until all logs have counted. While a log stays down, a restarted node does not count that log's series.

@@ -215,6 +215,13 @@ func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client
 		}
 		fmt.Println("  Cleared.")
 	}
+	open := 0
+	for _, l := range logs {
+		open += len(l.Gaps)
+	}
+	if c.All && open > len(gaps) {
+		fmt.Println("More gaps were found during the wait. Run this again to clear those.")
+	}
 	return nil
 }
 

@@ -96,6 +96,20 @@ func TestTheStatusOfTheTSDBFindsWhatHasGrown(t *testing.T) {
 	})
 }
 
+// refusedOnceCounted repeats a write while new owners count their series, and returns how many were refused.
+func (a *agent) refusedOnceCounted(sent ...series.Series) int {
+	for range 15 {
+		appended, err := a.try(a.t.Context(), sent...)
+		if err == nil {
+			return len(appended.Refusals)
+		}
+		require.ErrorContains(a.t, err, "still counting")
+		requireCode(a.t, wire.Unavailable, err)
+		time.Sleep(time.Second)
+	}
+	return len(a.write(sent...).Refusals)
+}
+
 func TestAChangeOfOwnerLetsNoTeamPastItsQuota(t *testing.T) {
 	for name, nodes := range map[string][]string{"a restart": oneNode, "a takeover": twoNodes} {
 		t.Run(name, func(t *testing.T) {
@@ -116,8 +130,10 @@ func TestAChangeOfOwnerLetsNoTeamPastItsQuota(t *testing.T) {
 					w.start("a")
 				}
 				for second := range 25 {
-					require.Equal(t, 40, offer("cart", 25, 35))
 					require.Zero(t, offer("small", second, second+1))
+					for log := range 4 {
+						require.Equal(t, 10, a.refusedOnceCounted(users("cart", w.hostIn(log), 25, 35)...))
+					}
 					time.Sleep(time.Second)
 				}
 
@@ -154,7 +170,7 @@ func TestARestartGivesATeamOnlyTheRoomThatItHad(t *testing.T) {
 		taken := 0
 		for log := range logs {
 			for _, host := range hosts[log][1:] {
-				taken += 10 - len(a.write(users("cart", host, 0, 10)...).Refusals)
+				taken += 10 - a.refusedOnceCounted(users("cart", host, 0, 10)...)
 			}
 		}
 		const room = quota - logs*each

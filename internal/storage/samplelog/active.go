@@ -122,7 +122,7 @@ func (t *activeCounts) weightOf(metric pane.Metric) int64 {
 
 // teamCount is a team's active series in all logs.
 type teamCount struct {
-	// doubted is the part of series that only stale sizes show.
+	// doubted is the part of series that only inherited sizes show.
 	series, doubted int64
 	// isInherited says that this log's part rests on an earlier owner's count.
 	isInherited bool
@@ -141,9 +141,7 @@ func (t *activeCounts) seriesInStore(team string) teamCount {
 		size.Elsewhere = max(size.Elsewhere, inherited.Elsewhere)
 	}
 	count.series = size.total()
-	if t.inherited.isStale {
-		count.doubted = size.total() - counted.total()
-	}
+	count.doubted = size.total() - counted.total()
 	return count
 }
 

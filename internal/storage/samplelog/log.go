@@ -180,7 +180,7 @@ var logsOpened atomic.Uint64
 // prepare runs between the replay and the first call.
 func (l *Log) prepare(ctx context.Context, m *machine) error {
 	l.change(l.begin)
-	inherited := inheritSizes(l.current())
+	inherited := inheritedSizes{teamSizes: l.current().TeamSizes, since: time.Now()}
 	l.active.edit(func(t *activeCounts) { t.inherited = inherited })
 	disownedFrom := l.objects.DisownedFrom()
 	if disownedFrom == 0 {

@@ -11,14 +11,12 @@ import (
 
 // A new owner knows no team's size until it has counted its own series, and has heard the other logs' counts.
 // If it took that for nothing, each log would admit a whole quota again. So the checkpoint has the sizes of teams.
+// Some of their series may have gone idle since, so those sizes only hold a write up, and never refuse it.
 
 const (
 	// teamSizesSavedEvery is how often they are saved while they stay about the same.
 	teamSizesSavedEvery = 5 * time.Minute
-	// teamSizesStaleAfter is the outage after which they refuse no series, since some of theirs may have gone idle.
-	// A running owner takes as long to notice that.
-	teamSizesStaleAfter = sweepEvery
-	// countsAwaitedFor is how long stale sizes hold up new series. A log that stays down must not hold up the others' writes.
+	// countsAwaitedFor is how long inherited sizes hold up new series. A log that stays down must not hold up the others' writes.
 	countsAwaitedFor = time.Minute
 )
 
@@ -52,23 +50,13 @@ func (s teamSizes) age() time.Duration { return time.Since(time.UnixMilli(s.Save
 // inheritedSizes is what a new owner has from the last one.
 type inheritedSizes struct {
 	teamSizes
-	// since is when the owner took over, and isStale says that a long outage may have come before.
-	since   time.Time
-	isStale bool
-}
-
-func inheritSizes(s *state) inheritedSizes {
-	// An owner keeps the sizes up to date, so they held until its last write.
-	heldAt := s.TeamSizes.Saved
-	for _, src := range s.sources.written() {
-		heldAt = max(heldAt, src.newest().Time)
-	}
-	return inheritedSizes{teamSizes: s.TeamSizes, since: time.Now(), isStale: time.Since(time.UnixMilli(heldAt)) > teamSizesStaleAfter}
+	// since is when the owner took over.
+	since time.Time
 }
 
 // of returns a team's size, or zero if that no longer counts.
 func (s inheritedSizes) of(team string) teamSize {
-	if s.age() > activeFor || s.isStale && time.Since(s.since) > countsAwaitedFor {
+	if s.age() > activeFor || time.Since(s.since) > countsAwaitedFor {
 		return teamSize{}
 	}
 	return s.Teams[team]

@@ -14,6 +14,11 @@ func (w *world) offerToTeam(host string, count int) int {
 	return len(w.write(numbered(0, count, now(), alike("host", host, "team", "x"))...))
 }
 
+func (w *world) requireHeldUp(host string, count int) {
+	_, err := w.Write(w.ctx, Write{Writer: agent("a"), Series: numbered(0, count, now(), alike("host", host, "team", "x"))})
+	require.ErrorContains(w.t, err, "still counting")
+}
+
 // leaveRoomForTen gives the team "x" 50 series in this log and 40 in others, of 100.
 func (w *world) leaveRoomForTen() {
 	w.limit(cardinality.Limits{SeriesPerTeam: 100})
@@ -34,6 +39,9 @@ func TestANewOwnerGivesATeamJustItsRoom(t *testing.T) {
 				w.restart()
 				require.Zero(w.t, w.offerToTeam("busy", 28))
 				require.Zero(w.t, w.offerToTeam("new", 4))
+				w.requireHeldUp("newer", 4)
+				w.SetTeamsElsewhere(Elsewhere{Series: map[string]int64{"x": 40}})
+				time.Sleep(2 * countQuietEvery)
 				require.Equal(w.t, 7, w.offerToTeam("newer", 10))
 			})
 		})
@@ -50,8 +58,7 @@ func TestSeriesThatWentIdleInAnOutageLeaveTheirRoom(t *testing.T) {
 				w.Close()
 				time.Sleep(4 * time.Minute)
 				w.takeOver()
-				_, err := w.Write(w.ctx, Write{Writer: agent("a"), Series: numbered(0, 50, now(), alike("host", "new", "team", "x"))})
-				require.ErrorContains(w.t, err, "still counting")
+				w.requireHeldUp("new", 50)
 
 				if othersAnswer {
 					w.SetTeamsElsewhere(Elsewhere{})
@@ -63,4 +70,17 @@ func TestSeriesThatWentIdleInAnOutageLeaveTheirRoom(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATeamThatShrankJustBeforeARestartLosesNoSeries(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.leaveRoomForTen()
+		fewer := Elsewhere{Series: map[string]int64{"x": 38}}
+		w.SetTeamsElsewhere(fewer)
+		require.Zero(w.t, w.offerToTeam("busy", 25))
+		w.restart()
+		w.requireHeldUp("new", 12)
+		w.SetTeamsElsewhere(fewer)
+		require.Zero(w.t, w.offerToTeam("new", 12))
+	})
 }
