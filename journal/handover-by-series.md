@@ -41,6 +41,26 @@ Dropping the earlier sample only of a series that has run for a while mended 3 o
 
 Since [the second fix of 14.6](bug-part-scrape-before-a-new-heir.md), "rolling, empty disks" has no gap, "recorded counter" 11, and the third still 15. Only those two ceilings of gaps are marked, and the stories keep their other checks.
 
+## Further tries at those two stories (14.7, open)
+
+These are their gaps, in the 10 runs of `-long` and in 30 on other seeds.
+
+| Merge | recorded counter | unseen restart, new names |
+|---|---|---|
+| As it is | 11 and 24 | 15 and 46 |
+| Another replica's last round stands in, if the heir has only a repeat before its marker | 11 and 24 | 5 and 46 |
+| A repeat is kept next to a pause of its series | 6 and 22 | 5 and 25 |
+| Every repeat is kept, which is 3.2 again | 6 and 22 | 4 and 19 |
+
+None was kept. The first helps only on the seed that it was made for, and the others show a round twice.
+
+The difference from 0.4.0 is no chance. In 200 runs on other seeds, the stories have 169 and 261 gaps, and 0.4.0 has 10 and 16.
+Of 24 cases that were compared sample by sample, 0.4.0 has the same gap in 2, and in 18 shows two samples under half an interval apart. In the other 4 it changes replica earlier.
+
+If the heir scrapes a little later than the old leader, any change of replica either shows a round twice, or leaves a step of over one interval.
+With that step, some windows of four intervals have three rounds. A series that is absent for two of them then has no `rate`.
+To avoid both, each series would have to change replica at a time of its own, chosen by its later samples.
+
 ## Gaps of over one and a half intervals
 
 The heir's sample now also stands in if the old leader's next was due before the term, and never came. In 10,000 worlds of agreeing replicas, those with such a gap fell from 538 to 420.

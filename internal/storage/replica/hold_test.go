@@ -51,3 +51,12 @@ func TestAGaugeThatFallsAsTheLeaderStopsIsNotHeld(t *testing.T) {
 	s.write(`x{instance="i",__replica__="b"}`, rounds(1_200_000, hour, 30_000, 0)...)
 	assert.NotContains(t, s.shows("x", seconds(1200, 3600)), "100@")
 }
+
+func TestAScrapedGaugeThatFallsFurtherThanACounterLagsIsNotHeld(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`up{instance="i",__replica__="a"}`, rounds(0, 1_200_000, 30_000, 1)...)
+	s.write(`up{instance="i",__replica__="b"}`, rounds(1_200_000, hour, 30_000, 1)...)
+	s.write(`x{instance="i",__replica__="a"}`, rounds(0, 1_200_000, 30_000, 100)...)
+	s.write(`x{instance="i",__replica__="b"}`, rounds(1_200_000, hour, 30_000, 0)...)
+	assert.Equal(t, "100@1170 0@1200 0@1230", s.shows("x", seconds(1170, 1230)))
+}
