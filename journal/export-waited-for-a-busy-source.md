@@ -9,6 +9,6 @@ each that showed newer writes of the past sent those first, and began again. A s
 **Fix.** All that is due comes from one snapshot. If that shows older writes which the read does not cover, nothing is sent, and the read is made again
 with a margin around them. The margin begins at 30 s and doubles, so the reads soon end.
 
-**Test.** `TestASourceThatKeepsWritingThePastHoldsUpNoOther`, seen to fail. The script and its control both now show a delay of 6 s.
+**Test.** `TestASourceThatKeepsWritingThePastHoldsUpNoOther`, seen to fail. The script and its control both now show a delay of 6 to 8 s.
 
-**Cost.** A read also fetches the samples between the due times of its five minutes, and a second read those of its margin. They are not sent. That was not timed.
+**Cost.** A read also fetches the samples in gaps of up to 30 s between due times, and a second read those of its margin. They are not sent. That was not timed.

@@ -48,7 +48,7 @@ type feed struct {
 func (f *feed) sendDue(ctx context.Context, sent *ledger, to *sender) error {
 	batches := newBatcher(f, sent, to)
 	defer batches.record()
-	spans := pane.Spans{f.due.Hull()}
+	spans := f.due.Coarsen(firstMargin.Milliseconds(), len(f.due))
 	for margin := firstMargin.Milliseconds(); ; margin *= 2 {
 		lacking, err := f.read(ctx, spans, batches)
 		if err != nil {
