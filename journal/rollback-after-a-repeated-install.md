@@ -4,7 +4,7 @@ A model testing the operator's tools found it. 0.4.0 installed a good rule and t
 The rollback then succeeded, and left the bad rule.
 
 **Cause.** A rollback passes over installs with the same effect. Groups now have ids, and those of 0.4.0 have none, so the repeat looked like a change.
-So did any repeat from another folder, in both releases.
+So did any repeat from another folder or with the files in another order, in both releases.
 
 **Fix.** Groups are compared by their ids, texts and rule numbers. Those of 0.4.0 first get the ids under which it stored their alerts.
 

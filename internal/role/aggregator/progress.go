@@ -34,14 +34,17 @@ const (
 	progressLasts = 15 * 60_000
 )
 
+// censusTimes is when a census began, and the time up to which it counts. Later samples may still be on their way.
+type censusTimes struct{ began, through int64 }
+
 // sourceProgress is what rounds know of when a source's series are due.
 type sourceProgress struct {
 	// moved means that it has records which progress does not reflect.
 	moved bool
 	// uncounted means that progress is from before records that this census covers. Its last call is still open, or has failed.
 	uncounted bool
-	// called is when its last call began, and counted when the one that gave its progress did.
-	called, counted int64
+	// called is the census that made its last call, and counted the one whose call gave its progress.
+	called, counted censusTimes
 	// calling is set while a call is open for it. It gets no other meanwhile.
 	calling bool
 	// progress is nil once the source has ended, or has long been silent.
@@ -99,7 +102,7 @@ func (s *shard) takeCensus(ctx context.Context, through int64, region string) (c
 	if ended := s.takeEndedCalls(); len(ended) > 0 {
 		s.takeIn(ctx, ended, now)
 	}
-	calls := s.progressCalls(now)
+	calls := s.progressCalls(now, through)
 	agents := &hedgeGroup{delay: progressHedgeDelay}
 	s.probe(ctx, agents)
 	for _, call := range calls {
@@ -126,7 +129,7 @@ func (s *shard) takeIn(ctx context.Context, calls []*progressCall, now int64) {
 	defer s.mu.Unlock()
 	for src, progress := range fresh {
 		src.progress, src.counted = progress, src.called
-		src.uncounted = src.moved && src.called != now
+		src.uncounted = src.moved && src.called.began != now
 	}
 }
 
@@ -146,7 +149,7 @@ func (s *shard) takeEndedCalls() (ended []*progressCall) {
 }
 
 // progressCalls returns the calls for the sources that have new records, or that another agent might now answer for.
-func (s *shard) progressCalls(now int64) (calls []*progressCall) {
+func (s *shard) progressCalls(now, through int64) (calls []*progressCall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	open := map[*agent]*progressCall{}
@@ -171,7 +174,7 @@ func (s *shard) progressCalls(now int64) (calls []*progressCall) {
 		candidate := src.candidate()
 		if moved || candidate != src.asked || src.backlog.isDue(now) {
 			src.calling, src.uncounted = true, true
-			src.called = now
+			src.called = censusTimes{now, through}
 			e := errandOf(candidate)
 			e.sources = append(e.sources, src)
 			e.size.add(src.name)
@@ -385,7 +388,7 @@ func (src *source) progressByHeaders() pane.Progress {
 	progress := pane.Progress{Source: string(src.name), Labels: pane.LabelValues{Open: true}}
 	if src.progress != nil {
 		progress.Labels = src.progress.Labels
-		for _, earlier := range pane.Through([]pane.Progress{*src.progress}, src.counted) {
+		for _, earlier := range pane.Through([]pane.Progress{*src.progress}, src.counted.through) {
 			progress.Lags = earlier.Lags
 		}
 	}

@@ -71,3 +71,15 @@ func (w *world) delayReads(delay time.Duration) {
 		})
 	})
 }
+
+func TestAScrapeThatWasInFlightAtTheLastCountIsNotBehind(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.raw.Write(queue("a", 61*time.Second, 16*time.Second))
+		w.sealDelay = 5 * time.Second
+		w.round()
+		w.delayReads(4 * time.Second)
+		time.Sleep(14 * time.Second)
+		w.raw.Write(queue("a", 15*time.Second, 0))
+		require.Zero(w, w.behind())
+	})
+}

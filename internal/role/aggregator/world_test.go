@@ -52,6 +52,7 @@ func inFirstLog(host string) string {
 // world is a real store and an aggregator on a fake clock. The test plays the engine, and all sources are in shard 0.
 // The plan has one summary, sum(x).
 type world struct {
+	sealDelay time.Duration
 	*testing.T
 	*Aggregator
 	raw  *storetest.Store
@@ -108,7 +109,7 @@ func (w *world) head() objectlog.Position {
 
 // tryRound asks for the changes up to the log's head.
 func (w *world) tryRound() (pull.ShardChangesReply, error) {
-	request := pull.ShardChangesRequest{AtLeast: w.head(), After: w.cursor, Through: time.Now().UnixMilli(), ReportBytes: 1 << 20}
+	request := pull.ShardChangesRequest{AtLeast: w.head(), After: w.cursor, Through: time.Now().Add(-w.sealDelay).UnixMilli(), ReportBytes: 1 << 20}
 	reply, err := w.changes(w.Context(), request)
 	if err == nil {
 		w.cursor = &reply.Cursor

@@ -17,7 +17,7 @@ func (s *Store) Crowded(batch []series.Series, room int64) []int {
 	// The store goes by its samples' times, which stand still while all senders are refused.
 	if now := time.Now().UnixMilli(); len(crowded) > 0 && now-s.tails.forgot.Load() > forgetEvery.Milliseconds() {
 		s.tails.forgot.Store(now)
-		s.tails.forgetBefore(now - recentTime)
+		s.tails.makeRoom(now - recentTime)
 		return s.tails.crowded(batch, room)
 	}
 	return crowded

@@ -102,11 +102,16 @@ func (t *Tails) familyOf(series labels.Labels) uint32 {
 	return i
 }
 
-// forget drops the series that have ended or fallen silent, and the metrics and sources that have none left.
-func (t *Tails) forget() { t.forgetBefore(math.MinInt64) }
+// forget drops the series that have long had no sample, and the metrics and sources that have none left.
+// One that has ended stays as long, since an earlier sample that comes later would make it seem overdue.
+func (t *Tails) forget() { t.forgetAlso(func(tail, *family) bool { return false }) }
 
-// forgetBefore also drops the series with no sample from a time on.
-func (t *Tails) forgetBefore(limit int64) {
+// makeRoom also drops the series that have ended, and those with no sample from a time on.
+func (t *Tails) makeRoom(limit int64) {
+	t.forgetAlso(func(tail tail, f *family) bool { return tail.stale && !f.ofReplica || tail.newest < limit })
+}
+
+func (t *Tails) forgetAlso(isSpare func(tail, *family) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	newest, before, now := int64(math.MinInt64), len(t.byHash), time.Now().UnixMilli()
@@ -122,7 +127,7 @@ func (t *Tails) forgetBefore(limit int64) {
 		if f.awaits(tail) && f.trailing.LiveUntil() >= now {
 			oldest = tail.newest
 		}
-		if tail.stale && !f.ofReplica || tail.newest < max(oldest, limit) {
+		if tail.newest < oldest || isSpare(tail, f) {
 			delete(t.byHash, hash)
 		} else {
 			f.kept = true

@@ -35,12 +35,15 @@ func (w *Wanted) sameEffect(o *Wanted) bool {
 	return w.SameNeeds(o) && encodeAlike(w.evaluatedGroups(), o.evaluatedGroups())
 }
 
-// evaluatedGroups returns the groups with their ids, and without where they were read.
+// evaluatedGroups returns the groups with their ids, and without where and in what order they were read.
 func (w *Wanted) evaluatedGroups() (groups []plan.RuleGroup) {
 	for _, group := range rulegroup.WithIDs(w.Groups) {
 		group.File, group.Object = "", ""
 		groups = append(groups, group)
 	}
+	slices.SortFunc(groups, func(a, b plan.RuleGroup) int {
+		return cmp.Or(cmp.Compare(a.ID.File, b.ID.File), cmp.Compare(a.ID.Number, b.ID.Number), cmp.Compare(a.Text, b.Text))
+	})
 	return groups
 }
 

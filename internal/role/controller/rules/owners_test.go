@@ -21,4 +21,7 @@ func TestARepeatOfAnInstallWithRulesHasTheSameEffect(t *testing.T) {
 	require.True(t, repeat(plan.RuleGroup{File: "run2/rules.yml", Object: "team/rules", Text: old[0].Text}))
 	require.False(t, repeat(plan.RuleGroup{File: "run1/other.yml", Text: old[0].Text}))
 	require.False(t, repeat(plan.RuleGroup{File: old[0].File, Text: "groups: [{name: g, rules: [{alert: A, expr: n}]}]"}))
+
+	a, b := old[0], plan.RuleGroup{File: "b.yml", Text: old[0].Text}
+	require.True(t, install([]plan.RuleGroup{a, b}).sameEffect(install([]plan.RuleGroup{b, a})))
 }
