@@ -11,12 +11,15 @@ The first form did not ask that it had never fallen. A model that tested it show
 
 **Tests.** `TestAChangeOfLeaderDoesNotRepeatAGaugesSpike`, `TestARecordedCounterIsLevelUntilTheHeirsNextScrape` and `TestAgreeingReplicasCountOnce`.
 
-**A second fix.** A scraped value is not held if it is below all that the old leader had for 90 s. A counter that merely lags cannot be so low.
-`TestAScrapedGaugeThatFallsFurtherThanACounterLagsIsNotHeld` was seen to fail without that. In the long oracle, on two sets of seeds, no total rose, and the mixes lost 1 and 5 gaps.
-A first form also took the values of failed scrapes, and raised the gaps of the mixes from 19,879 to 19,947.
+**A second fix, which was undone.** A scraped value was not held if it was below all that the old leader had for 90 s. In the long oracle, on two sets of seeds, no total rose.
+But a model that tested it gave each replica an exporter of its own, which refreshed a counter every 3 minutes. At the leader's death that showed a false reset, and an increase of 1,041,515 for 530.
+That is worse than the bug, and `TestACachedCounterDoesNotFallAtAChangeOfLeader` now guards against it.
+
+That test's samples are also those of two histories. The leader has 100 and then 200, and its heir 150 and then 250. Of a cached counter, the 150 must be held. Of a gauge that both scrape directly, it must show.
+So no merge of samples alone is right about a gauge that is back up within 90 s. That does not excuse one that stays down.
 
 **What is left.** A spike in the very last sample of a replica looks like a counter's rise, and is still held if that sample is shown. An heir's term usually begins minutes before it.
-A gauge that falls just as one replica stops, while the other is only just back, is likewise held for 90 s, if it is recorded or was lately as low. `TestAGaugeThatFallsAsTheLeaderStopsIsNotHeld` is marked to fail.
+A gauge that falls just as one replica stops, while the other is only just back, is likewise held for 90 s. `TestAGaugeThatFallsAsTheLeaderStopsIsNotHeld` is marked to fail.
 An argument that no merge can tell it from a counter that lags did not pass another model's check.
 
 **Cost.** The rule looks ahead in a series. So the writes of the first 90 s of a term always say that they may change the past.

@@ -35,19 +35,7 @@ func (p pick) lagsBehind(before pick) bool {
 	if before.borrowed && !before.copy.wasAbove(p.Sample) {
 		since = before.T // The leader's own fall was not shown.
 	}
-	return c.between(since, p.T).onlyRise() && !before.wasSpike(p) && !p.isTooLowToLag(before)
-}
-
-// isTooLowToLag reports whether a pick is of a scrape that succeeded, and below all that an earlier pick's copy has had for a lag.
-// The target itself has then fallen. A rule's sum may instead lack some targets for a while.
-func (p pick) isTooLowToLag(before pick) bool {
-	w := p.copy.witness()
-	if w.scrapeAt(p.T) == nil || w.failedAt(p.T) {
-		return false
-	}
-	old, found := before.copy.newest(before.T-lookback, before.T-lag)
-	isNoHigher := func(s series.Sample) bool { return trendOf(s, p.Sample) != falling }
-	return found && !slices.ContainsFunc(before.copy.between(old.T, before.T), isNoHigher)
+	return c.between(since, p.T).onlyRise() && !before.wasSpike(p)
 }
 
 // awaitsScrape reports whether a pick may be a rule's record of a counter that was last scraped before an earlier pick.

@@ -52,11 +52,12 @@ func TestAGaugeThatFallsAsTheLeaderStopsIsNotHeld(t *testing.T) {
 	assert.NotContains(t, s.shows("x", seconds(1200, 3600)), "100@")
 }
 
-func TestAScrapedGaugeThatFallsFurtherThanACounterLagsIsNotHeld(t *testing.T) {
+// Each replica scrapes an exporter of its own, which refreshes its values every few minutes.
+func TestACachedCounterDoesNotFallAtAChangeOfLeader(t *testing.T) {
 	s := newTestStore(t)
 	s.write(`up{instance="i",__replica__="a"}`, rounds(0, 1_200_000, 30_000, 1)...)
 	s.write(`up{instance="i",__replica__="b"}`, rounds(1_200_000, hour, 30_000, 1)...)
-	s.write(`x{instance="i",__replica__="a"}`, rounds(0, 1_200_000, 30_000, 100)...)
-	s.write(`x{instance="i",__replica__="b"}`, rounds(1_200_000, hour, 30_000, 0)...)
-	assert.Equal(t, "100@1170 0@1200 0@1230", s.shows("x", seconds(1170, 1230)))
+	s.write(`x{instance="i",__replica__="a"}`, slices.Concat(rounds(0, 1_080_000, 30_000, 100), rounds(1_080_000, 1_200_000, 30_000, 200))...)
+	s.write(`x{instance="i",__replica__="b"}`, slices.Concat(rounds(1_200_000, 1_230_000, 30_000, 150), rounds(1_230_000, hour, 30_000, 250))...)
+	assert.Equal(t, "200@1170 200@1200 250@1230", s.shows("x", seconds(1170, 1230)))
 }
