@@ -1,4 +1,4 @@
-# A short outage of the store gave low sums and false pages (20.16)
+# A short outage of the store gave low sums and false pages (20.16, open in part)
 
 **Found by** a model testing rules, and by one seed of the random test, which then gained an allowance for it.
 
@@ -6,14 +6,18 @@
 
 **Cause.** Only 10 s without the store counted as a break. Senders back off after any failure.
 
-**Fix.** A failed probe, or 3 s with nothing stored, is a break too. No time is evaluated while the store may lack it, and [none is skipped](a-slow-bucket-stopped-rules.md).
-A busy store may fail many probes, so such a break prolongs no wait, and rules go on after 10 s if the hosts cannot be read.
+**Fix.** A failed probe, or 3 s with nothing stored, is a lapse. After one, each time waits until the hosts have delivered it, and a minute at most. [None is skipped](a-slow-bucket-stopped-rules.md) for their sake.
+That lasts while senders may be waiting to try again, or while over a tenth of the hosts lack samples.
 
-**Tried.** At first rules waited only if over a tenth of the hosts lacked samples, and one real run of three recorded 78 for 80.
-They now keep behind every host for as long as it may be waiting to try again.
+**Tried.** At first rules waited only for over a tenth of the hosts, and one real run of three recorded 78 for 80.
 
-**Test.** `TestAfterAShortOutageRulesWaitForEvenOneHostThatMayRetry`, `TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore`, and the random test without that allowance. `TestAStoreThatFailsEveryFewSecondsStopsNoRule` guards the other side.
+Then a lapse was a break like any other. A model testing that lost pages in three ways, each in 2 of 2 runs: a host rebooted, pods were scaled down, or a pusher restarted just then.
+After a break, rules give up the times for which senders have no samples. That is undone, and with it the wait for senders with no `up`.
+It also found that a lapse just after another was ignored.
 
-**Cost.** Each such break lists the sources of all logs, and holds rules for about a second, or up to 20 s if some host is late. If over a tenth of the hosts, or of a rule's senders with no `up`, stop just then, pages come up to 2 minutes late.
+**Test.** `TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore`, those of short outages in arrears_test.go, and the random test without its allowance.
 
-**Left.** An outage that falls between two probes, which are a second apart, is not seen.
+**Cost.** A lapse holds rules for about a second, or up to 20 s if some host is late. If over a tenth of the hosts stop just then, pages come up to a minute late.
+
+**Left.** Sums can still lack senders with no `up`: `TestNoSumLacksASenderWithNoUpAfterAShortOutageOfTheStore` is marked as an expected failure.
+An outage that falls between two probes, which are a second apart, is not seen.

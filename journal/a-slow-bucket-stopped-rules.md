@@ -19,3 +19,6 @@ It also lost one point in one of two real runs, probably since a group's own wri
 
 **Left.** Rules keep behind for 15 minutes at most, and only if the slowness began with 3 s in which no log stored anything. Otherwise late hosts are treated as with any slow sender.
 The times that a group keeps are in its engine's memory. docs/tasks/alert.md says when it gives them up.
+
+**A bug in the fix.** A model testing it got false pages for `absent` of a recorded metric after an outage of 7 minutes. Each group gave its times up at a moment of its own, and then kept later ones,
+so a reader evaluated times that its writer had not. An engine's groups now give up together, until the wait ends. `TestAfterALongOutageNoGroupRunsWithoutThoseThatItReads` shows this.

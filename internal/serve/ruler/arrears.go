@@ -9,7 +9,7 @@ import (
 )
 
 // A group is in arrears if some of its times fell due while rules waited. It evaluates those in order, each once the
-// hosts have delivered it. It gives them up if the first is postponeFor old, if the hosts turn out to have no backlog,
+// hosts have delivered it. It gives them up if the wait lasts postponeFor, if the hosts turn out to have no backlog,
 // or if it is too slow to catch up.
 
 // delivered is how far the hosts from before a break have come.
@@ -43,6 +43,23 @@ func (c rollCall) deliveredBefore(since time.Time, patience time.Duration) time.
 	return c.at
 }
 
+// wait is the present wait of an engine's rules.
+type wait struct {
+	// began is by the cluster's clock.
+	began time.Time
+	// isTooLong has all groups give up their older times together, so that none runs without those that it reads.
+	isTooLong bool
+}
+
+// waitAfter returns that of a view, given the last, which may be nil.
+func waitAfter(last *view, v view) wait {
+	if last == nil || !v.waiting {
+		return wait{began: v.clock}
+	}
+	isTooLong := min(v.clock.Sub(last.wait.began), v.lateness) >= postponeFor || last.wait.isTooLong && v.lateness >= trailBy
+	return wait{last.wait.began, isTooLong}
+}
+
 // nextTime returns the time that a group which is not busy is to evaluate next, and whether it must wait for that.
 // The newest that is due is given.
 func (g *group) nextTime(newest time.Time, v view) (_ time.Time, waits bool) {
@@ -53,7 +70,9 @@ func (g *group) nextTime(newest time.Time, v view) (_ time.Time, waits bool) {
 	}
 	switch {
 	case g.arrears.IsZero():
-	case newest.Sub(g.arrears) >= postponeFor, g.arrears.After(newest), v.alone: // Others may have run the groups of an engine that is alone.
+	case v.wait.isTooLong:
+		g.arrears = newest
+	case newest.Sub(g.arrears) >= postponeFor+trailBy+g.interval, g.arrears.After(newest), v.alone: // Others may have run the groups of an engine that is alone.
 		g.arrears = time.Time{}
 	case isHeld && isSlow:
 		g.arrears = later(g.arrears, earlier(newest, g.timeUpTo(v.delivered.before.Add(-time.Millisecond))))

@@ -62,9 +62,7 @@ func TestAWaitForHostsThatDiedInABreakCostsOthersNoPage(t *testing.T) {
 				w.scrape(4, "up", func(host int) float64 { return []func(int) float64{one, dies}[host/3](host) })
 				w.scrape(1, "hot", between(began.Add(30*time.Second), began.Add(90*time.Second)))
 				w.install(time.Until(began), groupOf("g", `{record: copy, expr: hot}`, `{alert: Hot, expr: hot > 0, for: 15s}`))
-				w.set(faults{storeDown: true})
-				time.Sleep(lasts)
-				w.set(faults{})
+				w.failStore(lasts)
 				time.Sleep(5 * time.Minute)
 				w.requirePages("Hot 0 resolved")
 				w.requireNoHole("copy", began, 4*time.Minute, scrapeInterval)
@@ -79,9 +77,7 @@ func TestAStoreThatFailsEveryFewSecondsStopsNoRule(t *testing.T) {
 		w.install(time.Minute, groupOf("g", countPoints, `{alert: Hot, expr: hot > 0, for: 15s}`))
 		w.scrape(1, "hot", one)
 		for range 12 {
-			w.set(faults{storeDown: true})
-			time.Sleep(1500 * time.Millisecond)
-			w.set(faults{})
+			w.failStore(1500 * time.Millisecond)
 			time.Sleep(5500 * time.Millisecond)
 		}
 		w.requirePages("Hot 0")
@@ -106,4 +102,65 @@ func TestAfterAShortOutageRulesWaitForEvenOneHostThatMayRetry(t *testing.T) {
 		w.requireRecorded("points", time.Time{}, 80)
 		w.requireNoHole("points", w.installed, 2*time.Minute, 5*time.Second)
 	})
+}
+
+// failStore has the store fail for some time.
+func (w *world) failStore(lasts time.Duration) {
+	w.set(faults{storeDown: true})
+	time.Sleep(lasts)
+	w.set(faults{})
+}
+
+func TestAShortOutageLosesNoPageWhileSendersAreAway(t *testing.T) {
+	for away, lasts := range map[int]time.Duration{0: 0, 1: 90 * time.Second, 6: time.Hour} {
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			inWorld(t, 1, func(w *world) {
+				began := time.Now().Add(2 * time.Minute)
+				leave := began.Add(-10 * time.Second)
+				w.scrape(8, "up", func(host int) float64 {
+					if host >= 8-away && between(leave, began.Add(lasts))(host) == 1 {
+						return math.NaN()
+					}
+					return 1
+				})
+				w.push(leave, began.Add(time.Hour), "host", "job")
+				w.scrape(1, "hot", between(began.Add(10*time.Second), began.Add(70*time.Second)))
+				w.install(time.Until(began), groupOf("g", `{record: total, expr: sum(hot) unless on() work == 0}`, `{alert: Hot, expr: total > 0, for: 15s}`))
+				w.failStore(5 * time.Second)
+				time.Sleep(85 * time.Second)
+				w.push(began, began, "host", "job")
+				time.Sleep(3 * time.Minute)
+				w.requirePages("Hot resolved")
+				w.requireNoHole("total", began, 4*time.Minute, scrapeInterval)
+			})
+		})
+	}
+}
+
+func TestAShortOutageThatFollowsAnotherGivesNoLowSum(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(12)
+		w.install(time.Minute+6500*time.Millisecond, groupOf("g, interval: 5s", countPoints))
+		w.failStore(8 * time.Second)
+		time.Sleep(14 * time.Second)
+		w.failStore(3 * time.Second)
+		time.Sleep(time.Minute)
+		w.requireRecorded("points", time.Time{}, 48)
+	})
+}
+
+func TestAfterALongOutageNoGroupRunsWithoutThoseThatItReads(t *testing.T) {
+	for _, lasts := range []time.Duration{170 * time.Second, 200 * time.Second, 430 * time.Second} {
+		inWorld(t, 2, func(w *world) {
+			w.work(4)
+			writer := groupOf("writer, interval: 1m", `{record: hosts, expr: sum(up)}`)
+			w.install(time.Minute, writer)
+			ran := w.engines["0"].definitions()[0].due(time.Now()).Add(140 * time.Second)
+			w.install(time.Until(ran), writer)
+			w.install(time.Minute, writer, groupOf("reader", `{alert: Gone, expr: absent(hosts)}`))
+			w.failStore(lasts)
+			time.Sleep(time.Minute)
+			w.requirePages("TerraceRawStoreDown resolved")
+		})
+	}
 }

@@ -38,7 +38,7 @@ type catchUp struct {
 	// storeOutages counts those since rules last ran, and storeDown is set during one.
 	storeOutages int
 	storeDown    bool
-	// watched is the last break that has been judged. So is last, unless that was a lapse in the aftermath of another.
+	// last is the last break that has been judged. watched is that, or a later lapse.
 	watched, last aftermath
 
 	// reported belongs to checkBacklogs. It is the end of the last break after which it logged a failure.
@@ -49,22 +49,30 @@ type catchUp struct {
 func (c *catchUp) noteBreak(ranUntil time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ended.IsZero() {
+	if c.ended.IsZero() || c.isLapse {
 		c.began = ranUntil
 	}
 	c.watchFor(catchUpFor)
 	c.isLapse = false
 }
 
-// noteLapse is noteBreak for a lapse. A busy store may have many, so one prolongs no wait, and rules soon go on if the
-// hosts cannot be read.
-func (c *catchUp) noteLapse(ranUntil time.Time) {
+// noteLapse says that the store has failed between two times, too briefly to count as down. Rules then only keep behind
+// the hosts, by trailBy at most, and give up no time for them. They soon go on if the hosts cannot be read.
+func (c *catchUp) noteLapse(began, ended time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ended.IsZero() && !ranUntil.IsZero() {
+	switch {
+	case began.IsZero():
+		return
+	case c.ended.IsZero():
 		c.watchFor(storeDownAfter)
-		c.began, c.isLapse, c.delivered.isKept = ranUntil, true, true
+		c.isLapse, c.delivered.isKept = true, true
+	case c.isLapse && c.judged:
+		c.ended, c.delivered.isTrailed = time.Now(), true
+	default: // Rules are waiting already.
+		return
 	}
+	c.watched = aftermath{began: began, ended: ended}
 }
 
 // watchFor begins to watch the hosts afresh. The caller holds the lock.
@@ -132,11 +140,9 @@ func (r *Ruler) checkBacklogs(ctx context.Context) {
 	var err error
 	back := r.env.Now().Add(-time.Since(ended))
 	other, isOtherCaughtUp := r.anotherCaughtUp()
-	if isLapse && other.ranUntil().Before(back) { // It may have said so before the lapse.
-		isOtherCaughtUp = false
-	}
+	isOtherCaughtUp = isOtherCaughtUp && !isLapse // It may have said so before the lapse.
 	switch {
-	case wasJudged:
+	case wasJudged, isLapse:
 	case isOtherCaughtUp: // Rules ran meanwhile, so only the break that it knows of counts.
 		after, err = r.findSenders(ctx, timeOf(other.BreakBegan), timeOf(other.BreakEnded))
 	default:
@@ -163,7 +169,7 @@ func (c *catchUp) take(ended time.Time, after aftermath, found backlogs) {
 		return
 	}
 	c.judged, c.lacking, c.delivered, c.watched = true, found.lacking, found.delivered, after
-	if !c.isLapse || after.ended.Sub(c.last.ended).Abs() >= postponeFor {
+	if !c.isLapse {
 		c.last = after
 	}
 	c.deadline = later(c.deadline, ended.Add(catchUpFor))
@@ -234,7 +240,10 @@ func (r *Ruler) judgeBacklogs(ctx context.Context, after aftermath, isLapse, was
 		before: call.deliveredBefore(since, patience),
 		isKept: 2*unkept.Behind <= unkept.Of && !call.count(call.hosts, hasHole).IsLarge(),
 	}
-	found.delivered.isTrailed = (isSlow || isLapse && mayRetry) && call.at.Sub(found.delivered.before) < trailBy
+	found.delivered.isTrailed = (isSlow || isLapse && (mayRetry || found.lacking)) && call.at.Sub(found.delivered.before) < trailBy
+	if isLapse {
+		found.lacking, found.delivered.isKept = false, true
+	}
 	return found, err
 }
 

@@ -40,3 +40,16 @@ func TestAClockThatStaysAheadCausesNoPage(t *testing.T) {
 		w.requirePages()
 	})
 }
+
+func TestNoSumLacksASenderWithNoUpAfterAShortOutageOfTheStore(t *testing.T) {
+	xfail.Always(t, "after an outage of under 10 s, rules wait only for hosts with an `up`")
+	inWorld(t, 1, func(w *world) {
+		began := time.Now().Add(3 * time.Minute)
+		w.push(began, began.Add(20*time.Second), "host", "job")
+		time.Sleep(2 * time.Minute)
+		w.install(time.Until(began), groupOf("g, interval: 5s", countPoints))
+		w.failStore(7 * time.Second)
+		time.Sleep(time.Minute)
+		w.requireRecorded("points", time.Time{}, 12)
+	})
+}

@@ -135,6 +135,7 @@ func (r *Ruler) probeStore(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, goneAfter)
 	defer cancel()
 	state, err := r.env.Store.Check(ctx)
+	clock := r.env.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hadFailed := r.storeErr != nil && !errors.Is(r.storeErr, errStalled)
@@ -145,7 +146,7 @@ func (r *Ruler) probeStore(ctx context.Context) {
 	answered := later(r.storeAnswered, time.Now().Add(-state.Stalled))
 	lapse := answered.Sub(r.storeAnswered)
 	if (hadFailed || lapse >= leastLapse) && lapse < storeDownAfter+tick { // survey notes a longer one.
-		r.catchUp.noteLapse(r.health.ranUntil())
+		r.catchUp.noteLapse(r.health.ranUntil(), clock)
 	}
 	r.storeAnswered, r.gap, r.storeSlow = answered, state.Gap, state.Slow
 	if state.Stalled > 0 {
@@ -181,6 +182,9 @@ type view struct {
 	storeFalters bool
 	storeHas     time.Time
 	delivered    delivered
+	// lateness is how far that is behind what rules expect.
+	lateness time.Duration
+	wait     wait
 	// alone is what isAlone reports.
 	alone bool
 	// candidates has the engines that share the groups, by id, and until when each has run its own.
@@ -207,6 +211,8 @@ func (r *Ruler) survey(now, clock time.Time) view {
 	}
 	v := view{clock: clock, candidates: map[string]time.Time{}, reachesStore: own.ReachesStore, gap: r.gap}
 	v.waiting, v.delivered = r.catchUp.update(storeDown)
+	v.lateness = clock.Add(-r.env.SealDelay - r.settings.QueryOffset).Sub(v.delivered.before)
+	v.delivered.isTrailed = v.delivered.isTrailed && v.lateness < trailBy // The hosts may not have been read for a while.
 	v.storeFalters, v.storeHas = r.storeErr != nil || now.Sub(r.storeAnswered) >= leastLapse, clock.Add(r.storeAnswered.Sub(now))
 	if !errors.Is(r.storeErr, errStalled) {
 		v.storeHas = v.storeHas.Add(-r.env.SealDelay)

@@ -137,3 +137,12 @@ func TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore(t *testing.T) 
 		w.requireRecorded("total", time.Time{}, 48)
 	})
 }
+
+func TestARuleMayNameALabelThatIsAKeyword(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(2, "up", one, "inf", "x")
+		w.install(time.Minute, groupOf("g", `{record: total, expr: 'max(sum by ("inf") (up))'}`, `{alert: Up, expr: 'max(sum by ("inf") (up))'}`))
+		w.requirePages("Up")
+		w.requireRecorded("total", time.Time{}, 2)
+	})
+}

@@ -266,7 +266,9 @@ func (r *Ruler) step(ctx context.Context, now, clock time.Time) {
 	anyRanUntil := later(r.ownHealth().ranUntil(), r.othersRanUntil())
 	v := r.survey(now, clock)
 	v.alone = r.isAlone(now)
-	last := r.lastView.Swap(&v)
+	last := r.lastView.Load()
+	v.wait = waitAfter(last, v)
+	r.lastView.Store(&v)
 	if v.waiting || last == nil || last.waiting {
 		r.ableSince = r.env.Now()
 	}
