@@ -130,10 +130,16 @@ func TestAChangeOfOwnerLetsNoTeamPastItsQuota(t *testing.T) {
 					w.start("a")
 				}
 				for second := range 25 {
-					require.Zero(t, offer("small", second, second+1))
 					for log := range 4 {
-						require.Equal(t, 10, a.refusedOnceCounted(users("cart", w.hostIn(log), 25, 35)...))
+						appended, err := a.try(t.Context(), users("cart", w.hostIn(log), 25, 35)...)
+						if err != nil && second < 15 {
+							require.ErrorContains(t, err, "still counting")
+							continue
+						}
+						require.NoError(t, err)
+						require.Len(t, appended.Refusals, 10)
 					}
+					require.Zero(t, offer("small", second, second+1))
 					time.Sleep(time.Second)
 				}
 
