@@ -26,5 +26,9 @@ So another agent, or a rule, could hide all of them. The log now marks the merge
 A restarted owner no longer knows that record and marks them all, which costs an agent that is new at that moment a fetch of two days.
 Naming no writer in such a header was tried and dropped, since aggregators take their hints from it. `TestAnEmptiedAgentFindsItsSamplesInMergedHeaders` got back 0 of 60 samples before.
 
-**Left.** With or without certificates, an agent fetches nothing of a source whose series are mostly other agents'. Otherwise each agent behind a load balancer would copy the whole fleet.
+**A third cause** was found by a model testing this fix. A read of a source that any other agent has written may bring only about as many series as the agent has lately written samples.
+So a moved host with 1,000 ended series was not refilled. That limit no longer holds for a refill of what the agent wrote after any other agent's last record: `TestAnEmptiedAgentRefillsTheEndedSeriesOfAMovedHost`.
+It holds again if the agent restarts during the refill. A first version demanded that the others had stopped before the agent began, and failed the tester's scene.
+
+**Left.** With or without certificates, an agent fetches nothing of a source that other agents still write, if its series are mostly theirs or have mostly ended. Otherwise each agent behind a load balancer would copy the whole fleet.
 So an emptied one cannot resend its share of such a source, and does not say so. `TestAnEmptiedAgentRefillsItsSmallShareOfAHost` shows that.

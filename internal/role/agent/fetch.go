@@ -168,7 +168,7 @@ func (f *fetch) begin() {
 			continue
 		}
 		f.losses[held] = held.losses
-		if held.Shared {
+		if held.isSharedDuring(f.span) {
 			f.left[source] = freeSeries + f.holdings.recentlyWritten(source)
 		}
 	}

@@ -37,6 +37,8 @@ type holding struct {
 	Uncopied pane.Spans `cbor:"7,keyasint,omitempty"`
 
 	log int
+	// writtenAlone is the times of the uncopied samples that the agent wrote after the last record of any other agent.
+	writtenAlone pane.Spans
 	// ahead has the agent's own records that do not follow Whole yet. Their samples are in the copy.
 	ahead []link
 	// losses counts the times that Have has shrunk, which voids the fetches that are under way.
@@ -111,7 +113,7 @@ func (h *holding) applyHeaders(headers []header.Header, agent string) {
 		own := slices.Contains(h.ahead, link{next.Previous, next.Position})
 		if !own && len(next.Written) > 0 {
 			h.markIncomplete(next.Written.Times())
-			h.Shared = h.Shared || next.Writer.ID != "" && next.Writer.ID != agent
+			h.noteWriter(next, agent)
 			if next.Writer.ID == agent || next.MayHideAgent {
 				h.Uncopied = coarsen(h.Uncopied.Union(next.Written.Times()), maxHaveSpans)
 			}
@@ -120,6 +122,23 @@ func (h *holding) applyHeaders(headers []header.Header, agent string) {
 	}
 	h.ahead = slices.DeleteFunc(h.ahead, func(l link) bool { return l.position.Seq <= h.Whole.Seq })
 	h.advanceOverOwnRecords()
+}
+
+// noteWriter takes in who wrote a record that the copy lacks.
+func (h *holding) noteWriter(lacking header.Header, agent string) {
+	switch lacking.Writer.ID {
+	case "":
+	case agent:
+		h.writtenAlone = coarsen(h.writtenAlone.Union(lacking.Written.Times()), maxHaveSpans)
+	default:
+		h.Shared = true
+		h.writtenAlone = nil
+	}
+}
+
+// isSharedDuring reports whether a fetch of a span is held to the agent's share of the source.
+func (h *holding) isSharedDuring(span pane.Span) bool {
+	return h.Shared && len(h.writtenAlone.Intersect(h.Uncopied).Intersect(pane.Set(span))) == 0
 }
 
 // markIncomplete records that the copy may lack samples at some times.

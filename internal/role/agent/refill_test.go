@@ -33,13 +33,17 @@ func requireRefilled(w *world, host string) {
 	m := w.machine("emptied")
 	restore := w.store.Backup()
 	m.write(run(host, ago(49*time.Hour), ago(time.Minute)))
+	m.requireRestoredAfterANewDisk(host, restore)
+}
+
+func (m *machine) requireRestoredAfterANewDisk(host string, restore func()) {
 	m.reboot(memdisk.New())
 	m.write(point("c", host, now(), 1))
 	pass(time.Second)
-	want := len(w.stored(host))
+	want := len(m.stored(host))
 	restore()
 	pass(idleCall)
-	require.Zero(w.t, want-len(w.stored(host)), "samples were lost")
+	require.Zero(m.t, want-len(m.stored(host)), "samples were lost")
 }
 
 func TestAnEmptiedAgentRefillsAHostThatItDidNotWriteFirst(t *testing.T) {
@@ -90,6 +94,20 @@ func TestAnEmptiedAgentFindsItsSamplesInMergedHeaders(t *testing.T) {
 	}
 }
 
+func TestAnEmptiedAgentRefillsTheEndedSeriesOfAMovedHost(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		w.machine("first").write(point("c", "one", ago(10*time.Minute), 1))
+		m := w.machine("emptied")
+		restore := w.store.Backup()
+		var ended []series.Series
+		for i := range 1000 {
+			ended = append(ended, point("c", "one", ago(10*time.Minute), 1, "pod", strconv.Itoa(i)))
+		}
+		m.write(ended...)
+		m.requireRestoredAfterANewDisk("one", restore)
+	})
+}
+
 func TestAnEmptiedAgentRefillsItsSmallShareOfAHost(t *testing.T) {
 	xfail.Always(t, "an agent fetches nothing of a source that is mostly another's, so an emptied one cannot resend its share")
 	simulate(t, func(_ *testing.T, w *world) {
@@ -97,7 +115,10 @@ func TestAnEmptiedAgentRefillsItsSmallShareOfAHost(t *testing.T) {
 		for i := range 1000 {
 			most = append(most, point("other", "one", ago(10*time.Minute), 1, "n", strconv.Itoa(i)))
 		}
-		w.machine("first").write(most...)
-		requireRefilled(w, "one")
+		m, other := w.machine("emptied"), w.machine("other")
+		restore := w.store.Backup()
+		m.write(run("one", ago(20*time.Hour), ago(time.Minute)))
+		other.write(most...)
+		m.requireRestoredAfterANewDisk("one", restore)
 	})
 }
