@@ -35,7 +35,7 @@ The last column says whether the new median is inside the range of the old runs 
 | Raw store, MiB | 339, 305, 311 | 311 | 270, 340, 267 | 270 | **outside**, -13% |
 | Whole run with its driver, processor seconds | 179.8, 190.5, 176.6 | 179.8 | 187.2, 179.5, 195.9 | 187.2 | inside |
 
-- Dashboards' p99, acknowledgements' p50 and p99, and every role's memory are inside the old range: these runs show no cost there.
+- Dashboards' p99, acknowledgements' p50 and p99, and memory are inside the old range (the raw store's memory is below it): these runs show no cost there.
 - Agents use 13% more processor time, and aggregators 32% more. The slowest acknowledgement takes over twice as long. For these three, every new run is above every old one. The causes were not looked for.
 - Dashboards' p50 and the cores of controllers, engines and the raw store are above the old range, but old and new runs overlap. Three runs do not tell that from noise.
 
