@@ -30,3 +30,16 @@ func TestAnEarlierSampleDoesNotReviveASeriesThatHasEnded(t *testing.T) {
 	tails.forget()
 	require.EqualValues(t, 1, tails.len())
 }
+
+func TestASeriesStaysEndedAcrossARestart(t *testing.T) {
+	const end = 1_700_000_000_000
+	dir := t.TempDir()
+	s := open(t, dir)
+	require.NoError(t, s.Add([]series.Series{one(0, end, math.Float64frombits(value.StaleNaN))}))
+	require.NoError(t, s.Sync(nil))
+	require.NoError(t, s.Close())
+
+	s = open(t, dir)
+	require.NoError(t, s.Add([]series.Series{one(0, end-15_000, 1)}))
+	require.Empty(t, s.Progress([]plan.Source{"host=a"}))
+}

@@ -145,7 +145,12 @@ func (s *Store) loadTails(span pane.Span) error {
 			return err
 		}
 		all = slices.AppendSeq(all[:0], run.All())
-		if len(all) > 0 && (!IsStale(all[len(all)-1]) || batch.IsCopy()) {
+		if len(all) == 0 {
+			return nil
+		}
+		last := all[len(all)-1]
+		endedLongAgo := IsStale(last) && last.T < span.To-sourceTime
+		if !endedLongAgo || batch.IsCopy() {
 			s.tails.Observe(series.Series{Labels: batch.key.Labels(&builder), Samples: all})
 		}
 		return nil
