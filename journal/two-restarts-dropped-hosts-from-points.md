@@ -2,7 +2,7 @@
 
 **Found by** a model checking a record of requests under faults.
 
-**How it showed.** On 8 of 20 hosts with no `up`, one of two series ended, and the engine restarted then and 100 s later. Recorded points lacked those hosts for good.
+**How it showed.** On 8 of 20 hosts with no `up`, one of two series ended, and the engine restarted then and 100 s later. Recorded points lacked those hosts for good. Two outages of the store did the same (21.21).
 
 **Cause.** A rule that had waited for 3 minutes gave up, and recorded only the series that its laggards did not bear on.
 
