@@ -13,7 +13,8 @@ That lasts while senders may be waiting to try again, or while over a tenth of t
 
 Then a lapse was a break like any other. A model testing that lost pages in three ways, each in 2 of 2 runs: a host rebooted, pods were scaled down, or a pusher restarted just then.
 After a break, rules give up the times for which senders have no samples. That is undone, and with it the wait for senders with no `up`.
-It also found that a lapse just after another was ignored.
+It also found that a lapse just after another was ignored, and that an incident which was evaluated late could fire and end within a second,
+too briefly for Alertmanager. An alert that fires late now ends as late, unless it has fired for 4 minutes.
 
 **Test.** `TestNoSumIsRecordedWithoutTheBacklogOfAShortOutageOfTheStore`, those of short outages in arrears_test.go, and the random test without its allowance.
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
@@ -163,4 +165,21 @@ func TestAfterALongOutageNoGroupRunsWithoutThoseThatItReads(t *testing.T) {
 			w.requirePages("TerraceRawStoreDown resolved")
 		})
 	}
+}
+
+func TestAnAlertThatFiresInArrearsLastsAsLongAsItWouldHave(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		began, ends := time.Now().Add(2*time.Minute), oneFor(2*time.Minute-10*time.Second, math.NaN())
+		w.scrape(4, "up", func(host int) float64 { return []func(int) float64{one, ends}[host/2](host) })
+		w.scrape(1, "hot", between(began.Add(-time.Second), began.Add(40*time.Second)))
+		w.install(time.Until(began), groupOf("g", `{alert: Hot, expr: hot > 0}`))
+		w.failStore(5 * time.Second)
+		firingFor := 0
+		for range 180 {
+			time.Sleep(time.Second)
+			firingFor += len(w.firing(time.Now()))
+		}
+		w.requirePages("Hot 0 resolved")
+		require.InDelta(w.t, 45, firingFor, scrapeInterval.Seconds())
+	})
 }

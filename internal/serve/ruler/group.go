@@ -228,6 +228,11 @@ func (g *group) judgeAlerts(ctx context.Context, r *rule, at time.Time, lagging 
 	if err != nil {
 		return v, err
 	}
+	if !g.ruler.catchUp.wasLately() { // Otherwise no alert is resolved for a while anyway.
+		for _, fresh := range v.found {
+			fresh.lateBy = max(0, g.due(g.began).Sub(at))
+		}
+	}
 	held, err := a.addOwed(ctx, at, v.found, ask, g.Limit)
 	if err != nil {
 		return v, err

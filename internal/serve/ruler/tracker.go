@@ -15,6 +15,8 @@ type alert struct {
 	doubtful bool
 	// firesUntil is the earliest end of one that is sent late, after a review.
 	firesUntil time.Time
+	// lateBy is how far its group was in arrears when it fired.
+	lateBy time.Duration
 }
 
 func (a *alert) resolve(at time.Time) {
@@ -124,6 +126,9 @@ func (t *tracker) fitShare() {
 func (a *alert) refresh(fresh *alert) {
 	a.Value, a.KeepFiringSince, a.doubtful = fresh.Value, time.Time{}, false
 	a.firesUntil = later(a.firesUntil, fresh.firesUntil)
+	if a.State == rules.StatePending {
+		a.lateBy = fresh.lateBy
+	}
 	if fresh.ActiveAt.Before(a.ActiveAt) {
 		a.ActiveAt = fresh.ActiveAt
 	}
@@ -147,7 +152,11 @@ func (a *alert) linger(at time.Time, p periods) {
 	if a.KeepFiringSince.IsZero() {
 		a.KeepFiringSince = at
 	}
-	if at.Sub(a.KeepFiringSince) >= p.keepFiring && !at.Before(a.firesUntil) {
+	keep := p.keepFiring
+	if a.KeepFiringSince.Sub(a.FiredAt) < validFor { // It ends as late as it began, or Alertmanager might notify nobody.
+		keep += a.lateBy
+	}
+	if at.Sub(a.KeepFiringSince) >= keep && !at.Before(a.firesUntil) {
 		a.resolve(at)
 		return
 	}
