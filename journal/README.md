@@ -286,8 +286,12 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A reboot paged falsely, and recorded zeros (4.4)](a-reboot-paged-falsely.md)
 - [A recorded point lacked some of its series](a-recorded-point-lacked-some-series.md)
 - [A restart let each log admit a whole quota again (12.1)](a-restart-multiplied-quotas.md)
+- [A restart refused a team that was under its quota (21.7)](a-restart-refused-a-team-under-its-quota.md)
 - [A broken rule file with no `expr:` was dropped (11.12)](a-rule-file-with-no-expr-was-dropped.md)
+- [A short outage of the store gave low sums and false pages (20.16, open in part)](a-short-outage-gave-low-sums.md)
 - [A shorter interval paged for the past (11.11)](a-shorter-interval-paged-for-the-past.md)
+- [A slow bucket stopped rules, with no page (20.14)](a-slow-bucket-stopped-rules.md)
+- [A slow group did not wait for postponed points (20.18)](a-slow-group-read-postponed-points.md)
 - [A slow group stretched `for` (11.4)](a-slow-group-stretched-for.md)
 - [A stall of the bucket moved the logs of healthy owners](a-stall-moved-healthy-owners-logs.md)
 - [A short stall started every `for` again (4.3)](a-stall-restarted-for.md)
@@ -295,6 +299,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A tail that could never be cut (1.5)](a-tail-that-could-not-be-cut.md)
 - [A takeover repeated the resolve of a removed rule (11.6)](a-takeover-repeated-an-old-resolve.md)
 - [A scrape that an outage tore changed alerts (11.16)](a-torn-scrape-changed-alerts.md)
+- [A wait for an ended job lost a page (20.17)](a-wait-for-an-ended-job-lost-a-page.md)
 - [Abort and rollback dropped an active install, or another owner's (5.4)](abort-drops-an-active-install.md)
 - [`absent` kept a label that Prometheus drops (3.16)](absent-kept-a-label.md)
 - [Running agents did not use added raw nodes (bug 9.7)](added-raw-nodes-are-unknown.md)
@@ -312,15 +317,20 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A blank `regex:` dropped every sample (1.7)](blank-regex.md)
 - [Replicas that agree got holes and doubles (3.5, 3.6, parts of 3.8 and 3.9)](breaks-by-period.md)
 - [Broken rule files were still skipped (15.5, the rest of 11.12)](broken-rule-files-were-skipped.md)
+- [A pair's buckets and `_count` can be of different replicas (20.8, open)](bug-buckets-part-from-their-count.md)
 - [An import doubled a pair's slow series (18.4)](bug-import-doubles-a-slow-pair.md)
 - [A late queue hides a pair's new label (3.6, open)](bug-late-queue-hides-a-new-label.md)
 - [A late queue gave a histogram two replicas' buckets (3.8, most of 3.5)](bug-late-queue-tears-a-histogram.md)
 - [A pair's changed label counted twice (3.9)](bug-pair-counts-a-label-twice.md)
 - [A pair held a gauge's spike, and let a recorded counter fall (3.7)](bug-pair-holds-the-wrong-values.md)
 - [A dead leader's part of a scrape tore a histogram (14.6)](bug-part-scrape-before-a-new-heir.md)
+- [The maximum of one series differed from its sum (13.7)](bug-rounding-parts-equal-sums.md)
 - [Summaries kept 0.4.0's rules for pairs after an upgrade (19.1, 19.3)](bug-upgrade-keeps-old-panes-of-pairs.md)
 - [A busy agent answered good writes with 413 (1.4)](busy-agent-answers-413.md)
+- [Its callers' clocks set a right raw node's time (20.12)](callers-clocks-set-a-raw-nodes-time.md)
 - [The history checker and the soak, held to the guarantees (8.2 to 8.4)](checker-held-to-the-guarantees.md)
+- [No gap could be cleared after an import of many past pods (21.10)](clear-gap-failed-on-many-sources.md)
+- [`clear-gap --all` timed out on a slow bucket (21.11)](clear-gap-timed-out.md)
 - [A clock that was set right left stale panes fresh (17.8)](clock-set-back-left-stale-panes-fresh.md)
 - [Clones deposed each other, and takeovers were slow (1.18, fixed in part)](clones-deposed-each-other.md)
 - [The console said false things in an outage (5.15)](console-in-an-outage.md)
@@ -331,6 +341,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A dead man's switch outlived all engines (4.5)](dead-mans-switch-outlived-the-engines.md)
 - [A deposed owner kept an agent from resending (bug 2.3)](deposed-owner-confirms-lost-positions.md)
 - [A drop-down lacked a value after `wait` (9.9)](drop-down-lacked-a-value-after-wait.md)
+- [With certificates, an emptied agent could not fetch its own samples (20.9)](emptied-agent-could-not-fetch-its-own.md)
 - [An agent that was emptied, or full, could not resend (bug 2.6)](emptied-agent-refills.md)
 - [CI failed on a machine whose clock was being stepped (8.1)](engine-clock-and-small-steps.md)
 - [Refreshes went back once many panels had evicted their floors (3.14)](evicted-floors.md)
@@ -339,6 +350,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [An export lost and repeated samples (7.1, 7.3)](export-lost-samples.md)
 - [An export put a series' histograms and floats in one request (18.2)](export-mixed-types-in-a-request.md)
 - [An export sent a late queue's newest sample first (18.1)](export-reordered-a-late-queue.md)
+- [One busy source held up the export of all (21.16)](export-waited-for-a-busy-source.md)
 - [A chunk that could not be read gave 422 (12.5)](failed-chunk-read-is-a-422.md)
 - [A failing mount crashed an import (7.9)](failing-mount-crashed-an-import.md)
 - [Jobs that had finished stopped all rules after a restart (15.1)](finished-jobs-stopped-all-rules.md)
@@ -346,6 +358,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A follower's reload ended the leader's series (3.1)](followers-reload.md)
 - [A full agent could not resend, and said that it owed nothing (2.6)](full-agent-could-not-resend.md)
 - [Timers stood in for the agents' word (bugs 2.1, 2.2 and 9.1)](gaps-wait-for-agents.md)
+- [Going back to 0.4.0 lost every sample since the backup (21.12)](going-back-deleted-agents-copies.md)
 - [Groups missed each other's points (4.1)](groups-missed-each-others-points.md)
 - [Groups ran at past times, or on the wrong engine (4.8, 4.11 to 4.13)](groups-ran-at-past-times.md)
 - [An install on guessed sizes became active though it did not fit (5.9)](guessed-install-became-active.md)
@@ -358,11 +371,14 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [An install that could not fit was admitted (5.9, partly fixed)](install-admitted-that-cannot-fit.md)
 - [Instant requests of a planned query went to raw (5.10)](instant-binds-to-a-coarse-summary.md)
 - [A kill in a checkpoint dropped all saved panes (5.11)](kill-in-a-checkpoint.md)
+- [A label named `inf` kept a summary from being built (21.15)](label-named-inf.md)
 - [The lag hid stale summaries (5.14)](lag-hides-stale-summaries.md)
 - [A large scrape passed the ceiling, or kept failing (6.1, 7.5)](large-scrapes.md)
 - [A large write was read in part (13.10)](large-write-was-read-in-part.md)
 - [A restore's late DELETE stopped the store (2.8)](late-delete-of-a-restore.md)
+- [Punctual hosts counted as behind (21.19)](late-progress-counts-a-punctual-host.md)
 - [An upgrade carried no queries if the new nodes had run first (9.5)](late-upgrade-dropped-the-queries.md)
+- [Logs were handed to a raw node that could not open them (21.13)](logs-were-handed-to-an-old-raw-node.md)
 - [Reads of long labels passed the ceiling (6.3)](long-labels-passed-the-ceiling.md)
 - [A lost claim left two owners, and two related losses (1.19)](lost-claim-left-two-owners.md)
 - [Metadata listed an old description first (9.12)](metadata-lists-an-old-description-first.md)
@@ -376,13 +392,16 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [One engine's full disk took queries off summaries (5.6)](one-full-disk-empties-the-plan.md)
 - [One log was mended while another still waited for an agent (16.2)](one-log-mended-without-a-known-agent.md)
 - [One pause made every write list the bucket (1.9)](one-pause-made-every-write-list.md)
+- [One pause of the bucket slowed a later takeover (20.11)](one-pause-passed-for-a-slow-bucket.md)
+- [One point has a graph refused while the store is down (21.1, open)](one-point-had-a-graph-refused-without-the-store.md)
 - [One step of huge histograms outlasted its timeout (5.13)](one-step-outlasts-its-timeout.md)
 - [One file with a read error closed a log, or could not be repaired (1.15)](one-unreadable-file.md)
 - [Three bugs of the store that stayed open for a while (1.16, 1.17, 1.18)](open-bugs-of-the-store.md)
-- [Three open regressions of rules (20.14, 20.17, 20.18)](open-regressions-of-rules.md)
 - [Overloaded queries got no reply in 30 s (5.3)](overloaded-queries-get-no-reply.md)
+- [Past pods stopped rules after a restart (21.9)](past-pods-stopped-rules.md)
 - [The past pods of an import stopped writes and summaries (1.6)](past-pods-stopped-writes.md)
 - [A pattern on the metric's name counted every late host (3.13, in part)](pattern-counted-unrelated-hosts.md)
+- [A paused raw node set its clock back (21.20)](paused-raw-node-set-its-clock-back.md)
 - [A raw node's public port took any number of connections (6.12)](public-ports-took-any-connections.md)
 - [Queries that left summaries kept them stale (5.1)](queries-keep-summaries-stale.md)
 - [After a restore, a quota refused active series (bug 2.11)](quota-after-a-restore.md)
@@ -399,6 +418,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A repeated token got another generation's number (5.16)](repeated-token-names-another-generation.md)
 - [A resend of two days outlasted the promised 5 minutes (9.11)](resend-outlasted-five-minutes.md)
 - [After a repair and a resend, a pair showed the wrong replica (bug 2.7)](resend-restores-beats.md)
+- [A resend shows half of each scrape (21.5, open)](resend-shows-half-a-scrape.md)
 - [A raw node's restart forgot an agent that owed samples (16.1)](restart-forgot-an-owing-agent.md)
 - [A restart undid a longer retention (1.1)](restart-undoes-retention.md)
 - [Graphs were refused once both holders had restarted in an outage (5.11)](restarted-holders-refused-graphs.md)
@@ -406,10 +426,13 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A restore took the retention and the quotas back (1.3)](restore-takes-retention-back.md)
 - [A restore took older quotas, if 0.4.0 had set both (19.2)](restore-took-older-quotas-of-0.4.md)
 - [At the end of retention a sum had only some logs' hosts (1.14)](retention-edge-had-some-logs.md)
+- [A review of the guarantees and of their checker](review-of-the-guarantees.md)
 - [The roll-up of one source's backlog passed the ceiling (6.4)](roll-up-of-one-source.md)
+- [After the upgrade, a repeated install made a rollback undo nothing (21.18)](rollback-after-a-repeated-install.md)
 - [Rules acted on the hole that a restore left (2.2, 2.10)](rules-acted-on-a-restored-hole.md)
 - [Rules did not wait after a quick reboot, or for senders with no `up` (11.14, 4.4)](rules-did-not-wait-after-a-quick-reboot.md)
 - [Rules ran over a store that took no writes (17.4)](rules-ran-over-a-store-that-took-no-writes.md)
+- [Rules run without the hosts of a stalled log (21.3, open)](rules-run-without-a-stalled-log.md)
 - [A gap waited for ever for an agent that was running (17.1)](running-agent-never-settled.md)
 - [`upgrade --salvage` dropped samples with no gap (1.11)](salvaged-upgrade-dropped-samples.md)
 - [A second YAML document was passed over (7.9)](second-document-was-passed-over.md)
@@ -421,8 +444,11 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [On a slow bucket, agents could not veto a plan](slow-bucket-skipped-vetoes.md)
 - [A slow bucket stopped takeovers (1.8)](slow-bucket-stops-takeovers.md)
 - [A slow generation blocked its own rollback (5.8, partly fixed)](slow-generation-blocks-its-rollback.md)
+- [A slow group runs before a region's outage shows (21.2, open)](slow-group-runs-before-an-outage-shows.md)
 - [Ended jobs stopped all rules, and slow ones gave low sums (11.17, the rest of 15.1)](slow-pushers-were-recorded-as-low-sums.md)
+- [A small agent refused writes with long random labels (20.10)](small-agents-refused-random-labels.md)
 - [An engine with little disk made installs fail (14.5)](small-engine-refused-installs.md)
+- [After a snapshot, a log that nobody called had no gap (21.4, fixed for folders)](snapshot-left-a-log-without-a-gap.md)
 - [The scraper's spool trusted a second sync (7.9)](spool-trusted-a-second-sync.md)
 - [Stand-ins passed an aggregator's ceiling (6.5, partly fixed)](stand-ins-pass-the-ceiling.md)
 - [Status did not say that a gap had paused retention](status-omitted-paused-retention.md)
@@ -431,13 +457,17 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [A stuck edit raised no alert (4.13)](stuck-edit-raises-no-alert.md)
 - [A subquery split a renamed series (3.11)](subquery-split-a-renamed-series.md)
 - [Each change of owner let a team further past its quota (7.7)](takeovers-let-teams-past-their-quotas.md)
+- [Three oddities of gaps and status, traced and left open](three-oddities-of-gaps-and-status.md)
 - [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
+- [Two restarts dropped hosts from recorded points (21.8)](two-restarts-dropped-hosts-from-points.md)
 - [Two timers in one select kept a seed from replaying](two-timers-broke-replay.md)
 - [Paths that are not charged (6.6, partly fixed)](uncharged-paths.md)
 - [`TestOneMergeServesBothCopies` was unsteady](unsteady-test-of-one-merge.md)
+- [`terrace up` forgot `--logs` (21.14)](up-forgot-its-logs.md)
 - [An upgrade deleted all history past 35 days (1.2)](upgrade-loses-retention.md)
 - [The upgrade from 0.4.0 undid a shorter retention (10.8)](upgrade-undid-a-shorter-retention.md)
 - [`terrace wait` returned over an unmended gap (17.3)](wait-returned-over-an-unmended-gap.md)
+- [Waiting scrapes were dropped after their target had moved (21.6)](waiting-scrapes-dropped-after-a-move.md)
 - [What the fixes of 0.4.0's bugs cost](what-the-fixes-cost.md)
 - [Look-ups, wide reads and large repeats got 503 for good (6.8)](wide-blocks-and-large-repeats-got-503.md)
 - [An agent that wiped its samples during a resend vouched for them (bug 2.14)](wipe-during-a-resend.md)

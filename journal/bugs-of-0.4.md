@@ -5,17 +5,17 @@ Each fix's own entry says what it costs and what it leaves.
 
 ## What the fixes still owe
 
-- **No second tester** has tried the mends of parts 13, 14 and 20, or the fixes of 1.10, 1.11, 1.14, 1.15, 2.12, 2.15, 3.13, 5.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 9.11, 10.9, 10.10, 14.5, 17.1, 17.2 and 19.2. Nearly every tester of a batch of fixes found regressions in it.
-- **Fixed with no Go test:** 19.1, most rows of 5.15, and 8.6 and 18.5, which changed only the manual. 18.5's script still fails, since Prometheus's snapshot lacks the samples. 2.1's passes only as adapted.
-- **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a renamed group can still lose points in the 2 minutes after a break. 17.4: rules go on over the hole if only some logs take no writes. 17.3: `terrace wait` waits for any unmended gap.
-- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. Since 6.9's fix, the simulation's seeds no longer have a second agent fetch a host's past, and with certificates the agent's fault test does not demand its own samples (20.9). No test has a small agent split a write (20.10). The seeded test of rules gained two allowances after seeds failed, and one of them hides 20.16, which has its own marked test. The other skips all rules' points where one rule's would do.
-- **The history checker and the soak** have not passed whole. [A third of one, and a failed run of the other](checker-held-to-the-guarantees.md), were on d1da45eb. The checker has no steady delays of the bucket.
-- **Formats.** The engine's checkpoint gained optional keys, and a sketch's bucket -1 a narrower meaning, with no new version.
-- **Open bugs with no marked test:** 1.16, 1.18, 2.12, 3.13, 4.11, 5.13, 6.5, 6.7, 6.8, 11.12, 11.17, 17.5, 18.3, 20.12, the part of 5.9 in which an agent is never measured, and part 8.
-- **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery was once answered where Prometheus refuses. Generation 1 once answered just after 8 (8.8). Two of 12 seeds of `TestANodeOf256MiBKeepsEveryShapeThatItTakes` had not ended after 15 minutes. 27 of 16,000 answers differed from Prometheus's, also from the store. Status showed "16/16 agents" for three. One lost segment can give two gaps. A restore waits for agents that `node remove` has retired.
-- **Tests not seen to fail** without their fix: those of 6.6 and 20.14, and some of 1.6, part 2, 5.1, 5.6, 11.12 and part 4.
+- **No second tester** has tried the mends of parts 13 and 14, of 20.1 to 20.7, 20.13 and 20.15, and of 21.17, or the fixes of 1.10, 1.11, 1.14, 1.15, 2.12, 2.15, 3.13, 5.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 9.11, 10.9, 10.10, 14.5, 17.1 and 17.2. Nearly every tester of a batch of fixes found regressions in it.
+- **Fixed with no Go test:** 21.21, whose cause seems to be that of 21.8, most rows of 5.15, and 8.6 and 18.5, which changed only the manual. 18.5's script still fails, since Prometheus's snapshot lacks the samples. 2.1's passes only as adapted.
+- **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a renamed group can still lose points in the 2 minutes after a break. 17.3: `terrace wait` waits for any unmended gap. 19.2: quotas that 0.4.0 set can still be undone by three restores. 20.14: rules keep behind a slow store for 15 minutes at most. 21.6: not if the other scraper writes straight to the store. 21.12: 0.4.0 does not resend what a full agent kept on disk. 21.13: by reading, an old node can still claim a free log.
+- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. The seeded test of rules gained an allowance after a seed failed: it skips a rule that was edited while no engine ran, and its readers. An agent's key may read three days of a source that it writes (6.9). Two tests of quotas allow 15 s of 503 after a change of owner. The history checker holds only answers from summaries to `sources_silent` (3.13), and excuses a graph that is refused for its bound (21.1).
+- **The history checker and the soak** have not passed whole. [Their runs](checker-held-to-the-guarantees.md) are recorded.
+- **Formats.** A sketch's bucket -1 has a narrower meaning, and a gap has an optional key `LostAt`, with no new version.
+- **Open bugs with no marked test:** 3.15, 21.25, the undone resolve of 4.11, the parts of 3.13 with over 500 late hosts or one that has just caught up, and part 8. That of 6.7 has not been run.
+- **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery was once answered where Prometheus refuses. Generation 1 once answered just after 8 (8.8). Two of 12 seeds of `TestANodeOf256MiBKeepsEveryShapeThatItTakes` had not ended after 15 minutes. 27 of 16,000 answers differed from Prometheus's, also from the store. In the simulation, `TerraceRawStoreDown` resolved in 2 of 3 runs while one log's writes still hung. A small join beside 4,000 other sources twice got 503 with no fault. Some writes on a bucket took 22 s to get their 503. Raw nodes answer over an unmended gap with only a warning. Scraped OpenMetrics metadata is under `c_total`, where Prometheus has `c`. `promtool push` with protocol 2 gets 400.
+- **Tests not seen to fail** without their fix: those of 6.6, one of 21.7, and some of 1.6, part 2, 5.1, 5.6, 11.12 and part 4.
 - **The collapse** (5.1) passed once in each of three forms, and not five times running. CI tests only its single links.
-- **Costs** against 3b452cf were last measured before d1da45eb. Since then, an agent's panes of a pair's buckets take about 4 times as long, and an engine with `--memory=128MiB` refuses an answer of 89 MB that it gave before.
+- **[Costs](what-the-fixes-cost.md).** Agents take 13% more processor time, and aggregators 32%, untraced. An agent's panes of a pair's buckets take about 4 times as long, and an engine with `--memory=128MiB` refuses an answer of 89 MB that it gave before.
 
 ## Known bugs
 
@@ -45,7 +45,7 @@ Each fix's own entry says what it costs and what it leaves.
 | 2.2 ★ | fixed | Rules resolve alerts and record zeros over the hole. |
 | 2.3 ★ | fixed | A deposed owner confirms lost positions, so an agent resends 0 of 100 samples. |
 | 2.4 | fixed | Answers over the hole claim a fresh `as_of`. |
-| 2.5 | open in part. After a restore, a second value can take a lost sample's place if its agent is down for over 45 s. | A second value takes an acknowledged sample's place. |
+| 2.5 | open in part. After a restore, a second value can take a lost sample's place if its agent is down for over 45 s. It can for 15 s if the backup does not know the agent, or the sample is ahead of the clock. | A second value takes an acknowledged sample's place. |
 | 2.6 | fixed | An agent that was full, or once emptied, cannot resend. |
 | 2.7 | fixed | After `repair-block` and resending, a pair shows the wrong replica for good: 68 hosts up, of 100. |
 | 2.8 | fixed | A restore's late DELETE stops the store. |
@@ -68,7 +68,7 @@ Each fix's own entry says what it costs and what it leaves.
 | 3.10 | open | Two pairs with one target hide each other's new series for minutes, and nothing says so. |
 | 3.11 | fixed | A subquery across a renamed metric gives 0 for -1,000. |
 | 3.12 | fixed | A quantile loses the sign of zero. |
-| 3.13 | open in part. `sources_behind` can be too high, if a label has over 8 values on a host or over 500 hosts are late. | `sources_behind` and `sources_silent` miscount. |
+| 3.13 | open in part. `sources_behind` can be too high if a label has over 8 values on a host, over 500 hosts are late, or one has just caught up. So can a raw answer's `sources_silent`. | `sources_behind` and `sources_silent` miscount. |
 | 3.14 | fixed | Refreshes may go back once many panels have evicted their floors. |
 | 3.15 | open | Suspected: in one run with kills and a damaged agent, 3 of 1,895 summary answers lacked late histograms, despite their `as_of`. |
 | 3.16 | fixed | `absent(x{a!="1",a="1"})` has a label that Prometheus's lacks. |
@@ -95,9 +95,9 @@ Each fix's own entry says what it costs and what it leaves.
 | 5.6 ★ | fixed | One engine's full disk takes everyone's queries off summaries, in two ways. |
 | 5.7 | fixed | A repair starts again whenever a shard moves, and never ends. |
 | 5.8 | open in part. A slow generation blocks other owners' edits. | A slow generation blocks its own rollback, and other owners' edits. |
-| 5.9 | open in part. A plan is admitted on guessed sizes if it comes before its data, and so is one that cannot keep up. | An install that cannot fit is admitted. |
+| 5.9 | open in part. A plan is admitted on guessed sizes if it comes before its data or is never measured, and so is one that cannot keep up. | An install that cannot fit is admitted. |
 | 5.10 | fixed | Requests that `plan check` calls `summary` go to raw. |
-| 5.11 | open in part. Graphs leave summaries after a very late sample, or many late hosts. | Graphs leave summaries, or are refused, after a very late sample, late hosts, a damaged tile, a kill in a checkpoint, or restarts while the store is down. |
+| 5.11 | open in part. Graphs leave summaries after a very late sample, or many late hosts. While the store is down they are then refused. | Graphs leave summaries, or are refused, after a very late sample, late hosts, a damaged tile, a kill in a checkpoint, or restarts while the store is down. |
 | 5.12 | fixed | Status says that the last serving aggregator can be stopped. |
 | 5.13 | open in part. A step of huge histograms above summaries, or on agents, can outlast its timeout. | One step of huge histograms outlasts its timeout by minutes. |
 | 5.14 | fixed | `terrace_engine_lag_seconds` reads 26 at most while a summary is over 200 s behind, so its alert misses a collapse. |
@@ -111,7 +111,7 @@ Each fix's own entry says what it costs and what it leaves.
 | 6.6 | open in part. Several paths are uncharged, by up to 108 MiB in the test. | Twenty groups of paths are uncharged. |
 | 6.7 | open in part. In the soak, a pair's agent's memory and an aggregator's connections did not level off. | In the soaks, a default raw node's memory, an agent's, and aggregators' files did not level off. |
 | 6.8 | open in part. A nearly largest write that adds late samples can get 503 for good. | Look-ups, and the repeat of a write that just fitted, can get 503 for good. |
-| 6.9 | open in part. Any agent's key writes any source. | Any agent's key writes any source, and then reads it. |
+| 6.9 | open in part. Any agent's key writes any source, and can then read its last three days. | Any agent's key writes any source, and then reads it. |
 | 6.10 ★ | fixed | One call with any agent's key gives a healthy store a gap over all its history, and queries fail. |
 | 6.11 ★ | fixed | An agent's key passes the limits on series and on future times, by saying that it is resending. |
 | 6.12 | fixed | A raw node's public port takes any number of connections. |
@@ -128,7 +128,7 @@ Each fix's own entry says what it costs and what it leaves.
 | 8.2 | open in part. The whole history checker has not passed on a bucket, nor the soak on this store. | The whole history checker has never passed on a bucket, nor the soak on this store. |
 | 8.3 | open in part. Some tests are still eased: CI's idle machine, upgrades six at a time, and the soak's automatic plan. | Tests were eased after they failed: a pair's count, the pairs' ceilings, CI's idle machine, upgrades six at a time, the soak's cache, and more. |
 | 8.4 | open in part. The history checker excuses all refusals during a restore, and checks no lower bound of `sources_silent`. | The history checker excuses more than the guarantees allow, and never counts a pair's samples. |
-| 8.5 | open in part. Some open bugs have no marked test. | Eight known issues have no test, and five marked tests no known issue. |
+| 8.5 | open in part. Some open bugs have no marked test, or one for only a part. | Eight known issues have no test, and five marked tests no known issue. |
 | 8.6 | fixed | Promises were dropped from the manual, and its pages contradict each other in 16 places. |
 | 8.7 | open | Suspicions that nobody has traced. |
 | 8.8 | open | The outside checker once flagged 69 answers from generation 2 just after 4 became active. |
@@ -182,7 +182,7 @@ Found by a model testing rules and alerts, on e747b268, and an unsteady test:
 | 11.9 | fixed | A lost evaluation leaves a recorded series unended, which pages falsely. |
 | 11.10 | fixed | Removing one of two rules with one name resolves the other's alert. |
 | 11.11 | fixed | A shorter interval pages for a condition that has ended. |
-| 11.12 | open in part. An error page in place of a rule file is skipped with a note, and one in a ConfigMap drops its rules. | A file whose only rule lacks the colon after `expr` is dropped. |
+| 11.12 | fixed | A file whose only rule lacks the colon after `expr` is dropped. |
 | 11.13 | fixed | After a crash a time is evaluated twice, which changes a recorded `topk`. |
 | 11.14 | fixed | A short reboot records low sums. |
 | 11.15 | fixed | A sending host with no `up` is held by another region's outage. |
@@ -193,7 +193,7 @@ Found by a model checking a record of requests on a bucket, on 699ba519:
 
 | Id | State | What happens |
 |---|---|---|
-| 12.1 | open in part. A raw node's restart lets a team that is just under its quota pass it several times over. | A raw node's restart lets each log admit a team's whole quota again. |
+| 12.1 | fixed | A raw node's restart lets each log admit a team's whole quota again. |
 | 12.2 | fixed | At 1.1 s for a request to the bucket, a new raw node gets no log. |
 | 12.3 | fixed | At 1.5 s for a request to the bucket, installs fail, and status says falsely that logs take no writes. |
 | 12.4 | fixed | At 4 s for a request to the bucket, nearly all raw queries are refused. |
@@ -209,7 +209,7 @@ Found by a model testing the fixes to clients and the evaluator, and their autho
 | 13.4 | fixed | A large write tore a histogram. |
 | 13.5 | fixed | An export fell behind for a few refused series. |
 | 13.6 | fixed | `--label-clash=own` merged two servers' series. |
-| 13.7 | open | For groups of one series, `max` and `sum` of a long `predict_linear` can differ in `==`: 2 of 2,400 points. |
+| 13.7 | fixed | For groups of one series, `max` and `sum` of a long `predict_linear` can differ in `==`: 2 of 2,400 points. |
 | 13.8 | fixed | A reload of external labels left holes. |
 | 13.9 | fixed | A second document in a `scrape_config_files` file was dropped. |
 | 13.10 | fixed | A write or scrape that needs over 32 MiB, and finds no room, is stored in pieces and can be read in part. |
@@ -224,7 +224,7 @@ Found by a model testing the fixes to plans and pairs, and their author. Those f
 | 14.4 | fixed | A longer `history` withdrew the serving generation. |
 | 14.5 | fixed | A new engine on a nearly full disk makes installs fail. |
 | 14.6 | fixed | A dead leader's part of a scrape tears a pair's histogram, if its heir has just started. |
-| 14.7 | open in part. In two long stories of the pairs' oracle, reads have 11 and 15 gaps, and 0.4.0 had at most 2. | In three long stories of the pairs' oracle, reads have 8 to 15 gaps, and 0.4.0 had at most 2. |
+| 14.7 | open in part. In two long stories of the pairs' oracle, reads have many more gaps than in 0.4.0, which mostly showed a scrape twice there. | In three long stories of the pairs' oracle, reads have 8 to 15 gaps, and 0.4.0 had at most 2. |
 
 Found by a model testing the fixes of part 11, which caused 15.1 to 15.3:
 
@@ -262,7 +262,7 @@ Found by a model testing import, export and clients, on d1da45eb:
 |---|---|---|
 | 18.1 | fixed | An export sends a late queue's newest sample first, and loses the older ones. |
 | 18.2 | fixed | An export loses histograms that come before a staleness marker, at Cortex. |
-| 18.3 | open in part. After a crash in mid-backlog, one series' refusal for age can make an export give up others. | One series' refusal for age makes an export give up other hosts. |
+| 18.3 | open in part. After a crash in mid-backlog, one series' refusal for age can make an export give up late series of the same host. | One series' refusal for age makes an export give up other hosts. |
 | 18.4 | open in part. An import doubles a pair's series that are slower than 12 minutes, if it has the other replica. | An import from Cortex doubles a pair's slow series. |
 | 18.5 | fixed | The manual offers a Prometheus snapshot, which lacks samples that came out of order. |
 
@@ -274,7 +274,7 @@ Found by a model testing upgrades and the operator's tools, on d1da45eb:
 | 19.2 | fixed | A restore takes older quotas, if 0.4.0 set them. |
 | 19.3 | fixed | After an upgrade, 0.4.0's summaries of pairs are still served. |
 
-Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9, 13.10, 12.3 and 17.7 caused 20.8 to 20.12, that of 17.4 caused 20.14, and those of 15.1 and 11.17 caused 20.17 and 20.18. They were kept, since the old bugs seemed worse:
+Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9, 13.10, 12.3 and 17.7 caused 20.8 to 20.12, that of 17.4 caused 20.14, and those of 15.1 and 11.17 caused 20.17 and 20.18:
 
 | Id | State | What happens |
 |---|---|---|
@@ -285,14 +285,44 @@ Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9,
 | 20.5 | fixed | A relabelling that reaches the follower first doubles a pair's sum. Caused by a fix of 3.6, which is undone. |
 | 20.6 | fixed | An heir with fewer buckets loses the histogram at a handover. Caused by 3.8's fix. |
 | 20.7 | fixed | A rejected install takes an earlier one back too, with its alerts. Caused by 5.9's fix. |
-| 20.8 | open | If a pair's leader lacks a bucket, the buckets and `_count` can be of different replicas. |
-| 20.9 | open | With certificates, an emptied agent cannot fetch its own samples of a shared, moved or newly imported host, so a restore can lose them. |
-| 20.10 | open | An agent of 256 or 512 MiB can answer 413 to a write of 8 or 12 MiB with long random labels. |
-| 20.11 | open | Just after a pause of the bucket, a controller's takeover takes 37 s and not 10. |
-| 20.12 | open | If all its callers share one wrong clock, a right raw node's own `time()` follows them, and status blames it. |
+| 20.8 | open | If a pair's leader lacks a bucket or has a late queue, a target's series, such as buckets and `_count`, can be of different replicas. |
+| 20.9 | fixed | With certificates, an emptied agent cannot fetch its own samples of a shared, moved or newly imported host, so a restore can lose them. |
+| 20.10 | fixed | An agent of 256 or 512 MiB can answer 413 to a write of 8 or 12 MiB with long random labels. |
+| 20.11 | fixed | Just after a pause of the bucket, a controller's takeover takes 37 s and not 10. |
+| 20.12 | fixed | If all its callers share one wrong clock, a right raw node's own `time()` follows them, and status blames it. |
 | 20.13 | fixed | A deploy stops recording rules for minutes, and a cut spoils a healthy region's points. Caused by a fix of 4.15, which is undone. |
-| 20.14 | open in part. At 7 s for a write to the bucket, rules can stop with no page. | One stalled log, or a slow bucket, stops all rules. Caused by 17.4's fix. |
+| 20.14 | fixed | One stalled log, or a slow bucket, stops all rules. Caused by 17.4's fix. |
 | 20.15 | fixed | An engine that returns alone after Alertmanager's restart never sends its firing alerts. Caused by 4.11's fix. |
-| 20.16 | open | After an outage of the store of under 10 s, rules can record low sums and page falsely. |
-| 20.17 | open | If an engine restarts just after a pushing job has ended, an alert that reads the job's metric can miss an incident in the next 2 minutes. |
-| 20.18 | open | After a restart, a group slower than 1m can lose a point of a sender with no `up`. |
+| 20.16 | open in part. After an outage of the store of under 10 s, rules can record low sums of senders with no `up`, and page falsely. | After an outage of the store of under 10 s, rules can record low sums and page falsely. |
+| 20.17 | fixed | If an engine restarts just after a pushing job has ended, an alert that reads the job's metric can miss an incident in the next 2 minutes. |
+| 20.18 | fixed | After a restart, a group slower than 1m can lose a point of a sender with no `up`. |
+
+Found by CI, a model reviewing the guarantees, and models testing eb7f89a4 and the fixes that followed. Earlier fixes caused 21.7 to 21.9, 21.12, 21.14, 21.18, 21.20, 21.21 and a part of 21.19:
+
+| Id | State | What happens |
+|---|---|---|
+| 21.1 | open | While the store is down, a graph is refused if one of its points needs raw samples. |
+| 21.2 | open | In a group slower than 1m, a lost region's alerts can begin or resolve before its outage shows. |
+| 21.3 | open | While only some logs take no writes, rules run without their hosts, and `TerraceRawStoreDown` does not fire. |
+| 21.4 | open in part. If a bucket goes back to a snapshot while an agent is down, that agent's samples can be missing with no warning. | After a snapshot, only the logs that a node calls get a gap, so a down agent's samples are missing with no warning. |
+| 21.5 | open | During a resend, a drawn answer can show a part of a scrape. It has the gap's warning. |
+| 21.6 | fixed | An agent drops its waiting scrapes if another has scraped their target meanwhile. |
+| 21.7 | fixed | After a raw node's outage, a team that is under its quota gets 400. |
+| 21.8 | fixed | A failover loses a rule's postponed points. |
+| 21.9 | fixed | With many past pods, an engine's restart stops all rules for 2 minutes. |
+| 21.10 | fixed | With many past pods, `clear-gap` clears no gap. |
+| 21.11 | fixed | On a slow bucket, `clear-gap --all` fails halfway. |
+| 21.12 | fixed | Going back to 0.4.0 by the backup loses every sample since then. |
+| 21.13 | fixed | A raw node that missed the upgrade is handed logs that it cannot open. |
+| 21.14 | fixed | `terrace up` forgets `--logs`. |
+| 21.15 | fixed | A label named `inf`, `nan` or `without` breaks a query or a rule. |
+| 21.16 | fixed | One source that keeps writing the past holds up the export of all others. |
+| 21.17 | open in part. An emptied agent may not refill a host that it shares, if most of its series are others' or have ended. A restore can then lose those samples, with no warning. | An emptied agent does not refill a host that it shares. |
+| 21.18 | fixed | After the upgrade and a repeated install, a rollback undoes nothing. |
+| 21.19 | fixed | Punctual hosts count in `sources_behind`, after an agent's restart or a slow call. |
+| 21.20 | fixed | After a pause, a raw node answers for a time in the past. |
+| 21.21 | fixed | Two short outages of the store drop hosts from recorded points. |
+| 21.22 | open | A restore waits for an agent that `node remove` has retired, until it is given up by name. |
+| 21.23 | open | One lost segment gives two gaps. |
+| 21.24 | open | Status counts an agent once for each shard. |
+| 21.25 | open | Rules give up the times of a wait, and so can lose a page, if it passes 3 minutes, many hosts return with no backlog, or their group is edited or moves. |
