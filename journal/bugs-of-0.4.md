@@ -8,7 +8,7 @@ Each fix's own entry says what it costs and what it leaves.
 - **No second tester** has tried the mends of parts 13 and 14, of 20.1 to 20.7, 20.13 and 20.15, and of 21.17, or the fixes of 1.10, 1.11, 1.14, 1.15, 2.12, 2.15, 3.13, 5.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 9.11, 10.9, 10.10, 14.5, 17.1 and 17.2. Nearly every tester of a batch of fixes found regressions in it.
 - **Fixed with no Go test:** 21.21, whose cause seems to be that of 21.8, most rows of 5.15, and 8.6 and 18.5, which changed only the manual. 18.5's script still fails, since Prometheus's snapshot lacks the samples. 2.1's passes only as adapted.
 - **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a renamed group can still lose points in the 2 minutes after a break. 17.3: `terrace wait` waits for any unmended gap. 19.2: quotas that 0.4.0 set can still be undone by three restores. 20.14: rules keep behind a slow store for 15 minutes at most. 21.6: not if the other scraper writes straight to the store. 21.12: 0.4.0 does not resend what a full agent kept on disk. 21.13: by reading, an old node can still claim a free log.
-- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. The seeded test of rules gained an allowance after a seed failed: it skips a rule that was edited while no engine ran, and its readers. An agent's key may read three days of a source that it writes (6.9). Two tests of quotas allow 15 s of 503 after a change of owner. The history checker holds only answers from summaries to `sources_silent` (3.13), and excuses a graph that is refused for its bound (21.1).
+- **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. The seeded test of rules gained an allowance after a seed failed: it skips a rule that was edited while no engine ran, and its readers. An agent's key may read three days of a source that it writes (6.9). Two tests of quotas allow 15 s of 503 after a change of owner. The history checker lets a raw answer's `sources_silent` be 2 minutes old (3.13), and excuses a graph that is refused for its bound (21.1).
 - **The history checker and the soak** have not passed whole. [Their runs](checker-held-to-the-guarantees.md) are recorded.
 - **Formats.** A sketch's bucket -1 has a narrower meaning, and a gap has an optional key `LostAt`, with no new version.
 - **Open bugs with no marked test:** 3.15, 21.25, the undone resolve of 4.11, the parts of 3.13 with over 500 late hosts or one that has just caught up, and part 8. That of 6.7 has not been run.

@@ -6,7 +6,7 @@ A model reading the tests listed what the checker excuses. It now also demands t
 - a planned or drawn request ends within 25 s, and a write to a running node gets a reply;
 - second values are refused at any age, and not only after 65 s;
 - a pair shows each scrape once, a rule loses at most one evaluation for each move, and its alert keeps firing;
-- `sources_silent` is not too high in an answer from summaries (that of a raw one can be: 3.13), and no answer is from a generation that retired over a minute ago (8.8);
+- `sources_silent` is not too high (a raw answer's may be 2 minutes old, for open bug 3.13), and no answer is from a generation that retired over a minute ago (8.8);
 - the default `clear-gap` ends a gap, and requests that are not for drawing are refused until it is mended.
 
 None of these new checks has been seen to fail on a planted bug. All refusals during a restore are still excused.

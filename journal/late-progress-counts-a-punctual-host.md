@@ -20,7 +20,7 @@ Most had a stricter check, since the usual one allows for hosts that have not jo
 2. Since [rounds stopped waiting for slow calls](one-dead-agent-stops-rounds.md), a call for a source's progress can end after its round. The next round made no call for that source,
    and took the old reply for a new one. A census now first takes in the calls that have ended. If a source has written since its reply's round, its headers count for it.
 3. Those headers kept a source overdue if it had been so when the last census ran, as it is while a scrape is on its way. They now go by the time up to which that census counted.
-   The same tester found this, with 3 or 4 of 15 punctual hosts behind.
+   The same tester found this, with 3 of 5, and 4 of 10, punctual hosts behind.
 
 **Tests,** each seen to fail without its fix: `TestAnEarlierSampleDoesNotReviveASeriesThatHasEnded`, `TestASeriesStaysEndedAcrossARestart`, `TestALateReplyDoesNotMakeAPunctualSourceBehind` and `TestAScrapeThatWasInFlightAtTheLastCountIsNotBehind`.
 
