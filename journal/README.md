@@ -375,6 +375,7 @@ The index has [design decisions](#design-decisions), [measurements and checks](#
 - [The lag hid stale summaries (5.14)](lag-hides-stale-summaries.md)
 - [A large scrape passed the ceiling, or kept failing (6.1, 7.5)](large-scrapes.md)
 - [A large write was read in part (13.10)](large-write-was-read-in-part.md)
+- [An alert that fired late is stored as firing for too long (21.26, open)](late-alert-is-stored-too-long.md)
 - [A restore's late DELETE stopped the store (2.8)](late-delete-of-a-restore.md)
 - [Punctual hosts counted as behind (21.19)](late-progress-counts-a-punctual-host.md)
 - [An upgrade carried no queries if the new nodes had run first (9.5)](late-upgrade-dropped-the-queries.md)

@@ -5,7 +5,7 @@ Each fix's own entry says what it costs and what it leaves.
 
 ## What the fixes still owe
 
-- **No second tester** has tried the mends of parts 13 and 14, of 20.1 to 20.7, 20.13 and 20.15, and of 21.17, or the fixes of 1.10, 1.11, 1.14, 1.15, 2.12, 2.15, 3.13, 5.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 9.11, 10.9, 10.10, 14.5, 17.1 and 17.2. Nearly every tester of a batch of fixes found regressions in it.
+- **No second tester** has tried the mends of parts 13 and 14, of 20.1 to 20.7, 20.13 and 20.15, or the fixes of 1.10, 1.11, 1.14, 1.15, 2.12, 2.15, 3.13, 5.15, 6.4, 6.12, 9.2, 9.5, 9.6, 9.9, 9.11, 10.9, 10.10, 14.5, 17.1 and 17.2. Nearly every tester of a batch of fixes found regressions in it.
 - **Fixed with no Go test:** 21.21, whose cause seems to be that of 21.8, most rows of 5.15, and 8.6 and 18.5, which changed only the manual. 18.5's script still fails, since Prometheus's snapshot lacks the samples. 2.1's passes only as adapted.
 - **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a renamed group can still lose points in the 2 minutes after a break. 17.3: `terrace wait` waits for any unmended gap. 19.2: quotas that 0.4.0 set can still be undone by three restores. 20.14: rules keep behind a slow store for 15 minutes at most. 21.6: not if the other scraper writes straight to the store. 21.12: 0.4.0 does not resend what a full agent kept on disk. 21.13: by reading, an old node can still claim a free log.
 - **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. The seeded test of rules gained an allowance after a seed failed: it skips a rule that was edited while no engine ran, and its readers. An agent's key may read three days of a source that it writes (6.9). Two tests of quotas allow 15 s of 503 after a change of owner. The history checker lets a raw answer's `sources_silent` be 2 minutes old (3.13), and excuses a graph that is refused for its bound (21.1).
@@ -297,7 +297,7 @@ Found by models testing the fixes that followed d1da45eb. The fixes of 3.8, 6.9,
 | 20.17 | fixed | If an engine restarts just after a pushing job has ended, an alert that reads the job's metric can miss an incident in the next 2 minutes. |
 | 20.18 | fixed | After a restart, a group slower than 1m can lose a point of a sender with no `up`. |
 
-Found by CI, a model reviewing the guarantees, and models testing eb7f89a4 and the fixes that followed. Earlier fixes caused 21.7 to 21.9, 21.12, 21.14, 21.18, 21.20, 21.21 and a part of 21.19:
+Found by CI, a model reviewing the guarantees, and models testing eb7f89a4 and the fixes that followed. Earlier fixes caused 21.7 to 21.9, 21.12, 21.14, 21.18, 21.20, 21.21, 21.26 and a part of 21.19:
 
 | Id | State | What happens |
 |---|---|---|
@@ -326,3 +326,4 @@ Found by CI, a model reviewing the guarantees, and models testing eb7f89a4 and t
 | 21.23 | open | One lost segment gives two gaps. |
 | 21.24 | open | Status counts an agent once for each shard. |
 | 21.25 | open | Rules give up the times of a wait, and so can lose a page, if it passes 3 minutes, many hosts return with no backlog, or their group is edited or moves. |
+| 21.26 | open | An alert that fired late, after an outage of the store, stays in `ALERTS` for as much longer. |

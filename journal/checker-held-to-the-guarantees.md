@@ -39,3 +39,18 @@ The last quarter of the run shared the machine with CI, at a load of over 100. T
 It also failed on a pair's rate of 19.767 for 20, twice for one time. That is exactly 296.5/300, which PromQL gives if a window's first sample is 6 s after its start.
 A change to the replica that scrapes a second later makes such a step, unless it shows a scrape twice. So the test was wrong. It now accepts that value only
 if the shown samples have that step at that place. The cause was inferred from the number, and a second model confirmed the reasoning. The changed test has not been run.
+
+## Half of the checker
+
+Seed 60173 ran on eb7f89a4 for 55 minutes, six clusters at a time, on a busy machine. That was 301 faults, on folders and buckets.
+It had 351,809 right answers and no wrong one without a gap's warning, and read back 24,452,833 samples with none lost.
+One of 36 clusters **failed.** While the store was down for over a minute, two graphs of a quantile near zero were refused. An earlier answer shows that a point in their range missed its bound, so this seems to be 21.1.
+The refusal names only the summary's age, so the checker does not excuse it. It was left so.
+
+The checker has since gained a steady delay of 1.5 s for each request to the bucket. That fault passed in one run by itself.
+
+## The soak again
+
+Seed 20851 ran on 0fd8a9b5 for 62 minutes. It **failed.** It lost none of 40,175,650 samples, and had no wrong answer.
+After 37 minutes it was confined to two cores, to make room for CI. That was a mistake: from that minute on raw queries were refused as overloaded, and 23 measures did not level off.
+No answer had broken a promise before then. The run says nothing about 6.7.

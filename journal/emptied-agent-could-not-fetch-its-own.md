@@ -32,3 +32,5 @@ It holds again if the agent restarts during the refill. A first version demanded
 
 **Left.** With or without certificates, an agent fetches nothing of a source that other agents still write, if its series are mostly theirs or have mostly ended. Otherwise each agent behind a load balancer would copy the whole fleet.
 So an emptied one cannot resend its share of such a source, and does not say so. `TestAnEmptiedAgentRefillsItsSmallShareOfAHost` shows that.
+
+**A cost,** found by a model testing the refill of ended series. An emptied agent that wrote a shared host last now copies the other agent's series of those times too: 80,600 samples, for 200 before.

@@ -43,3 +43,12 @@ func TestASeriesStaysEndedAcrossARestart(t *testing.T) {
 	require.NoError(t, s.Add([]series.Series{one(0, end-15_000, 1)}))
 	require.Empty(t, s.Progress([]plan.Source{"host=a"}))
 }
+
+func TestOnlySoManyEndedSeriesAreRemembered(t *testing.T) {
+	tails := NewTails(plan.SourceLabels{"host"})
+	for pod := range 2 * maxEnded {
+		tails.Observe(one(pod, 1_700_000_000_000, math.Float64frombits(value.StaleNaN)))
+	}
+	tails.forget()
+	require.EqualValues(t, maxEnded, tails.len())
+}

@@ -17,7 +17,7 @@ func (s *Store) Crowded(batch []series.Series, room int64) []int {
 	// The store goes by its samples' times, which stand still while all senders are refused.
 	if now := time.Now().UnixMilli(); len(crowded) > 0 && now-s.tails.forgot.Load() > forgetEvery.Milliseconds() {
 		s.tails.forgot.Store(now)
-		s.tails.makeRoom(now - recentTime)
+		s.tails.forgetBefore(now-recentTime, 0)
 		return s.tails.crowded(batch, room)
 	}
 	return crowded

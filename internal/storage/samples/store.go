@@ -139,6 +139,7 @@ func (s *Store) loadTails(span pane.Span) error {
 	var run Run
 	var builder labels.ScratchBuilder
 	var all []series.Sample
+	ended := 0
 	defer s.tails.forget()
 	return view.Scan(context.Background(), "", span, func(batch *Series) error {
 		if err := batch.Read(&run, nil); err != nil {
@@ -149,10 +150,13 @@ func (s *Store) loadTails(span pane.Span) error {
 			return nil
 		}
 		last := all[len(all)-1]
-		endedLongAgo := IsStale(last) && last.T < span.To-sourceTime
-		if !endedLongAgo || batch.IsCopy() {
-			s.tails.Observe(series.Series{Labels: batch.key.Labels(&builder), Samples: all})
+		if IsStale(last) && !batch.IsCopy() {
+			if last.T < span.To-sourceTime || ended == maxEnded {
+				return nil
+			}
+			ended++
 		}
+		s.tails.Observe(series.Series{Labels: batch.key.Labels(&builder), Samples: all})
 		return nil
 	})
 }

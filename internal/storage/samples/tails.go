@@ -22,6 +22,8 @@ const (
 	sourceTime = Silence + 2*Patience
 	// recentTime is the same for the store's newest sample, which may be ten minutes ahead of the clock.
 	recentTime = 2*Silence + sourceTime
+	// maxEnded is how many series that have ended are remembered across a flush or a restart.
+	maxEnded = 20_000
 	// Estimates of memory, for a series, for a metric of a source, and for a source with its labels.
 	tailBytes, familyBytes, sourceBytes = 48, 160, 2048
 )
@@ -104,14 +106,10 @@ func (t *Tails) familyOf(series labels.Labels) uint32 {
 
 // forget drops the series that have long had no sample, and the metrics and sources that have none left.
 // One that has ended stays as long, since an earlier sample that comes later would make it seem overdue.
-func (t *Tails) forget() { t.forgetAlso(func(tail, *family) bool { return false }) }
+func (t *Tails) forget() { t.forgetBefore(math.MinInt64, maxEnded) }
 
-// makeRoom also drops the series that have ended, and those with no sample from a time on.
-func (t *Tails) makeRoom(limit int64) {
-	t.forgetAlso(func(tail tail, f *family) bool { return tail.stale && !f.ofReplica || tail.newest < limit })
-}
-
-func (t *Tails) forgetAlso(isSpare func(tail, *family) bool) {
+// forgetBefore also drops the series with no sample from a time on. It keeps only so many that have ended, besides those of replicas.
+func (t *Tails) forgetBefore(limit int64, roomForEnded int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	newest, before, now := int64(math.MinInt64), len(t.byHash), time.Now().UnixMilli()
@@ -127,10 +125,14 @@ func (t *Tails) forgetAlso(isSpare func(tail, *family) bool) {
 		if f.awaits(tail) && f.trailing.LiveUntil() >= now {
 			oldest = tail.newest
 		}
-		if tail.newest < oldest || isSpare(tail, f) {
+		ended := tail.stale && !f.ofReplica
+		if tail.newest < max(oldest, limit) || ended && roomForEnded == 0 {
 			delete(t.byHash, hash)
-		} else {
-			f.kept = true
+			continue
+		}
+		f.kept = true
+		if ended {
+			roomForEnded--
 		}
 	}
 	maps.DeleteFunc(t.sources, func(_ plan.Source, s *source) bool {
