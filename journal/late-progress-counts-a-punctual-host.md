@@ -17,7 +17,7 @@ Most had a stricter check, since the usual one allows for hosts that have not jo
 1. *The likeliest,* found by a model testing the fix of the second. An agent forgot an ended series at each flush and restart. An earlier sample that came later revived it, overdue for five minutes.
    A host that moves has its earlier samples fetched by its new agent, which showed it in 4 of 4 runs. CI's test moves hosts, two hosts had just ended a pod, and both printed answers read pods' series.
    An ended series is now kept as long as a silent one, at 48 bytes, unless the agent is short of room. The first try missed restarts, and its script was too short to show that.
-   The second had no limit, and at 200,000 ended series a minute an agent took 164 MiB for 44. So at most 20,000 are kept (`TestOnlySoManyEndedSeriesAreRemembered`), and past that the count can still be too high.
+   The second had no limit, and at 200,000 ended series a minute an agent took 164 MiB for 44. So at most 20,000 are kept (`TestOnlySoManyEndedSeriesAreRemembered`), which gave 64 MiB in one run. Past that the count can still be too high.
 2. Since [rounds stopped waiting for slow calls](one-dead-agent-stops-rounds.md), a call for a source's progress can end after its round. The next round made no call for that source,
    and took the old reply for a new one. A census now first takes in the calls that have ended. If a source has written since its reply's round, its headers count for it.
 3. Those headers kept a source overdue if it had been so when the last census ran, as it is while a scrape is on its way. They now go by the time up to which that census counted.
