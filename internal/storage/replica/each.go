@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
@@ -31,12 +32,25 @@ type each struct {
 type renamed struct {
 	labels labels.Labels
 	parts  []storage.Series
+	// drafts are merged into the parts, for the times in span. A rule is no replica, so its series keep their own labels.
+	drafts drafts
+	span   pane.Span
 }
 
 func (r *renamed) Labels() labels.Labels { return r.labels }
 
 func (r *renamed) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	if len(r.parts) == 1 {
+	if len(r.drafts) > 0 {
+		return r.drafts.merge(r.ofSenders(nil), r.span)
+	}
+	return r.ofSenders(reuse)
+}
+
+func (r *renamed) ofSenders(reuse chunkenc.Iterator) chunkenc.Iterator {
+	switch len(r.parts) {
+	case 0:
+		return chunkenc.NewNopIterator()
+	case 1:
 		return r.parts[0].Iterator(reuse)
 	}
 	return storage.ChainSampleIteratorFromSeries(nil, r.parts)
@@ -44,7 +58,7 @@ func (r *renamed) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 
 // Bytes returns the size of the samples that the series keeps in memory.
 func (r *renamed) Bytes() int {
-	bytes := 0
+	bytes := r.drafts.bytes()
 	for _, part := range r.parts {
 		bytes += heldBytes(part)
 	}
@@ -52,21 +66,28 @@ func (r *renamed) Bytes() int {
 }
 
 // gatherEach drains a set of copies, and keeps those whose replica satisfies the matchers on ShownLabel.
-func gatherEach(ctx context.Context, copies storage.SeriesSet, matchers []*labels.Matcher) (*each, error) {
+func gatherEach(ctx context.Context, copies storage.SeriesSet, span pane.Span, matchers []*labels.Matcher) (*each, error) {
 	e := &each{byLabels: map[string]*renamed{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
 	var err error
 	for err == nil && copies.Next() {
 		c := copies.At()
-		name := replicaOf(c.Labels())
+		name, isDraft := replicaOf(c.Labels()), IsDraft(c.Labels())
+		if isDraft {
+			name = c.Labels().Get(ShownLabel) // A rule that reads each replica's own samples may record that label.
+		}
 		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return isOnShown(m) && !m.Matches(name) }) {
 			continue
 		}
 		shown := labels.NewBuilder(c.Labels()).Del(Label).Set(ShownLabel, name).Labels()
 		key := keyOf(shown)
 		if e.byLabels[key] == nil {
-			e.byLabels[key] = &renamed{labels: shown}
+			e.byLabels[key] = &renamed{labels: shown, span: span}
 		}
-		e.byLabels[key].parts = append(e.byLabels[key].parts, c)
+		if r := e.byLabels[key]; isDraft {
+			r.drafts.add(c)
+		} else {
+			r.parts = append(r.parts, c)
+		}
 		err = charge(&e.share, c)
 	}
 	err = cmp.Or(err, copies.Err())

@@ -12,7 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
-// MayHaveCopies reports whether any series of a replica may have samples from a time on.
+// MayHaveCopies reports whether any copy of a replica, or draft of a rule, may have samples from a time on.
 func (s *Snapshot) MayHaveCopies(from int64) bool { return s.copiesEnd != 0 && from < s.copiesEnd }
 
 // ScanCopies is ScanMatching for a reader that merges replicas. It visits together the stored series that differ only in
@@ -56,7 +56,7 @@ func (s *Series) detached() *Series {
 	return kept
 }
 
-// IsCopy reports whether the series is one replica's.
+// IsCopy reports whether the series is one replica's, or a rule's draft.
 func (s *Series) IsCopy() bool { return s.key.hasReplica() }
 
 // Stored returns the series as a querier of a span would. The span must lie within that of the scan.

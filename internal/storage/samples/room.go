@@ -3,6 +3,8 @@ package samples
 import (
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
@@ -33,7 +35,7 @@ func (t *Tails) crowded(batch []series.Series, room int64) (indexes []int) {
 		return nil
 	}
 	for i, series := range batch {
-		if _, known := t.byHash[series.Labels.Hash()]; !known && len(series.Samples) > 0 && !replica.IsBeat(series.Labels) {
+		if _, known := t.byHash[series.Labels.Hash()]; !known && len(series.Samples) > 0 && isSenders(series.Labels) {
 			room -= most
 			if room < 0 {
 				indexes = append(indexes, i)
@@ -42,3 +44,6 @@ func (t *Tails) crowded(batch []series.Series, room int64) (indexes []int) {
 	}
 	return indexes
 }
+
+// isSenders reports whether a series is neither one of beats nor a rule's draft.
+func isSenders(stored labels.Labels) bool { return !replica.IsBeat(stored) && !replica.IsDraft(stored) }

@@ -101,7 +101,7 @@ func (s store) CopiesEnd() int64 {
 	_ = s.disk.read(s.whole(func() {
 		end = 0
 		for _, series := range s.disk.held {
-			if n := len(series.Samples); n > 0 && replica.IsCopy(series.Labels) {
+			if n := len(series.Samples); n > 0 && series.Labels.Has(replica.Label) {
 				end = max(end, series.Samples[n-1].T+1)
 			}
 		}
