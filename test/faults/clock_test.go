@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // With all nodes on one machine no clock is there to overrule the wrong one.
 func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
-	long(t)
+	longtest.Skip(t)
 	t.Parallel()
 	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir())
 	require.NoError(t, err)
@@ -66,7 +67,7 @@ func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 
 // The agent scrapes its host, and writes to the raw node on that host, so all three have the wrong time.
 func TestWritesResumeAfterAnAgentAndItsRawNodeWereFarAhead(t *testing.T) {
-	long(t)
+	longtest.Skip(t)
 	t.Parallel()
 	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir())
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -56,7 +57,7 @@ func (s *stage) startAggregator(id string) *rig.Child {
 
 func TestAFifthAggregatorStallsHalfwayIn(t *testing.T) {
 	t.Parallel()
-	long(t)
+	longtest.Skip(t)
 	const total, fifth = `sum(rate(c[5m]))`, "aggregator-fifth"
 	s := start(t, rig.Config{Agents: 10, Aggregators: 4}, total)
 	now := s.now()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // post sends a Remote Write message to a URL, once.
@@ -125,7 +126,7 @@ func TestWrites(t *testing.T) {
 
 func TestHalfAnAnswerIsNeverGiven(t *testing.T) {
 	t.Parallel()
-	long(t)
+	longtest.Skip(t)
 	const total, p90 = `sum(rate(c[5m]))`, `quantile_over_time_by(0.9, c[5m], "__none__")`
 	s := start(t, rig.Config{Agents: 2, Aggregators: 2}, total, p90)
 	now := s.now()

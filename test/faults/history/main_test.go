@@ -22,6 +22,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -44,7 +45,7 @@ func TestMain(m *testing.M) {
 		// This is for the programs that the test starts, such as each cluster's MinIO.
 		os.Setenv("GOMAXPROCS", strconv.Itoa(min(6, runtime.GOMAXPROCS(0))))
 	}
-	if os.Getenv("TERRACE_TEST_LONG") == "" || rig.Isolated() {
+	if !longtest.Wanted() || rig.Isolated() {
 		cluster.Main(m)
 		return
 	}
@@ -94,9 +95,7 @@ func TestPartitionedSummaries(t *testing.T) {
 
 // checkHistories makes each fault twice, once during a rollout.
 func checkHistories(t *testing.T, kind storeKind) {
-	if !rig.Isolated() {
-		t.Skip("set TERRACE_TEST_LONG=1")
-	}
+	longtest.Skip(t)
 	chosen, err := regexp.Compile(*only)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(*seed, 0))

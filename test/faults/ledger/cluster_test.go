@@ -4,12 +4,12 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 )
 
 var (
@@ -57,26 +58,14 @@ func build(t *testing.T, edits map[string][][2]string) string {
 	if os.Getenv("TERRACE_TEST_LEDGER") == "" {
 		t.Skip("set TERRACE_TEST_LEDGER=1")
 	}
-	dir := t.TempDir()
-	replaced := map[string]string{}
+	var all []rig.Edit
 	for file, pairs := range edits {
-		path, err := filepath.Abs("../../../internal/" + file)
-		require.NoError(t, err)
-		text, err := os.ReadFile(path)
-		require.NoError(t, err)
 		for _, pair := range pairs {
-			require.Equal(t, 1, bytes.Count(text, []byte(pair[0])), "%s in %s", pair[0], file)
-			text = bytes.Replace(text, []byte(pair[0]), []byte(pair[1]), 1)
+			all = append(all, rig.Edit{Package: path.Join(rig.Module, "internal", path.Dir(file)), File: path.Base(file), Old: pair[0], New: pair[1]})
 		}
-		replaced[path] = filepath.Join(dir, strings.ReplaceAll(file, "/", "-"))
-		require.NoError(t, os.WriteFile(replaced[path], text, 0o600))
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replaced})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "overlay"), overlay, 0o600))
-	binary := filepath.Join(dir, "terrace")
-	_, err = rig.Command(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", binary, "../../../cmd/terrace")
-	require.NoError(t, err)
+	binary := filepath.Join(t.TempDir(), "terrace")
+	require.NoError(t, rig.Build(t.Context(), "terrace", binary, all...))
 	return binary
 }
 
@@ -108,7 +97,7 @@ func newCluster(t *testing.T, binary string, flags ...[]string) *cluster {
 		free, err := port.Free()
 		require.NoError(t, err)
 		n := &node{id: fmt.Sprint("raw-", i), dir: t.TempDir(), address: port.Address(free), flags: flags[i]}
-		n.log = filepath.Join(t.TempDir(), "log")
+		n.log = filepath.Join(t.TempDir(), n.id+".log")
 		if *logsDir != "" {
 			n.log = filepath.Join(*logsDir, fmt.Sprintf("%s-%s-%d.log", filepath.Base(t.Name()), n.id, free))
 		}
@@ -158,9 +147,7 @@ func (c *cluster) stop() {
 		c.kill(n)
 		text, _ := os.ReadFile(n.log)
 		assert.False(c.t, bytes.Contains(text, []byte("panic")), "%s has panicked", n.id)
-		if c.t.Failed() {
-			c.t.Logf("The log of %s ends:\n%s", n.id, text[max(0, len(text)-1000):])
-		}
+		nodelogs.Report(c.t, n.log)
 	}
 	c.nodes = nil
 }

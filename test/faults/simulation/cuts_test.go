@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // A node that has lost only some of its links still answers pings and reports, so nothing takes it for dead.
@@ -128,7 +129,7 @@ func (s *story) status() admin.Status {
 }
 
 func TestAHalfCutOffAggregatorCostsNoMoreThanADeadOne(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for name, fault := range map[string]func(c *cutStory, victim []*machine){
 		"dead":                func(c *cutStory, victim []*machine) { c.pause(true, victim...) },
 		"no agents, no store": func(c *cutStory, victim []*machine) { c.block(victim, c.ofRoles("agent", "raw")) },
@@ -252,7 +253,7 @@ func TestACutOffMergerLeavesTheRegionToTheNext(t *testing.T) {
 
 // One node of each role loses its calls to all nodes of another role, or theirs to it.
 func TestNoOneWayCutOfOneNodeTakesSummariesAway(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	calls := map[string][]string{
 		"agent":      {"raw"},
 		"aggregator": {"agent", "aggregator", "raw", "controller"},

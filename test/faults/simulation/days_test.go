@@ -15,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 var daySeeds = flag.Int("day-seeds", 3, "how many seeds of TestDaysPass to run")
@@ -25,7 +26,7 @@ var lulls = []time.Duration{time.Minute, 17 * time.Minute, 17 * time.Minute, 70 
 // TestDaysPass has bursts of writes between lulls, in which agents run, stop, hang, or move with or without their disks.
 // After each burst the summaries must be right at the times of all bursts so far.
 func TestDaysPass(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for seed := *first; seed < *first+uint64(*daySeeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // grow brings a role up to so many running nodes.
@@ -144,7 +145,7 @@ func TestAMergerWhoseCatalogLagsMergesANewShard(t *testing.T) {
 }
 
 func TestLosingAMergerCostsLittleLagAndNoRefusal(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for name, lose := range map[string]func(*story, *machine){
 		"crash": func(s *story, m *machine) { s.crash(m, s.rng) },
 		"pause": func(s *story, m *machine) { s.net.change(func() { s.net.paused[m.id] = true }) },

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // These stories take the store back in time.
@@ -51,7 +52,7 @@ func (s *story) late(host, number int) sample {
 
 // In each story the store loses a sample of which one agent has the only copy.
 func TestAnAgentMendsWhatOnlyItHas(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for name, lose := range map[string]func(s *story, agent *machine, goBack func(storeCopy)){
 		"a late sample": func(s *story, agent *machine, goBack func(storeCopy)) {
 			s.writeNow(0, 0)
@@ -349,7 +350,7 @@ func TestAnAgentPoursNothingIntoAnotherStore(t *testing.T) {
 
 // Some nodes hold a generation that the catalog loses, and are away while another plan takes its number.
 func TestAGenerationsNumberIsUsedTwice(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for _, away := range []string{"agent", "aggregator", "engine"} {
 		t.Run("an "+away+" is away", func(t *testing.T) {
 			tell(t, func(s *story) {

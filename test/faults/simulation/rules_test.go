@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/serve/ruler"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const storyRules = `
@@ -181,7 +182,7 @@ func (s *ruled) stored(expr string) map[string]float64 {
 }
 
 func TestAGroupMovesWithItsAlerts(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for name, fault := range map[string]func(s *ruled, m *machine) (mend func()){
 		"crash": func(s *ruled, m *machine) func() {
 			s.crash(m, s.rng)

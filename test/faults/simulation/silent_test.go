@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const hostsPerAgent = 6
@@ -179,7 +180,7 @@ func TestHostsWithImportedHistoryCountInTheirAgentsRegion(t *testing.T) {
 
 // A rule that keeps the host's label writes that source for as long as its window has samples.
 func TestARulerDoesNotHideASilentRegion(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for name, last := range map[string]float64{"it ends its series": math.Float64frombits(value.StaleNaN), "it just stops": 1} {
 		t.Run(name, func(t *testing.T) {
 			inTwoRegions(t, func(s twoRegions) {
@@ -279,7 +280,7 @@ func TestASourceIsSilentForADayAfterItsLastSample(t *testing.T) {
 
 // In both cases the hosts' agents go on answering, and another metric keeps each source live.
 func TestAMetricStaysSilentThroughARestartOfItsAggregator(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for name, keepLive := range map[string]func(twoRegions, *machine){
 		"other scrapes go on": func(s twoRegions, m *machine) { s.send(m, m, "cpu", time.Now(), 1) },
 		"a ruler goes on":     func(s twoRegions, m *machine) { s.send(m, s.east[0], "host:up:avg1h", time.Now(), 1) },

@@ -13,12 +13,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // TestSlownessPasses slows whole tiers for longer than any time-out, under writes and queries.
 // Nothing prods the cluster afterwards: no wait, no install and no restart.
 func TestSlownessPasses(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	for _, roles := range [][]string{{"agent"}, {"raw"}, {"agent", "raw"}, {"aggregator"}, {"controller"}} {
 		for _, slow := range []slowness{{8 * time.Second, false}, {8 * time.Second, true}, {90 * time.Second, false}} {
 			t.Run(fmt.Sprint(roles, slow.most, slow.pings), func(t *testing.T) {

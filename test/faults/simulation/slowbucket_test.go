@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestASlowBucketOnlyCostsTime(t *testing.T) {
@@ -30,7 +31,7 @@ func TestASlowBucketOnlyCostsTime(t *testing.T) {
 		for _, delay := range []time.Duration{100 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second} {
 			t.Run(fmt.Sprint(kind, " ", delay), func(t *testing.T) {
 				if kind != "all" || delay < 5*time.Second {
-					skipUnlessLong(t)
+					longtest.Skip(t)
 				}
 				tellOn(t, inBucket, func(s *story) {
 					s.useSlowBucket(func(r buckettest.Request) time.Duration {

@@ -14,13 +14,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // One write after another raises two counters to the same value, each time with an old timestamp. Their
 // summaries have windows of different classes, so without a bundle different lanes would repair them.
 func TestNoAnswerShowsHalfAWrite(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	const (
 		started, finished = `sum(max_over_time(started[5m]))`, `sum(max_over_time(finished[1h]))`
 		difference        = started + " - " + finished

@@ -34,7 +34,7 @@ func (l *load) soFar() *load {
 func killMidway(t *testing.T, command, from, to, prefix string) {
 	place, err := location.Visit(t.Context(), to)
 	require.NoError(t, err)
-	child, err := rig.Spawn(exec.Command(binary, command, from, to), filepath.Join(t.TempDir(), "output"))
+	child, err := rig.Spawn(exec.Command(terrace(t), command, from, to), filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	for copied := []bucket.Object(nil); len(copied) == 0; {
 		require.True(t, child.Running())
@@ -57,12 +57,12 @@ func backUpUnderLoad(t *testing.T, s *site, store, backup string) *load {
 		l.awaitProgress("the start")
 	}
 	killMidway(t, "backup", store, backup, "copies/")
-	_, err := rig.Command(t.Context(), binary, "restore", backup, t.TempDir())
+	_, err := rig.Command(t.Context(), terrace(t), "restore", backup, t.TempDir())
 	require.ErrorContains(t, err, "no finished backup")
 
 	l.awaitProgress("a killed backup")
 	saved := l.soFar()
-	mustRun(t, binary, "backup", store, backup)
+	mustRun(t, terrace(t), "backup", store, backup)
 	l.awaitProgress("a backup")
 	l.finish()
 	return saved
@@ -89,10 +89,10 @@ func TestAFolderIsBackedUpUnderLoadAndRestored(t *testing.T) {
 
 	killMidway(t, "restore", backup, restored, "stores/")
 	assert.NoFileExists(t, filepath.Join(restored, "store"))
-	mustRun(t, binary, "restore", backup, restored)
+	mustRun(t, terrace(t), "restore", backup, restored)
 	checkRestored(t, newSite(t, 1, 0, "--bucket", restored), saved)
 
-	_, err := rig.Command(t.Context(), binary, "restore", "--replace", backup, store)
+	_, err := rig.Command(t.Context(), terrace(t), "restore", "--replace", backup, store)
 	assert.ErrorContains(t, err, "another process", "its node still runs")
 }
 
@@ -103,7 +103,7 @@ func TestABucketIsBackedUpUnderLoadAndRestoredUnderItsNodes(t *testing.T) {
 	s := newSite(t, 2, hosts*rivals, "--bucket", store, "--logs", "4")
 	saved := backUpUnderLoad(t, s, store, backup)
 
-	mustRun(t, binary, "restore", "--replace", backup, store)
+	mustRun(t, terrace(t), "restore", "--replace", backup, store)
 	checkRestored(t, s, saved)
 }
 

@@ -49,11 +49,11 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 	}
 	run("retention", "10d")
 	folder, backup := filepath.Join(s.dir, s.nodes[0].id, "store"), filepath.Join(s.dir, "backup")
-	_, err := rig.Command(t.Context(), binary, "backup", folder, backup)
+	_, err := rig.Command(t.Context(), terrace(t), "backup", folder, backup)
 	require.NoError(t, err)
 	write(storeapi.Write{Series: l.batch(0, 0, 1)})
 	s.end(syscall.SIGTERM, s.nodes...)
-	_, err = rig.Command(t.Context(), binary, "restore", "--replace", backup, folder)
+	_, err = rig.Command(t.Context(), terrace(t), "restore", "--replace", backup, folder)
 	require.NoError(t, err)
 	s.start(s.nodes...)
 	write(storeapi.Write{Series: l.batch(0, 0, 1), Mending: true})
@@ -76,7 +76,7 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 // firstLine runs terrace store as the admin, and kills it once it has printed a line.
 func (s *site) firstLine(args ...string) string {
 	args = append(append([]string{"store"}, args...), "--url", "https://"+s.nodes[0].peer, "--certs", s.certs())
-	command := exec.CommandContext(s.t.Context(), binary, args...)
+	command := exec.CommandContext(s.t.Context(), terrace(s.t), args...)
 	output, err := command.StdoutPipe()
 	require.NoError(s.t, err)
 	require.NoError(s.t, command.Start())
@@ -96,7 +96,7 @@ store: {bucket: %q, logs: 3}
 roles: {raw: {port: %d}}
 machines: [{name: a, address: 127.0.0.1, run: {raw: 3}}]`, location, threeFreePorts(t))
 	require.NoError(t, os.WriteFile(description, []byte(text), 0o600))
-	supervisor, err := rig.Spawn(exec.Command(binary, "start", "--fleet", description, "--machine", "a", "--data", dir), filepath.Join(dir, "start.log"))
+	supervisor, err := rig.Spawn(exec.Command(terrace(t), "start", "--fleet", description, "--machine", "a", "--data", dir), filepath.Join(dir, "start.log"))
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, supervisor.Stop(syscall.SIGTERM)) }()
 
@@ -107,7 +107,7 @@ machines: [{name: a, address: 127.0.0.1, run: {raw: 3}}]`, location, threeFreePo
 	}, time.Minute, 50*time.Millisecond)
 	require.Len(t, endpoints.Processes, 3)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		status, err := rig.Command(t.Context(), binary, "store", "status", "--url", endpoints.RawQuery)
+		status, err := rig.Command(t.Context(), terrace(t), "store", "status", "--url", endpoints.RawQuery)
 		require.NoError(c, err)
 		for _, p := range endpoints.Processes {
 			assert.Contains(c, string(status), p.ID)

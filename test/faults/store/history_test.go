@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const (
@@ -31,13 +31,13 @@ const (
 )
 
 func TestAFolderKeepsHistoryThroughKillsWhileItBuildsBlocks(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	t.Parallel()
 	killDuringHistory(t, newSite(t, 1, historyHosts, "--max-memory", smallCeiling))
 }
 
 func TestMinIOKeepsHistoryThroughKillsWhileItBuildsBlocks(t *testing.T) {
-	skipUnlessLong(t)
+	longtest.Skip(t)
 	t.Parallel()
 	location := buckettest.StartMinIO(t).NewLocation(t)
 	killDuringHistory(t, newSite(t, 1, historyHosts, "--max-memory", smallCeiling, "--bucket", location, "--logs", "2"))
@@ -105,10 +105,4 @@ func readBack(t testing.TB, client *storeapi.Client, record *fleet.Record) int64
 	}
 	require.NoError(t, checks.Wait())
 	return verified.Load()
-}
-
-func skipUnlessLong(t *testing.T) {
-	if os.Getenv("TERRACE_TEST_LONG") == "" {
-		t.Skip("takes about a minute; set TERRACE_TEST_LONG=1")
-	}
 }

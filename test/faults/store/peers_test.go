@@ -34,7 +34,7 @@ func startPeer(b *testing.B, name string) *peer {
 	p := &peer{b: b, address: address, writeURL: "http://" + address + "/api/v1/write", output: filepath.Join(b.TempDir(), "log")}
 	switch name {
 	case "raw":
-		p.command = []string{binary, "raw", "--data", data, "--listen", address}
+		p.command = []string{terrace(b), "raw", "--data", data, "--listen", address}
 		p.writeURL += rig.DirectWrite
 	case "prometheus":
 		p.command = []string{built(peers.Prometheus), "--config.file", "/dev/null", "--web.enable-remote-write-receiver", "--storage.tsdb.path", data, "--web.listen-address", address}

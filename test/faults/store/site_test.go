@@ -3,13 +3,10 @@
 package store
 
 import (
-	"context"
 	"flag"
 	"fmt"
-	"log"
 	"maps"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -27,32 +24,26 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
-var binary string
+var givenBinary = flag.String("terrace", "", "the binary to run, in place of a new build")
 
 func TestMain(m *testing.M) {
-	flag.StringVar(&binary, "terrace", "", "the binary to run, in place of a new build")
 	flag.Parse()
 	if *senderJob != "" {
 		runSender(*senderJob)
 		return
 	}
-	if binary != "" {
-		m.Run()
-		return
+	cluster.Main(m)
+}
+
+func terrace(t testing.TB) string {
+	if *givenBinary != "" {
+		return *givenBinary
 	}
-	dir, err := os.MkdirTemp("", "terrace-store-")
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "terrace")
-	_, err = rig.Command(context.Background(), "go", "build", "-o", binary, "../../../cmd/terrace")
-	if err != nil {
-		log.Panic(err)
-	}
-	m.Run()
+	return cluster.Binary(t, "terrace")
 }
 
 // site is the raw nodes of one store, with mutual TLS.
@@ -109,7 +100,7 @@ func (s *site) start(nodes ...*process) {
 	for _, p := range nodes {
 		args := []string{"raw", "--id", p.id, "--data", filepath.Join(s.dir, p.id), "--certs", s.certs(), "--listen", p.public, "--peer-listen", p.peer}
 		var err error
-		p.Child, err = rig.Spawn(exec.Command(binary, append(args, s.flags...)...), s.logOf(p))
+		p.Child, err = rig.Spawn(exec.Command(terrace(s.t), append(args, s.flags...)...), s.logOf(p))
 		require.NoError(s.t, err)
 	}
 	for _, p := range nodes {
@@ -150,12 +141,7 @@ func (s *site) stop() {
 			assert.NoError(s.t, p.Stop(syscall.SIGTERM))
 		}
 	}
-	for _, p := range s.nodes {
-		text, _ := os.ReadFile(s.logOf(p))
-		if s.t.Failed() {
-			s.t.Logf("The log of %s ends:\n%s", p.id, text[max(0, len(text)-6000):])
-		}
-	}
+	nodelogs.Report(s.t, filepath.Join(s.dir, "*.log"))
 }
 
 // access is what a process needs to call a site.
@@ -200,7 +186,7 @@ func (s *site) agent(number int) (*storeapi.Client, header.Writer) {
 // command runs terrace store as the admin.
 func (s *site) command(args ...string) (string, error) {
 	args = append(append([]string{"store"}, args...), "--url", "https://"+s.nodes[0].peer, "--certs", s.certs())
-	out, err := rig.Command(s.t.Context(), binary, args...)
+	out, err := rig.Command(s.t.Context(), terrace(s.t), args...)
 	return string(out), err
 }
 

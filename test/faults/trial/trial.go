@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 )
 
 // Trial is the clients of one cluster, and what happens to it.
@@ -50,6 +52,7 @@ func New(t *testing.T, model fleet.Model, keep string) *Trial {
 			t.Error(*refusal)
 		}
 		tr.Client.Close()
+		nodelogs.Keep(t, filepath.Join(dir, "*.log"), filepath.Join(dir, "data", "logs", "*.log"))
 		if t.Failed() || keep != "" {
 			t.Logf("logs, disks and answers are in %s", dir)
 		} else {

@@ -3,7 +3,6 @@ package check
 import (
 	"math"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // liveRecord is that of hosts that start over a ramp and send each scrape when it is due, until a time.
@@ -46,7 +46,7 @@ func noPause(int) (from, to time.Time) { return from, to }
 // The answers come from the plain engine on the whole fleet, with late hosts whose writes are in doubt.
 func TestTotalsShowOneHostMissingOrDoubled(t *testing.T) {
 	hosts := 1000
-	if os.Getenv("TERRACE_TEST_LONG") != "" {
+	if longtest.Wanted() {
 		hosts = 40_000
 	}
 	now, model := end.Add(10*time.Second), fleet.DefaultModel()

@@ -119,6 +119,5 @@ func (o options) Run(ctx context.Context) error {
 }
 
 func buildTerrace(ctx context.Context, path string) error {
-	_, err := rig.Command(ctx, "go", "build", "-o", path, "github.com/pellucid-freight/terrace/cmd/terrace")
-	return err
+	return rig.Build(ctx, "terrace", path)
 }

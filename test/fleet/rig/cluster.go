@@ -88,6 +88,11 @@ func (c Config) EndpointsFile() string { return filepath.Join(c.Dir, "endpoints.
 // LogFile returns the path of the file that has the output of terrace up.
 func (c Config) LogFile() string { return filepath.Join(c.Dir, "up.log") }
 
+// Logs returns patterns that match the logs of terrace up and of its nodes.
+func (c Config) Logs() []string {
+	return []string{filepath.Join(c.Dir, "data", "logs", "*.log"), c.LogFile()}
+}
+
 // Disk returns the data folder of a node.
 func (c Config) Disk(id string) Disk { return Disk(filepath.Join(c.Dir, "data", id)) }
 

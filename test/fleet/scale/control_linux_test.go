@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -31,6 +30,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -84,9 +84,7 @@ func BenchmarkMergingSizes(b *testing.B) {
 
 // TestTheControlPlaneOfAWholeFleet checks that every agent is counted and every shard placed, and logs what each step cost.
 func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
-	if os.Getenv("TERRACE_TEST_LONG") != "1" {
-		t.Skip("set TERRACE_TEST_LONG=1 to play 40,000 agents")
-	}
+	longtest.Skip(t)
 	candidates, hosts := measureHosts(t, *measuredHosts)
 	var measured [][]summary.Size
 	for some := range slices.Chunk(hosts, 250) {

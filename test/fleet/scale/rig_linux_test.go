@@ -3,7 +3,6 @@ package scale
 import (
 	"context"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -25,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -87,12 +87,7 @@ func newSite(t *testing.T, agents int) *site {
 	t.Cleanup(func() {
 		assert.NoError(t, start.Process.Signal(syscall.SIGTERM))
 		assert.NoError(t, start.Wait())
-		logs, _ := filepath.Glob(s.dir + "/core/logs/controller*") // the pattern is valid
-		for _, path := range logs {
-			if log, err := os.ReadFile(path); err == nil && t.Failed() {
-				t.Logf("end of %s:\n%s", path, log[max(0, len(log)-2000):])
-			}
-		}
+		nodelogs.Report(t, s.dir+"/core/logs/*.log")
 	})
 	cluster.Attach(t, s.binary, s.dir+"/core/endpoints.json")
 	return s

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -25,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -43,9 +43,7 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 
 func long(t *testing.T) {
 	t.Helper()
-	if os.Getenv("TERRACE_TEST_LONG") != "1" {
-		t.Skip("set TERRACE_TEST_LONG=1 to run this test of hundreds of thousands of series")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 )
 
 // Attach waits for the endpoints file of nodes that the test runs itself. The result can write, ask and run
@@ -39,9 +40,7 @@ func Spawn(t testing.TB, args ...string) *rig.Child {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		assert.NoError(t, child.Stop(syscall.SIGKILL))
-		if t.Failed() {
-			showLog(t, log)
-		}
+		nodelogs.Report(t, log)
 	})
 	return child
 }

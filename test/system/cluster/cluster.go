@@ -8,12 +8,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -27,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 )
 
 // Patience bounds each step of a test. It guards against hangs, and is no measure of speed.
@@ -45,33 +43,20 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValue(func() error {
-	ctx := context.Background()
-	module, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
-	if err != nil {
-		return err
-	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
-	// go test reuses a result unless a file that the test looked at has changed, and cannot see what go build reads.
-	for _, path := range []string{"cmd", "internal", "go.mod"} {
-		if err := filepath.WalkDir(filepath.Join(root, path), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
-			return err
-		}
-	}
-	command := exec.CommandContext(ctx, "go", "build", "-o", binaries+"/", "./cmd/...")
-	command.Dir = root
-	if out, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
-	}
-	return nil
-})
+// builds has a function for each command, which builds it once.
+var builds sync.Map
 
-// Binary returns the path of one of the project's commands. The first call builds them all.
+// Binary returns the path of one of the project's commands. The first call for each builds it.
 func Binary(t testing.TB, name string) string {
 	t.Helper()
 	require.NotEmpty(t, binaries, "TestMain must call cluster.Main")
-	require.NoError(t, build())
-	return filepath.Join(binaries, name)
+	if name != "terrace" {
+		Binary(t, "terrace") // The other commands look for it beside themselves.
+	}
+	binary := filepath.Join(binaries, name)
+	build, _ := builds.LoadOrStore(name, sync.OnceValue(func() error { return rig.Build(context.Background(), name, binary) }))
+	require.NoError(t, build.(func() error)())
+	return binary
 }
 
 // File writes a temporary file, and returns its path.
@@ -117,34 +102,10 @@ func Start(t testing.TB, config rig.Config) *Cluster {
 				t.Errorf("stopping the cluster: %v", err)
 			}
 		}
-		if t.Failed() {
-			showLogs(t, config)
-		}
+		nodelogs.Report(t, config.Logs()...)
 	})
 	c.up(config)
 	return c
-}
-
-func showLogs(t testing.TB, config rig.Config) {
-	paths, _ := fs.Glob(os.DirFS(config.Dir), "data/logs/*.log") // The pattern is valid.
-	for _, path := range append(paths, filepath.Base(config.LogFile())) {
-		showLog(t, filepath.Join(config.Dir, path))
-	}
-}
-
-// crash matches the first line of a Go program's crash, which has the reason. Megabytes of stacks may follow it.
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |runtime: |runtime/cgo: |SIG[A-Z]+: )`)
-
-func showLog(t testing.TB, path string) {
-	const shown = 2000
-	text, err := os.ReadFile(path)
-	if err != nil || len(text) == 0 {
-		return
-	}
-	if at := crash.FindIndex(text); at != nil {
-		t.Logf("first crash in %s:\n%s", filepath.Base(path), text[at[0]:min(len(text), at[0]+2*shown)])
-	}
-	t.Logf("end of %s:\n%s", filepath.Base(path), text[max(0, len(text)-shown):])
 }
 
 func (c *Cluster) up(config rig.Config) {
@@ -232,7 +193,6 @@ func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text
 	return 0, ""
 }
 
-// sendOnce returns the status 0 if no response came.
 // Offer is Send without retries, and with a time limit.
 func (c *Cluster) Offer(limit time.Duration, agent int, series ...prompb.TimeSeries) (status int, text string) {
 	ctx, cancel := context.WithTimeout(c.Context(), limit)
@@ -240,6 +200,7 @@ func (c *Cluster) Offer(limit time.Duration, agent int, series ...prompb.TimeSer
 	return c.sendOnce(ctx, agent, series...)
 }
 
+// sendOnce returns the status 0 if no response came.
 func (c *Cluster) sendOnce(ctx context.Context, agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
 	data, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()

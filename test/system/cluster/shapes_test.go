@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // shapes are the queries that need only a name and an expression to come from summaries.
@@ -106,7 +106,7 @@ func TestEveryShapeComesFromSummaries(t *testing.T) {
 	t.Parallel()
 	type graph struct{ length, step time.Duration }
 	history, graphs := 90*time.Minute, []graph{{time.Hour, 15 * time.Second}, {time.Hour, 20 * time.Second}, {24 * time.Hour, time.Hour}}
-	if os.Getenv("TERRACE_TEST_LONG") != "" {
+	if longtest.Wanted() {
 		history, graphs = 26*time.Hour, append(graphs, graph{24 * time.Hour, 45 * time.Second}, graph{24 * time.Hour, 5 * time.Minute})
 	}
 	exprs := slices.Concat(shapes, doubtful)

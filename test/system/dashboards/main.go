@@ -11,7 +11,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"strings"
@@ -109,8 +108,8 @@ func (o options) run(ctx context.Context, out io.Writer) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	if o.Terrace == "" {
 		o.Terrace = filepath.Join(dir, "terrace")
-		if text, err := exec.CommandContext(ctx, "go", "build", "-o", o.Terrace, "github.com/pellucid-freight/terrace/cmd/terrace").CombinedOutput(); err != nil {
-			return fmt.Errorf("building terrace: %w\n%s", err, text)
+		if err := rig.Build(ctx, "terrace", o.Terrace); err != nil {
+			return fmt.Errorf("building terrace: %w", err)
 		}
 	}
 	cluster, err := rig.Up(ctx, rig.Config{Binary: o.Terrace, Dir: dir, Agents: 3, Aggregators: 2, Engines: 2})

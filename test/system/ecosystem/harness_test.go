@@ -18,6 +18,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
@@ -27,9 +29,7 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 // long marks a test that needs other people's programs.
 func long(t *testing.T) {
 	t.Helper()
-	if os.Getenv("TERRACE_TEST_LONG") != "1" {
-		t.Skip("set TERRACE_TEST_LONG=1 to build other monitoring programs and test with them")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 }
 
@@ -58,7 +58,7 @@ func start(t *testing.T, binary string, args ...string) (logged func() string) {
 func startProcess(t *testing.T, binary string, args ...string) (command *exec.Cmd, logged func() string) {
 	t.Helper()
 	dir := t.TempDir()
-	log, err := os.Create(filepath.Join(dir, "log"))
+	log, err := os.Create(filepath.Join(dir, filepath.Base(binary)+".log"))
 	require.NoError(t, err)
 	defer log.Close()
 	command = exec.CommandContext(t.Context(), binary, args...)
@@ -71,9 +71,7 @@ func startProcess(t *testing.T, binary string, args ...string) (command *exec.Cm
 	}
 	t.Cleanup(func() {
 		_ = command.Wait() // The test's context has killed it.
-		if text := logged(); t.Failed() {
-			t.Logf("end of the log of %s:\n%s", filepath.Base(binary), text[max(0, len(text)-3000):])
-		}
+		nodelogs.Report(t, log.Name())
 	})
 	return command, logged
 }

@@ -68,7 +68,7 @@ func BenchmarkImport(b *testing.B) {
 	samples := writeFleet(b, input, *hosts, *span)
 	measure := func(name string, args ...string) {
 		var output strings.Builder
-		command := exec.Command(terrace, slices.Concat([]string{"import", input}, args)...)
+		command := exec.Command(terrace(b), slices.Concat([]string{"import", input}, args)...)
 		command.Stdout, command.Stderr = &output, &output
 		began := time.Now()
 		require.NoError(b, command.Start())

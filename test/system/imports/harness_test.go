@@ -4,13 +4,11 @@ package imports
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -35,28 +33,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 	"github.com/pellucid-freight/terrace/test/support/peers"
+	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
-var terrace string
+func TestMain(m *testing.M) { cluster.Main(m) }
 
-func TestMain(m *testing.M) {
-	if os.Getenv("TERRACE_TEST_LONG") == "" {
-		fmt.Println("skipped: set TERRACE_TEST_LONG=1 to build and run other servers")
-		return
-	}
-	dir, err := os.MkdirTemp("", "terrace-imports-")
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer os.RemoveAll(dir)
-	terrace = filepath.Join(dir, "terrace")
-	_, err = rig.Command(context.Background(), "go", "build", "-o", terrace, "../../../cmd/terrace")
-	if err != nil {
-		log.Panic(err)
-	}
-	m.Run()
-}
+// terrace returns the binary of the present source.
+func terrace(t testing.TB) string { return cluster.Binary(t, "terrace") }
 
 func peer(t testing.TB, program peers.Program) string {
 	binary, err := peers.Binary(program)
@@ -79,15 +64,12 @@ func freeAddress(t testing.TB) string { return "127.0.0.1:" + freePort(t) }
 func start(t testing.TB, ready, binary string, args ...string) *rig.Child {
 	command := exec.Command(binary, args...)
 	command.Dir = t.TempDir()
-	output := filepath.Join(command.Dir, "output")
+	output := filepath.Join(command.Dir, filepath.Base(binary)+".log")
 	child, err := rig.Spawn(command, output)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = child.Stop(syscall.SIGKILL) // It may have been stopped.
-		text, _ := os.ReadFile(output)
-		if t.Failed() {
-			t.Logf("%s ends:\n%s", binary, text[max(0, len(text)-3000):])
-		}
+		nodelogs.Report(t, output)
 	})
 	await(t, binary+" is ready", func() bool {
 		require.True(t, child.Running(), "%s has ended", binary)
@@ -205,7 +187,7 @@ type store struct {
 func startStore(t testing.TB, data string, flags ...string) store {
 	address := freeAddress(t)
 	args := append([]string{"raw", "--data", data, "--listen", address, "--max-memory", "2GiB"}, flags...)
-	return store{data, "http://" + address, start(t, "http://"+address+"/-/ready", terrace, args...)}
+	return store{data, "http://" + address, start(t, "http://"+address+"/-/ready", terrace(t), args...)}
 }
 
 func (s store) client(t testing.TB) *storeapi.Client {
@@ -215,7 +197,7 @@ func (s store) client(t testing.TB) *storeapi.Client {
 }
 
 func runImport(t testing.TB, args ...string) (string, error) {
-	output, err := exec.CommandContext(t.Context(), terrace, append([]string{"import"}, args...)...).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), terrace(t), append([]string{"import"}, args...)...).CombinedOutput()
 	return string(output), err
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // checksum returns the number of samples, and a sum over their labels, times and bits.
@@ -68,6 +69,7 @@ func countBlocks(dir string) (count int) {
 }
 
 func TestAnImportAndItsStoreCanBeKilled(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	input := t.TempDir()
 	samples := writeFleet(t, input, 1, 26*time.Hour)
@@ -80,7 +82,7 @@ func TestAnImportAndItsStoreCanBeKilled(t *testing.T) {
 			require.NoError(t, s.Stop(syscall.SIGTERM))
 			into = []string{"--store", s.data + "/store"}
 		}
-		importing, err := rig.Spawn(exec.Command(terrace, "import", into[0], into[1], "--scratch", t.TempDir(), input), t.TempDir()+"/output")
+		importing, err := rig.Spawn(exec.Command(terrace(t), "import", into[0], into[1], "--scratch", t.TempDir(), input), t.TempDir()+"/output")
 		require.NoError(t, err)
 		await(t, "two blocks are written", func() bool { return countBlocks(s.data) >= 2 })
 		require.NoError(t, importing.Stop(syscall.SIGKILL))

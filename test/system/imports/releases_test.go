@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 )
 
@@ -47,7 +48,7 @@ func embeddedFolder(t *testing.T, release string, end syscall.Signal) (string, h
 }
 
 func runUpgrade(t *testing.T, args ...string) (string, error) {
-	output, err := exec.CommandContext(t.Context(), terrace, append([]string{"upgrade", "--salvage"}, args...)...).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), terrace(t), append([]string{"upgrade", "--salvage"}, args...)...).CombinedOutput()
 	return string(output), err
 }
 
@@ -59,6 +60,7 @@ func (s store) requireUpgraded(t *testing.T, sent history) {
 }
 
 func TestAReleasesFolderIsUpgradedWhole(t *testing.T) {
+	longtest.Skip(t)
 	for name, release := range map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease, "8b12857": peers.ThirdRelease} {
 		for _, end := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 			t.Run(fmt.Sprint(name, " ", end), func(t *testing.T) {

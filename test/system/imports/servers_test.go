@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 )
 
@@ -60,6 +61,7 @@ func headHours(t *testing.T, address string) float64 {
 }
 
 func TestPrometheus(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	now := time.Now()
 	data, sent := killedPrometheus(t, now)
@@ -134,6 +136,7 @@ func testIngesters(t *testing.T, binary string, flags ...string) {
 }
 
 func TestCortex(t *testing.T) {
+	longtest.Skip(t)
 	testIngesters(t, peer(t, peers.Cortex), "-auth.enabled=false", "-ring.store=inmemory", "-distributor.replication-factor=1",
 		"-ingester.lifecycler.addr=127.0.0.1", "-ingester.min-ready-duration=0s", "-blocks-storage.tsdb.enable-native-histograms")
 }
@@ -147,6 +150,7 @@ func installed(t *testing.T, name string) string {
 }
 
 func TestMimir(t *testing.T) {
+	longtest.Skip(t)
 	testIngesters(t, installed(t, "mimir"), "-auth.multitenancy-enabled=false", "-usage-stats.enabled=false",
 		"-ingester.ring.store=inmemory", "-ingester.ring.replication-factor=1", "-ingester.ring.instance-addr=127.0.0.1",
 		"-distributor.ring.store=inmemory", "-distributor.ring.instance-addr=127.0.0.1", "-ingester.ring.min-ready-duration=0s",
@@ -154,6 +158,7 @@ func TestMimir(t *testing.T) {
 }
 
 func TestThanos(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	thanos, bucket, sent := installed(t, "thanos"), t.TempDir(), history{}
 	objects := fmt.Sprintf("--objstore.config={type: FILESYSTEM, config: {directory: %q}}", bucket)

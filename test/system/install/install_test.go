@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -23,9 +24,7 @@ const module = "github.com/pellucid-freight/terrace"
 
 // checkout returns the root of the source, or skips the test.
 func checkout(t *testing.T) string {
-	if os.Getenv("TERRACE_TEST_LONG") == "" {
-		t.Skip("it builds Terrace afresh; set TERRACE_TEST_LONG=1")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	root, err := filepath.Abs("../../..")
 	require.NoError(t, err)

@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
@@ -53,10 +54,7 @@ func startRing(t *testing.T) *ring {
 		require.NoError(t, err)
 		t.Cleanup(func() {
 			_ = child.Stop(syscall.SIGKILL) // It may have been stopped.
-			text, _ := os.ReadFile(log)
-			if t.Failed() {
-				t.Logf("Cortex's log ends:\n%s", text[max(0, len(text)-1000):])
-			}
+			nodelogs.Report(t, log)
 		})
 		r.urls, r.replicas = append(r.urls, "http://127.0.0.1:"+web), append(r.replicas, child)
 	}

@@ -29,6 +29,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
@@ -38,9 +40,7 @@ var releases = map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c"
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func long(t *testing.T) {
-	if os.Getenv("TERRACE_TEST_LONG") == "" {
-		t.Skip("set TERRACE_TEST_LONG=1")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 }
 
@@ -73,13 +73,7 @@ func newSite(t *testing.T, binary string) *site {
 		if s.running != nil {
 			_ = s.running.Stop() // It may have been killed.
 		}
-		logs, _ := filepath.Glob(s.data("logs", "*.log"))
-		for _, path := range append(logs, s.config.LogFile()) {
-			text, _ := os.ReadFile(path)
-			if t.Failed() {
-				t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-1500):])
-			}
-		}
+		nodelogs.Report(t, s.config.Logs()...)
 	})
 	return s
 }

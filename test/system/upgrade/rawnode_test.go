@@ -22,6 +22,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
@@ -43,9 +44,7 @@ func startFourthRelease(t *testing.T) *rawNode {
 	}
 	t.Cleanup(func() {
 		n.kill()
-		if t.Failed() {
-			t.Log(n.logged())
-		}
+		nodelogs.Report(t, n.logFile())
 	})
 	n.start()
 	return n
