@@ -21,7 +21,7 @@ import (
 
 // The methods by which an engine has a log's owner evaluate a query.
 var (
-	LogPanes   = storeapi.Method[LogPanesRequest, LogPanesReply]{Name: "raw/panes2"}
+	LogPanes   = storeapi.Method[LogPanesRequest, LogPanesReply]{Name: "raw/panes3"}
 	LogChanges = storeapi.Method[LogChangesRequest, LogChangesReply]{Name: "raw/changes"}
 )
 
