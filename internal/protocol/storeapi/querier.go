@@ -15,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -75,6 +76,7 @@ func (q *querier) route(ctx context.Context, matchers []*labels.Matcher) (logs [
 		if q.logs[log] == nil {
 			request := Envelope[Scope]{Store: layout.Store, Log: log, Replaces: q.client.replaces(layout), Request: Scope{Sources: sources[log], AtLeast: q.options.AtLeast[log]}}
 			request.Request.MayWithhold = q.options.MayWithhold
+			request.Request.ReplicasFormat = replica.FormatVersion
 			for _, p := range q.options.Shown {
 				if p.Log == log && len(request.Request.Shown) < MaxListed {
 					request.Request.Shown = append(request.Request.Shown, p)

@@ -116,6 +116,10 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	err = checkReplicasFormat(ctx, snapshot, scope, request)
+	if err != nil {
+		return err
+	}
 	view, err := storeapi.Preface(reflected)
 	if err != nil {
 		return err

@@ -177,17 +177,22 @@ func (t *activeCounts) edit(change func(*activeCounts)) {
 	change(t)
 }
 
-// activate has a series count towards the limits, unless it does already.
-func (a *appender) activate(at uint32, name labels.Labels) {
+// activate has a series count towards the limits, and reports whether it did not already.
+func (a *appender) activate(at uint32, name labels.Labels) bool {
 	s := &a.series[at]
+	if s.isDraft() {
+		s.active = true
+		return a.activateShown(name, s.latest)
+	}
 	if s.active {
-		return
+		return false
 	}
 	team := name.Get(a.teamLabel)
 	s.active = true
 	s.team = teamOf(team)
 	a.count(s, 1)
 	a.noteChange(s, activeChange{metricName: name.Get(model.MetricNameLabel), teamName: team, series: 1})
+	return true
 }
 
 func (a *appender) deactivate(s *knownSeries) {
@@ -210,7 +215,7 @@ func (a *appender) deactivateAll() {
 const maxChangesHeld = 256
 
 func (a *appender) noteChange(s *knownSeries, c activeChange) {
-	if s.isBeat {
+	if s.weight == 0 {
 		return
 	}
 	c.metric = s.metric

@@ -92,7 +92,7 @@ type knownSeries struct {
 	metric pane.Metric
 	// team is set while it is active.
 	team teamID
-	// weight is what it counts towards the node's limit while it is active.
+	// weight is what it counts towards the node's limit while it is active. It is 0 for a series that counts towards no limit.
 	weight uint8
 	// These are its other traits. That struct would bring its padding along.
 	isCopy, isBeat bool
@@ -103,7 +103,7 @@ type knownSeries struct {
 func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries {
 	t := traitsOf(name)
 	s := knownSeries{key: key, latest: latest, base: math.NaN(), metric: t.metric, isCopy: t.isCopy, isBeat: t.isBeat}
-	if !s.isBeat {
+	if !s.isBeat && !replica.IsDraft(name) {
 		s.weight = uint8(min(1+name.ByteSize()/labelBytesPerWeight, math.MaxUint8))
 	}
 	return s
@@ -230,7 +230,7 @@ func (a *appender) add(s knownSeries) uint32 {
 }
 
 func (a *appender) count(s *knownSeries, sign int) {
-	if s.isBeat || !s.active {
+	if s.weight == 0 || !s.active {
 		return
 	}
 	a.activeWeight += int64(sign) * int64(s.weight)

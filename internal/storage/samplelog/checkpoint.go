@@ -11,8 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys.
-const checkpointVersion = 2
+// checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys, and 2 has no drafts.
+const checkpointVersion = 3
 
 // checkpoint is the State of an objectlog.Checkpoint.
 //

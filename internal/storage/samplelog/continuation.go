@@ -194,7 +194,7 @@ func (t *transaction) decideContinued(c *Continuation) error {
 		r.readSamples(samples, known.base)
 		// Its samples are later than any in a block. So only a limit, or a replica's beat, can need its labels.
 		var name labels.Labels
-		if !known.active || known.isCopy {
+		if !known.active || known.isCopy || known.isDraft() {
 			name = applied.dictionary.labels(seriesRef(r.ref), &builder)
 		}
 		err := t.decideSamples(index, at, known, name, samples)

@@ -61,8 +61,8 @@ func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 	fromRecord.writers[0].since = 0 // That is not stored.
 	require.Equal(t, fromRecord.writers, fromPiece.writers)
 
-	_, err := decodeRecord([]byte("\x02" + recordV1[1:]))
-	require.ErrorContains(t, err, "format 2")
+	_, err := decodeRecord([]byte("\x03" + recordV1[1:]))
+	require.ErrorContains(t, err, "format 3")
 }
 
 func (f *families) list() []description {

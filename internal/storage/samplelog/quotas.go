@@ -74,6 +74,8 @@ type growth struct {
 	metrics        map[pane.Metric]*metricGrowth
 	// teams has the series of each in the whole store, with those of the transaction.
 	teams map[string]*teamCount
+	// recorded has the series that were admitted for a draft, so that their other drafts do not count.
+	recorded map[seriesKey]bool
 	// needsCounts says that a series has met a quota only by doubted series.
 	needsCounts bool
 }
@@ -185,7 +187,7 @@ func (t *transaction) isActiveWithoutReplica(s *knownSeries, name labels.Labels)
 	if !s.isCopy {
 		return false
 	}
-	at, found := t.appender.find(t.keys.of(labels.NewBuilder(name).Del(replica.Label).Labels()))
+	at, found := t.appender.find(t.keys.of(replica.Shown(name)))
 	return found && t.appender.series[at].active
 }
 
@@ -201,11 +203,11 @@ func (t *transaction) knowsActive() bool {
 	return t.appender.knowsActive || !t.rules.isRecent(t.view.source.latestInBlocks)
 }
 
-// activate has a series that was not active count towards the limits.
+// activate has a series count towards the limits.
 func (t *transaction) activate(at uint32, name labels.Labels) {
-	t.appender.activate(at, name)
+	isAdded := t.appender.activate(at, name)
 	team := name.Get(t.limits.TeamLabel)
-	if team != "" && t.knowsActive() {
+	if isAdded && team != "" && t.knowsActive() {
 		t.appender.active.noteAdded(team)
 	}
 }

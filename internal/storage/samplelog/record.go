@@ -12,8 +12,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// formatVersion is the version of the format of records.
-const formatVersion = 1
+// formatVersion is the version of the format of records. Version 1 has the same layout, and no drafts.
+const formatVersion = 2
 
 // record is one record of the log. A write makes one for each source, with one update, and one for any new metadata.
 // An import makes one with its blocks and an update for each source, so that all of it shows or none.
@@ -115,8 +115,8 @@ func decodeRecord(data []byte) (*record, error) {
 }
 
 func checkVersion(version int) error {
-	if version != formatVersion {
-		return fmt.Errorf("the log has samples in format %d, and this release reads only format %d", version, formatVersion)
+	if version < 1 || version > formatVersion {
+		return fmt.Errorf("the log has samples in format %d, and this release reads only up to format %d", version, formatVersion)
 	}
 	return nil
 }

@@ -79,6 +79,9 @@ func (t *transaction) admit(s *knownSeries, name labels.Labels, newest int64, is
 	if r.isLost(newest) || s.isBeat {
 		return nil
 	}
+	if s.isDraft() {
+		return t.admitDraft(name, newest)
+	}
 	if a.home == nil && !t.askedForRoom {
 		t.askedForRoom = true
 		t.lackOfRoom = r.lackOfRoom(a.name)

@@ -70,7 +70,7 @@ func KeepSettings(restoredState []byte, replacedLog objectlog.ReplacedLog) ([]by
 	if err != nil {
 		return nil, err
 	}
-	restored := checkpoint{Version: formatVersion}
+	restored := checkpoint{Version: checkpointVersion}
 	if len(restoredState) > 0 {
 		restored, err = decodeCheckpoint(restoredState)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
-// Cardinality reports where the log's series are, with enough for the first few of each list. It reads no series: it adds up
+// Cardinality reports where the log's series are, with enough for the first few of each list. It reads no series but drafts: it adds up
 // the counts that the appenders and the dictionaries keep.
 func (l *Log) Cardinality(ctx context.Context, limit int) (cardinality.Report, error) {
 	s, err := l.survey(ctx)
@@ -58,6 +58,7 @@ func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
 	for _, src := range state.sources.written() {
 		d := src.fullestDictionary()
 		chains = d.appendChains(chains[:0])
+		d.uncountFurtherDrafts(chains)
 		for id, c := range chains {
 			pair := d.label(pairID(id))
 			if !isHidden(pair) {

@@ -171,7 +171,7 @@ func (t *transaction) decideSeries(index int, s *series.Series) error {
 // notAdded stands for the place of a series that the appender lacks.
 const notAdded = math.MaxUint32
 
-// decideSamples needs the series' name only if it is inactive, is a replica's, or has a sample that is not after its latest.
+// decideSamples needs the series' name only if it is inactive, is a replica's or a draft, or has a sample that is not after its latest.
 func (t *transaction) decideSamples(index int, at uint32, known *knownSeries, name labels.Labels, samples []series.Sample) error {
 	a, found := t.appender, at != notAdded
 	held := t.keptOf(at)
@@ -420,7 +420,7 @@ func (t *transaction) commit(u *update, seq uint64) {
 		if int(k.ref) == len(a.byRef) {
 			a.byRef = append(a.byRef, k.at)
 		}
-		if !s.active && t.rules.isRecent(last.T) {
+		if (!s.active || s.isDraft()) && t.rules.isRecent(last.T) {
 			t.activate(k.at, k.labels)
 		}
 	}

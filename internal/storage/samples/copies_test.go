@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
@@ -52,4 +53,22 @@ func TestAReplicasSampleChangesTheEditionOfEveryMetricAroundIt(t *testing.T) {
 	for at, same := range map[int64]bool{start - 60_000: false, start + 600_000: false, start - hour: true} {
 		require.Equal(t, same, before.Agrees(s.Edition(), pane.Span{From: at, To: at}, pane.MetricsOf("y")), at-start)
 	}
+}
+
+func TestOnlyAStoreThatHasHadADraftIsClosedToEarlierReleases(t *testing.T) {
+	dir := t.TempDir()
+	versionAfter := func(name labels.Labels) int {
+		s, err := Open(dir, plan.DefaultSourceLabels(), nil)
+		require.NoError(t, err)
+		require.NoError(t, s.Add([]series.Series{{Labels: name, Samples: []series.Sample{{T: start}}}}))
+		require.NoError(t, s.Sync(nil))
+		require.NoError(t, s.Close())
+		m, err := readManifest(dir)
+		require.NoError(t, err)
+		return m.Version
+	}
+	sent := labels.FromStrings("__name__", "x", "host", "h")
+	require.Equal(t, 2, versionAfter(sent))
+	require.Equal(t, 3, versionAfter(replica.Draft(sent, "rule", 0)))
+	require.Equal(t, 3, versionAfter(sent))
 }

@@ -14,7 +14,10 @@ import (
 
 const (
 	manifestName  = "manifest"
-	formatVersion = 2
+	formatVersion = 3
+	// draftlessVersion is written until the store takes its first draft. A release that would misread drafts can then
+	// still open it, so that the agent has its samples to resend after going back by a backup.
+	draftlessVersion = 2
 )
 
 // manifest is the state of the store at a Sync. A file that it does not name is not part of the store.
@@ -22,7 +25,7 @@ type manifest struct {
 	Version  int           `json:"version"`
 	Note     []byte        `json:"note"`
 	Segments []segmentInfo `json:"segments"`
-	// CopiesEnd is later than every sample of a replica, or 0 if there is none. Format 1 has none.
+	// CopiesEnd is later than every sample of a replica or a draft, or 0 if there is none. Format 1 has none.
 	CopiesEnd int64 `json:"copies_end,omitempty"`
 }
 

@@ -1,0 +1,79 @@
+package samplelog
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+// A recorded series is stored as any number of drafts, and counts once towards all limits. No draft counts by itself.
+// Each keeps the series that reads show active in the appender, which knows that one even if it has no samples of its own.
+
+// isDraft needs no field, since only drafts and beats have no weight.
+func (s *knownSeries) isDraft() bool { return s.weight == 0 && !s.isBeat }
+
+// activateShown has the series that an active draft belongs to count for as long as the draft is active.
+// It reports whether that series did not count before.
+func (a *appender) activateShown(draft labels.Labels, latest int64) bool {
+	name := replica.Shown(draft)
+	key := new(keyer).of(name)
+	at, found := a.find(key)
+	if !found {
+		at = a.add(newKnownSeries(key, name, a.othersLatest))
+	}
+	if s := &a.series[at]; s.latest < latest {
+		s.latest, s.base = latest, math.NaN()
+	}
+	return a.activate(at, name)
+}
+
+// admitDraft is admit for a draft. A limit refuses it only if it would refuse the series that it belongs to.
+func (t *transaction) admitDraft(draft labels.Labels, newest int64) *limitViolation {
+	name := replica.Shown(draft)
+	key := t.keys.of(name)
+	at, found := t.appender.find(key)
+	if found && t.appender.series[at].active || t.growth.recorded[key] {
+		return nil
+	}
+	passed := t.admit(new(newKnownSeries(key, name, newest)), name, newest, !found)
+	if passed == nil && t.rules.isRecent(newest) {
+		if t.growth.recorded == nil {
+			t.growth.recorded = map[seriesKey]bool{}
+		}
+		t.growth.recorded[key] = true
+	}
+	return passed
+}
+
+// uncountFurtherDrafts takes each draft of a series but one out of the counts of its labels. chains has those of all pairs.
+func (d *dictionary) uncountFurtherDrafts(chains []chain) {
+	if d.index == nil {
+		return
+	}
+	seen := map[string]bool{}
+	var key []byte
+	var others []pairID
+	for _, draft := range d.pairsNamed(replica.Label) {
+		if !replica.NamesDraft(d.label(draft).Value) {
+			continue
+		}
+		for ref := range d.having(draft) {
+			key, others = key[:0], others[:0]
+			for rest := d.series(ref); len(rest) > 0; {
+				if id, _ := rest.next(); id != draft {
+					key, others = binary.AppendUvarint(key, uint64(id)), append(others, id)
+				}
+			}
+			if !seen[string(key)] {
+				seen[string(key)] = true
+				continue
+			}
+			for _, id := range others {
+				chains[id].count--
+			}
+		}
+	}
+}
