@@ -29,9 +29,12 @@ type MetricEnding struct {
 func (e MetricEnding) Open() bool { return e.Unended > max(0, e.Newest-samples.Silence) }
 
 // Endings returns the ending of each of the sources that has samples in a span, as far as that span shows it.
-func Endings(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span) (map[plan.Source]Ending, error) {
+// If there are matchers, it goes by their series alone.
+func Endings(
+	ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span, matchers ...*labels.Matcher,
+) (map[plan.Source]Ending, error) {
 	endings := map[plan.Source]Ending{}
-	err := eachSeries(ctx, replica.View(q), newSourceSet(sourceLabels, sources).within(q), span, nil, func(ls labels.Labels, run *samples.Run) {
+	err := eachSeries(ctx, replica.View(q), newSourceSet(sourceLabels, sources).within(q), span, matchers, func(ls labels.Labels, run *samples.Run) {
 		var last written.Sample
 		for sample := range run.All() {
 			last = sample

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -98,7 +97,7 @@ type Count struct {
 	Silent int
 	// Overlap counts the sources in Behind that would otherwise be in Silent.
 	Overlap int `cbor:",omitempty"`
-	// Outages are those that some of the silent sources belong to.
+	// Outages are those that some of these sources belong to.
 	Outages []Outage `cbor:",omitempty"`
 }
 
@@ -125,7 +124,7 @@ type Census struct {
 	// sets has the rows that recent queries have found for a time or for a matcher.
 	sets *lru.Cache[setKey, rowSet]
 	// outages are by region and set of metrics.
-	outages *lru.Cache[[2]string, []Outage]
+	outages *lru.Cache[outagesKey, []Outage]
 }
 
 // placed is a list, the number of its first row, and its shard's region and silent sources.
@@ -136,15 +135,13 @@ type placed struct {
 	silent Silent
 }
 
-// setKey is either a set of metrics and a time, or a matcher.
+// setKey is one of a set of metrics and a time, a matcher, and the name of a label whose values are unknown.
 type setKey struct {
 	metrics string
 	at      int64
 	matcher string
+	unknown string
 }
-
-// rowSet has a bit for each row of a Census.
-type rowSet []uint64
 
 // New joins some reports, which must have passed Check.
 func New(shards ...Shard) *Census {
@@ -159,7 +156,7 @@ func New(shards ...Shard) *Census {
 	cacheBytes := 256 * (c.rows/8 + 256)
 	c.sets = lru.New[setKey, rowSet](cacheBytes)
 	const outageBytes = 16 << 10
-	c.outages = lru.New[[2]string, []Outage](outageBytes)
+	c.outages = lru.New[outagesKey, []Outage](outageBytes)
 	c.bytes += int64(cacheBytes + outageBytes)
 	return c
 }
@@ -182,29 +179,50 @@ func Of(progress []pane.Progress) *Census {
 func (c *Census) Bytes() int64 { return c.bytes }
 
 // Count counts the sources that are behind or silent at t, for a query with the given selectors.
+// It counts every suspect. Recount leaves out those that the raw store has cleared.
 func (c *Census) Count(t int64, selectors ...pane.Selector) Count {
+	return c.Recount(c, Findings{}, t, selectors...)
+}
+
+// Recount is Count, but with the sources that are behind in another census, and with what has been found since.
+func (c *Census) Recount(other *Census, found Findings, t int64, selectors ...pane.Selector) (count Count) {
 	if len(selectors) == 0 {
 		return Count{}
 	}
-	behind := c.behind(t, selectors)
-	count := c.silentBeside(behind, t, selectors)
-	count.Behind = c.size(behind, t)
+	behind := other.newSet()
+	for i, selector := range selectors {
+		behind.addAll(other.behind(t, []pane.Selector{selector}).without(other.rowsOf(found.Lacking[i])))
+	}
+	behind = behind.without(other.rowsOf(found.CaughtUp))
+	count.Behind = other.countUnlisted(t)
+	if other == c && len(found.Behind) == 0 {
+		count.Behind += behind.size()
+	} else {
+		names := other.namesOf(behind)
+		maps.Copy(names, found.Behind)
+		count.Behind += len(names)
+		behind = c.rowsOf(names)
+	}
+
+	c = c.withoutSilent(found.Returned)
+	metrics := metricsOf(selectors)
+	for _, r := range c.regions {
+		count.Silent += r.silent(metrics, t)
+	}
+	for i := range c.overdue {
+		count.Overlap += c.overdue[i].overlap(behind, metrics, pane.Span{To: t})
+	}
+	count.Silent -= count.Overlap
+	count.Outages = c.outagesAt(t, metrics, behind, c.rowsOf(found.CaughtUp))
 	return count
 }
 
-// Recount is Count, but with the sources that are behind in another census, less some of them that have caught up since.
-func (c *Census) Recount(other *Census, caughtUp []string, t int64, selectors ...pane.Selector) Count {
-	if len(selectors) == 0 || other == c && len(caughtUp) == 0 {
-		return c.Count(t, selectors...)
+func metricsOf(selectors []pane.Selector) pane.Metrics {
+	metrics := selectors[0].Metrics()
+	for _, selector := range selectors[1:] {
+		metrics = metrics.Union(selector.Metrics())
 	}
-	behind := other.behind(t, selectors)
-	names := other.namesOf(behind)
-	for _, name := range caughtUp {
-		delete(names, name)
-	}
-	count := c.silentBeside(c.rowsOf(names), t, selectors)
-	count.Behind = other.size(behind, t) - len(caughtUp)
-	return count
+	return metrics
 }
 
 func (c *Census) namesOf(rows rowSet) map[string]bool {
@@ -221,6 +239,9 @@ func (c *Census) namesOf(rows rowSet) map[string]bool {
 
 func (c *Census) rowsOf(names map[string]bool) rowSet {
 	rows := c.newSet()
+	if len(names) == 0 {
+		return rows
+	}
 	for _, list := range c.overdue {
 		for row, name := range list.Sources {
 			if names[name] {
@@ -231,37 +252,29 @@ func (c *Census) rowsOf(names map[string]bool) rowSet {
 	return rows
 }
 
-// size counts some rows that are behind at t, and the unlisted sources that are.
-func (c *Census) size(behind rowSet, t int64) (n int) {
-	for _, word := range behind {
-		n += bits.OnesCount64(word)
-	}
+// countUnlisted counts the sources that are behind at t and have no row.
+func (c *Census) countUnlisted(t int64) (n int) {
 	for i := range c.overdue {
-		if unlisted := c.overdue[i].Unlisted; has(unlisted.Span, t) {
-			n += unlisted.Sources
-		}
+		n += c.overdue[i].Unlisted.at(t)
 	}
 	return n
 }
 
-// silentBeside returns all of a count but Behind, given the rows that are behind.
-func (c *Census) silentBeside(behind rowSet, t int64, selectors []pane.Selector) (count Count) {
-	metrics := selectors[0].Metrics()
-	for _, selector := range selectors[1:] {
-		metrics = metrics.Union(selector.Metrics())
-	}
-	for _, r := range c.regions {
-		silent := r.silent(metrics, t)
-		if silent > 0 {
-			count.Silent += silent
-			count.Outages = append(count.Outages, r.largest(c.outagesOf(r, metrics), metrics, t)...)
+// countIn counts those of some rows that are of a region, and its unlisted sources that are behind at t.
+func (c *Census) countIn(region string, rows rowSet, t int64) (n int) {
+	for i := range c.overdue {
+		list := &c.overdue[i]
+		if list.region != region {
+			continue
+		}
+		n += list.Unlisted.at(t)
+		for row := range list.Sources {
+			if rows.has(list.first + row) {
+				n++
+			}
 		}
 	}
-	for i := range c.overdue {
-		count.Overlap += c.overdue[i].overlap(behind, metrics, pane.Span{To: t})
-	}
-	count.Silent -= count.Overlap
-	return count
+	return n
 }
 
 // overlap counts the list's sources that are behind, and first fell silent for one of the metrics in a span.
@@ -279,25 +292,17 @@ func (p *placed) overlap(behind rowSet, metrics pane.Metrics, since pane.Span) (
 	return n
 }
 
-func (c *Census) outagesOf(r region, metrics pane.Metrics) []Outage {
-	key := [2]string{r.name}
-	// The outages are the same for all metrics that no live source has stopped.
-	if slices.ContainsFunc(r.Groups, func(g SilentGroup) bool { return g.Kind.Live && g.Metrics.Meets(metrics) }) {
-		key[1] = " " + keyOf(metrics)
-	}
-	outages, known := c.outages.Get(key)
-	if !known {
-		outages = r.outages(metrics)
-		c.outages.Put(key, outages, 192+len(key[1])+64*len(outages))
-	}
-	return outages
+// Behind returns the progress of the listed sources that Count counts as behind. Their labels are left open.
+func (c *Census) Behind(t int64, selectors ...pane.Selector) []pane.Progress {
+	return c.progressOf(c.behind(t, selectors))
 }
 
-// Behind returns the progress of the listed sources that Count counts as behind. Their labels are left open.
-func (c *Census) Behind(t int64, selectors ...pane.Selector) (sources []pane.Progress) {
-	found := c.behind(t, selectors)
+func (c *Census) progressOf(rows rowSet) (sources []pane.Progress) {
+	if rows.size() == 0 {
+		return nil
+	}
 	for _, list := range c.overdue {
-		sources = append(sources, list.progress(func(row int32) bool { return found.has(list.first + int(row)) })...)
+		sources = append(sources, list.progress(func(row int32) bool { return rows.has(list.first + int(row)) })...)
 	}
 	return sources
 }
@@ -310,16 +315,11 @@ func (c *Census) behind(t int64, selectors []pane.Selector) rowSet {
 	for _, selector := range selectors {
 		some := slices.Clone(c.overdueAt(selector.Metrics(), t))
 		for _, m := range selector {
-			if m.Name == model.MetricNameLabel {
-				continue
-			}
-			for i, word := range c.matching(m) {
-				some[i] &= word
+			if m.Name != model.MetricNameLabel {
+				some.keepOnly(c.matching(m))
 			}
 		}
-		for i, word := range some {
-			found[i] |= word
-		}
+		found.addAll(some)
 	}
 	return found
 }
@@ -342,15 +342,11 @@ func (c *Census) cached(key setKey, find func(list Overdue, add func(row int32))
 	for _, list := range c.overdue {
 		find(list.Overdue, func(row int32) { set.add(list.first + int(row)) })
 	}
-	c.sets.Put(key, set, 8*len(set)+len(key.metrics)+len(key.matcher)+192)
+	c.sets.Put(key, set, 8*len(set)+len(key.metrics)+len(key.matcher)+len(key.unknown)+192)
 	return set
 }
 
 func (c *Census) newSet() rowSet { return make(rowSet, (c.rows+63)/64) }
-
-func (s rowSet) add(row int) { s[row/64] |= 1 << (row % 64) }
-
-func (s rowSet) has(row int) bool { return s[row/64]&(1<<(row%64)) != 0 }
 
 func has(span pane.Span, t int64) bool { return span.From <= t && t <= span.To }
 

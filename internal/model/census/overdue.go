@@ -22,6 +22,8 @@ type Overdue struct {
 	Labels []Label `cbor:",omitempty"`
 	// Open has the rows that may have any value of a label which does not list them. Other rows lack such a label.
 	Open []int32 `cbor:",omitempty"`
+	// Unconfirmed has the rows whose progress is unconfirmed, in order.
+	Unconfirmed []int32 `cbor:",omitempty"`
 	// Unlisted stands for sources that there was no room to list.
 	Unlisted Unlisted
 }
@@ -55,6 +57,14 @@ type Unlisted struct {
 	Span    pane.Span
 }
 
+// at counts those that are behind at t.
+func (u Unlisted) at(t int64) int {
+	if has(u.Span, t) {
+		return u.Sources
+	}
+	return 0
+}
+
 // NewOverdue lists the given progress.
 func NewOverdue(all []pane.Progress) Overdue {
 	list := Overdue{Lags: lagsOf(all), Labels: labelsOf(all)}
@@ -62,6 +72,9 @@ func NewOverdue(all []pane.Progress) Overdue {
 		list.Sources = append(list.Sources, p.Source)
 		if p.Labels.Open {
 			list.Open = append(list.Open, int32(row))
+		}
+		if p.Unconfirmed {
+			list.Unconfirmed = append(list.Unconfirmed, int32(row))
 		}
 	}
 	return list
@@ -134,39 +147,57 @@ func (o Overdue) at(metrics pane.Metrics, t int64, add func(row int32)) {
 
 // matching adds the rows on which some series may satisfy m.
 func (o Overdue) matching(m *labels.Matcher, add func(row int32)) {
-	var label Label
-	at, found := slices.BinarySearchFunc(o.Labels, m.Name, func(l Label, name string) int { return cmp.Compare(l.Name, name) })
-	if found {
-		label = o.Labels[at]
-	}
-	addAll := func(rows []int32) {
-		for _, row := range rows {
-			add(row)
-		}
-	}
-	addAll(label.Any)
+	label := o.label(m.Name)
 	for i, value := range label.Values {
 		if m.Matches(value) {
-			addAll(label.Rows[label.Starts[i]:label.Starts[i+1]])
+			addEach(label.Rows[label.Starts[i]:label.Starts[i+1]], add)
 		}
 	}
-
-	// These are the candidates among the rows that the label does not list.
-	others := o.Open
-	if label.Unknown || m.Matches("") {
-		others = o.allRows()
+	o.withUnknownValues(m.Name, add)
+	if m.Matches("") {
+		o.notListedBy(label, o.allRows(), add)
 	}
-	if len(others) == 0 {
+}
+
+// withUnknownValues adds the rows on which the list does not know which values a label has.
+func (o Overdue) withUnknownValues(name string, add func(row int32)) {
+	label := o.label(name)
+	if label.Unknown {
+		addEach(o.allRows(), add)
+		return
+	}
+	addEach(label.Any, add)
+	o.notListedBy(label, o.Open, add)
+}
+
+// notListedBy adds those of some rows of which a label says nothing.
+func (o Overdue) notListedBy(label Label, rows []int32, add func(row int32)) {
+	if len(rows) == 0 {
 		return
 	}
 	listed := make([]bool, len(o.Sources))
 	for _, row := range slices.Concat(label.Rows, label.Any) {
 		listed[row] = true
 	}
-	for _, row := range others {
+	for _, row := range rows {
 		if !listed[row] {
 			add(row)
 		}
+	}
+}
+
+// label returns the label with a name, or an empty one.
+func (o Overdue) label(name string) Label {
+	at, found := slices.BinarySearchFunc(o.Labels, name, func(l Label, name string) int { return cmp.Compare(l.Name, name) })
+	if !found {
+		return Label{}
+	}
+	return o.Labels[at]
+}
+
+func addEach(rows []int32, add func(row int32)) {
+	for _, row := range rows {
+		add(row)
 	}
 }
 
@@ -190,7 +221,8 @@ func (o Overdue) progress(wanted func(row int32) bool) (all []pane.Progress) {
 		}
 	}
 	for _, row := range slices.Sorted(maps.Keys(lags)) {
-		all = append(all, pane.Progress{Source: o.Sources[row], Labels: pane.LabelValues{Open: true}, Lags: lags[row]})
+		_, unconfirmed := slices.BinarySearch(o.Unconfirmed, row)
+		all = append(all, pane.Progress{Source: o.Sources[row], Labels: pane.LabelValues{Open: true}, Lags: lags[row], Unconfirmed: unconfirmed})
 	}
 	return all
 }
@@ -199,7 +231,7 @@ func (o Overdue) progress(wanted func(row int32) bool) (all []pane.Progress) {
 const stringBytes, groupBytes, indexBytes = 24, 128, 4
 
 func (o Overdue) bytes() int64 {
-	n := int64(indexBytes*len(o.Open)) + stringsBytes(o.Sources)
+	n := int64(indexBytes*(len(o.Open)+len(o.Unconfirmed))) + stringsBytes(o.Sources)
 	for _, g := range o.Lags {
 		n += int64(groupBytes + indexBytes*len(g.Metrics) + (indexBytes+16)*len(g.Rows))
 	}

@@ -22,6 +22,8 @@ func lateAndStopped(late ...string) *Census {
 	return New(Shard{Report: NewReport(overdue, []Source{a, {Name: "b", Live: true}})})
 }
 
+func caughtUp(name string) Findings { return Findings{CaughtUp: map[string]bool{name: true}} }
+
 var bothMetrics = []pane.Selector{named("late"), named("stopped")}
 
 func TestASourceThatIsBehindIsNotAlsoSilent(t *testing.T) {
@@ -42,10 +44,10 @@ func TestASourceThatCatchesUpBetweenTwoCensusesCountsOnce(t *testing.T) {
 
 func TestASourceThatHasCaughtUpIsSilentAgain(t *testing.T) {
 	c := lateAndStopped("a", "b")
-	require.Equal(t, Count{Behind: 1, Silent: 1}, c.Recount(c, []string{"a"}, noon, bothMetrics...))
-	require.Equal(t, Count{Behind: 1, Overlap: 1}, c.Recount(c, []string{"b"}, noon, bothMetrics...))
-	require.Equal(t, Count{Behind: 1, Silent: 1}, c.Recount(lateAndStopped("b"), nil, noon, bothMetrics...))
-	require.Equal(t, Count{Behind: 1, Overlap: 1}, c.Recount(lateAndStopped("b", "a"), []string{"b"}, noon, bothMetrics...))
+	require.Equal(t, Count{Behind: 1, Silent: 1}, c.Recount(c, caughtUp("a"), noon, bothMetrics...))
+	require.Equal(t, Count{Behind: 1, Overlap: 1}, c.Recount(c, caughtUp("b"), noon, bothMetrics...))
+	require.Equal(t, Count{Behind: 1, Silent: 1}, c.Recount(lateAndStopped("b"), Findings{}, noon, bothMetrics...))
+	require.Equal(t, Count{Behind: 1, Overlap: 1}, c.Recount(lateAndStopped("b", "a"), caughtUp("b"), noon, bothMetrics...))
 }
 
 func (d dice) sources() []Source {

@@ -23,7 +23,7 @@ func (s Shortfall) Missing() int { return min(s.Behind+s.Silent, s.Of) }
 func (s Shortfall) IsLarge() bool { return s.Missing()*outageShare > s.Of }
 
 // IsOutage reports whether they are also enough to make one.
-func (s Shortfall) IsOutage() bool { return s.IsLarge() && s.Missing() >= leastOutage }
+func (s Shortfall) IsOutage() bool { return isOutage(s.Missing(), s.Of) }
 
 // LeastOutage returns how many missing sources make one.
 func (s Shortfall) LeastOutage() int { return max(leastOutage, s.Of/outageShare+1) }

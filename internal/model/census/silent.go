@@ -18,14 +18,10 @@ const (
 	// SilentFor is how long after its last sample a source is forgotten.
 	SilentFor = 24 * 60 * minute
 
-	// An outage is at least leastOutage sources of one region, and more than one in outageShare, that fell silent within together.
-	leastOutage, outageShare = 10, 10
-	together                 = 5 * minute
-
 	minute = int64(time.Minute / time.Millisecond)
 )
 
-// Silent counts the sources of one shard that stopped some metrics without ending their series. It tells apart only those that are overdue too.
+// Silent counts the sources of one shard that stopped some metrics without ending their series.
 type Silent struct {
 	// Live counts the shard's sources that still write some metric, whether punctually or behind.
 	Live   int           `cbor:",omitempty"`
@@ -39,6 +35,8 @@ type SilentGroup struct {
 	Earlier pane.Metrics `cbor:",omitempty"`
 	Kind    StopKind
 	Stops   []Stop
+	// Names are those of the sources in Stops, in the same order. It is empty if there was no room for them.
+	Names []string `cbor:",omitempty"`
 	// Listed are those of the sources in Stops that the same report's Overdue lists.
 	Listed []ListedStop `cbor:",omitempty"`
 }
@@ -80,7 +78,11 @@ func NewSilent(sources []Source, overdue ...string) (silent Silent) {
 	for row, name := range overdue {
 		rows[name] = int32(row)
 	}
-	groups := map[string]SilentGroup{}
+	type namedStop struct {
+		since int64
+		name  string
+	}
+	groups, stops := map[string]SilentGroup{}, map[string][]namedStop{}
 	for _, source := range sources {
 		if source.Live {
 			silent.Live++
@@ -92,12 +94,17 @@ func NewSilent(sources []Source, overdue ...string) (silent Silent) {
 				g.Listed = append(g.Listed, ListedStop{Since: g.Stops[0].Since, Row: row})
 			}
 			g.Stops = append(groups[key].Stops, g.Stops...)
+			stops[key] = append(stops[key], namedStop{g.Stops[len(g.Stops)-1].Since, source.Name})
 			groups[key] = g
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
 		g := groups[key]
 		g.Stops = joinStops(1, g)
+		slices.SortFunc(stops[key], func(a, b namedStop) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.name, b.name)) })
+		for _, stop := range stops[key] {
+			g.Names = append(g.Names, stop.name)
+		}
 		silent.Groups = append(silent.Groups, g)
 	}
 	return silent
@@ -137,7 +144,7 @@ func joinStops(step int64, groups ...SilentGroup) (stops []Stop) {
 
 func (s Silent) bytes() (n int64) {
 	for _, g := range s.Groups {
-		n += int64(groupBytes + indexBytes*(len(g.Metrics)+len(g.Earlier)) + 16*(len(g.Stops)+len(g.Listed)))
+		n += int64(groupBytes+indexBytes*(len(g.Metrics)+len(g.Earlier))+16*(len(g.Stops)+len(g.Listed))) + stringsBytes(g.Names)
 	}
 	return n
 }
@@ -151,8 +158,21 @@ func (s Silent) unlisted() Silent {
 	return s
 }
 
-// within gives up detail until s fits: first its rows. Then its sources count for all metrics, from the start of the minute in which they fell silent.
+// unnamed returns s without the names of its sources.
+func (s Silent) unnamed() Silent {
+	s.Groups = slices.Clone(s.Groups)
+	for i := range s.Groups {
+		s.Groups[i].Names = nil
+	}
+	return s
+}
+
+// within gives up detail until s fits: first its names, and then its rows. After that its sources count for all metrics,
+// from the start of the minute in which they fell silent.
 func (s Silent) within(bytes int64) Silent {
+	if s.bytes() > bytes {
+		s = s.unnamed()
+	}
 	if s.bytes() > bytes {
 		s = s.unlisted()
 	}
@@ -180,28 +200,38 @@ func (s Silent) check(rows int) error {
 		if slices.ContainsFunc(g.Listed, func(stop ListedStop) bool { return stop.Row < 0 || int(stop.Row) >= rows }) {
 			return errMalformed
 		}
+		if len(g.Names) > 0 && !g.namesAddUp() {
+			return errMalformed
+		}
 	}
 	return nil
 }
 
-// Outage is many sources of a region that fell silent together, and are still silent.
-type Outage struct {
-	Region string
-	// Sources is how many they are, and Of how many the region has with them.
-	Sources, Of int
-	// Since has the times from which the first and the last of them count as silent.
-	Since pane.Span
+func (g SilentGroup) namesAddUp() bool {
+	left := len(g.Names)
+	for _, stop := range g.Stops {
+		if stop.Sources < 0 || stop.Sources > left {
+			return false
+		}
+		left -= stop.Sources
+	}
+	return left == 0
 }
 
-// String returns the warning for an answer that lacks the sources.
-func (o Outage) String() string {
-	where := ""
-	if o.Region != "" {
-		where = fmt.Sprintf(" in region %q", o.Region)
+// named yields each source that the group names, and the time from which it counts as silent.
+func (g SilentGroup) named(yield func(name string, since int64) bool) {
+	if len(g.Names) == 0 {
+		return
 	}
-	stopped := time.UnixMilli(o.Since.From - BehindFor).UTC().Format(time.RFC3339)
-	return fmt.Sprintf("Terrace: %d of %d sources%s fell silent together at about %s, and this answer has nothing of them since. "+
-		"Restore them, or run `terrace node remove` for agents that are gone for good.", o.Sources, o.Of, where, stopped)
+	names := g.Names
+	for _, stop := range g.Stops {
+		for _, name := range names[:stop.Sources] {
+			if !yield(name, stop.Since) {
+				return
+			}
+		}
+		names = names[stop.Sources:]
+	}
 }
 
 // region is the silent sources of one region's shards.
@@ -220,78 +250,6 @@ func regionsOf(shards []Shard) (regions []region) {
 		regions = append(regions, region{name, byName[name]})
 	}
 	return regions
-}
-
-// outages slides a window over the stops of a region. Windows with too many sources make one outage if they overlap.
-// A source that still writes takes part only if it has stopped one of the metrics.
-func (r region) outages(metrics pane.Metrics) (outages []Outage) {
-	groups := slices.DeleteFunc(slices.Clone(r.Groups), func(g SilentGroup) bool {
-		if g.Kind.Live {
-			return !g.Metrics.Meets(metrics) || g.Kind.Soon && g.Earlier.Meets(metrics)
-		}
-		return g.Kind.Soon
-	})
-	stops := joinStops(1, groups...)
-	firsts := slices.DeleteFunc(slices.Clone(groups), func(g SilentGroup) bool {
-		return g.Kind.Later && (!g.Kind.Live || g.Earlier.Meets(metrics))
-	})
-	goneAt := map[int64]int{}
-	for _, stop := range joinStops(1, slices.DeleteFunc(groups, func(g SilentGroup) bool { return g.Kind.Live })...) {
-		goneAt[stop.Since] = stop.Sources
-	}
-	// These count the sources before each stop, and those of them that write nothing.
-	stopped, gone := make([]int, len(stops)+1), make([]int, len(stops)+1)
-	for i, stop := range stops {
-		stopped[i+1] = stopped[i] + stop.Sources
-		gone[i+1] = gone[i] + goneAt[stop.Since]
-	}
-	between := func(first, last int) Outage {
-		since := pane.Span{From: stops[first].Since, To: stops[last].Since}
-		return Outage{r.name, stopped[last+1] - stopped[first], r.Live + gone[last+1] - gone[first], since}
-	}
-
-	// The last outage has the stops from began to ended.
-	first, began, ended := 0, 0, -1
-	for last, stop := range stops {
-		for stop.Since-stops[first].Since > together {
-			first++
-		}
-		window := between(first, last)
-		if window.Sources < leastOutage || window.Sources*outageShare <= window.Of {
-			continue
-		}
-		if first > ended {
-			began = first
-			outages = append(outages, Outage{})
-		}
-		ended = last
-		o := &outages[len(outages)-1]
-		if window.Sources > o.Sources {
-			*o = window
-		}
-		o.Since = pane.Span{From: stops[began].Since, To: stop.Since}
-	}
-	// A source is in one window once, but may be in several. So an outage counts its largest window, or its first stops if they are more.
-	for i, o := range outages {
-		whole := r.outageOf(firsts, o.Since)
-		if whole.Sources > o.Sources {
-			outages[i] = whole
-		}
-	}
-	return outages
-}
-
-// outageOf counts the sources of some groups that fell silent in a span.
-func (r region) outageOf(groups []SilentGroup, since pane.Span) Outage {
-	o := Outage{Region: r.name, Of: r.Live, Since: since}
-	for _, g := range groups {
-		sources := g.stoppedIn(since)
-		o.Sources += sources
-		if !g.Kind.Live {
-			o.Of += sources
-		}
-	}
-	return o
 }
 
 // stoppedIn counts the group's sources that fell silent in a span.
@@ -318,21 +276,4 @@ func (r region) silent(metrics pane.Metrics, t int64) (n int) {
 		}
 	}
 	return n
-}
-
-// largest returns the largest of the region's outages that has taken a source of the metrics by t, if there is one.
-func (r region) largest(outages []Outage, metrics pane.Metrics, t int64) []Outage {
-	shown := slices.DeleteFunc(slices.Clone(outages), func(o Outage) bool {
-		return !slices.ContainsFunc(r.Groups, func(g SilentGroup) bool {
-			span := o.Since
-			if g.Kind.Soon { // The outage has the stop before this one.
-				span.To += together
-			}
-			return g.Metrics.Meets(metrics) && g.stoppedIn(span.Intersect(pane.Span{To: t})) > 0
-		})
-	})
-	if len(shown) == 0 {
-		return nil
-	}
-	return []Outage{slices.MaxFunc(shown, func(a, b Outage) int { return cmp.Compare(a.Sources, b.Sources) })}
 }

@@ -15,6 +15,8 @@ type Progress struct {
 	Source string
 	Labels LabelValues
 	Lags   []Lag
+	// Unconfirmed means that the source has written since its lags were found, and nobody has yet said what that changed.
+	Unconfirmed bool `cbor:",omitempty"`
 }
 
 // Lag is the times at which some series of each of these metrics is overdue.

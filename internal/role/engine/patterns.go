@@ -32,7 +32,7 @@ func (e *Engine) nameMetrics(ctx context.Context, selectors []pane.Selector, asO
 		if len(selector.Metrics()) > 0 {
 			continue
 		}
-		onName := slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
+		onName := matchersOnName(selector)
 		if len(onName) == 0 {
 			continue
 		}
@@ -48,6 +48,10 @@ func (e *Engine) nameMetrics(ctx context.Context, selectors []pane.Selector, asO
 		}
 	}
 	return named
+}
+
+func matchersOnName(selector pane.Selector) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
 }
 
 func (n datedNames) bytes() int {

@@ -22,7 +22,7 @@ func TestAHostThatIsLateWithOneMetricAndStoppedAnotherCountsOnce(t *testing.T) {
 		requireOfBoth(absent{silent: hostsPerAgent})
 
 		s.run(s.east, 2*time.Minute)
-		requireOfBoth(absent{behind: 2 * hostsPerAgent})
+		requireOfBoth(westIsOverdue)
 
 		// The store has this write before any round has.
 		s.report(s.west[:1], time.Now(), 1)

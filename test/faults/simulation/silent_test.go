@@ -94,9 +94,14 @@ type absent struct {
 // requireAbsent asks every engine for the present, from summaries and from the store.
 func (s twoRegions) requireAbsent(want absent) {
 	s.t.Helper()
+	s.requireAbsentFrom("sum(up)", want)
+}
+
+func (s twoRegions) requireAbsentFrom(expr string, want absent) {
+	s.t.Helper()
 	for _, m := range s.all("engine") {
 		for _, origin := range []query.Origin{query.FromSummary, query.FromStore} {
-			s.requireAnswer(m, query.Request{Query: "sum(up)", End: time.Now().UnixMilli(), Origin: origin}, want)
+			s.requireAnswer(m, query.Request{Query: expr, End: time.Now().UnixMilli(), Origin: origin}, want)
 		}
 	}
 }
@@ -117,7 +122,10 @@ func (s twoRegions) requireAnswer(m *machine, r query.Request, want absent) {
 	require.Contains(s.t, warnings[0], want.warning)
 }
 
-var westIsSilent = absent{silent: 2 * hostsPerAgent, warning: `12 of 12 sources in region "west" fell silent together`}
+var (
+	westIsOverdue = absent{behind: 2 * hostsPerAgent, warning: `12 of 12 sources in region "west" are overdue together`}
+	westIsSilent  = absent{silent: 2 * hostsPerAgent, warning: `12 of 12 sources in region "west" fell silent together`}
+)
 
 func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 	inTwoRegions(t, func(s twoRegions) {
@@ -127,7 +135,7 @@ func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 
 		s.cutWest(true)
 		s.run(s.east, 2*time.Minute)
-		s.requireAbsent(absent{behind: 2 * hostsPerAgent})
+		s.requireAbsent(westIsOverdue)
 		s.run(s.east, 3*time.Minute)
 		s.requireAbsent(westIsSilent)
 		engine := s.all("engine")[0]
@@ -165,7 +173,7 @@ func TestHostsWithImportedHistoryCountInTheirAgentsRegion(t *testing.T) {
 		s.run(s.all("agent"), 2*time.Minute)
 		s.cutWest(true)
 		s.run(s.east, 2*time.Minute)
-		s.requireAbsent(absent{behind: 2 * hostsPerAgent})
+		s.requireAbsent(westIsOverdue)
 		s.run(s.east, 3*time.Minute)
 		s.requireAbsent(westIsSilent)
 

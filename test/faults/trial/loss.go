@@ -3,6 +3,7 @@ package trial
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -113,10 +114,19 @@ type warningsOf struct {
 	early bool
 	// falseGap says that it warns of a gap that no loss explains, and other that it warns of something else.
 	falseGap, other bool
+	// overdue is how many sources it says are overdue together.
+	overdue int
 }
+
+var overdueWarning = regexp.MustCompile(`^Terrace: (\d+) of \d+ sources.* are overdue together`)
 
 func (d *Diary) readWarnings(r *check.Result) (w warningsOf) {
 	for _, text := range r.Envelope.Warnings {
+		if match := overdueWarning.FindStringSubmatch(text); match != nil {
+			sources, _ := strconv.Atoi(match[1]) // The pattern has only digits.
+			w.overdue += sources
+			continue
+		}
 		l, gap := d.lossOf(r, text)
 		if l == nil {
 			w.falseGap = w.falseGap || WarnsOfGap(text)
