@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 
@@ -102,7 +101,7 @@ type scraped struct {
 	*name
 	// seen is nil for a new series, and metadata unless that is due.
 	seen     *seen
-	metadata *metadata.Metadata
+	metadata *description
 	sample   series.Sample
 }
 
@@ -175,7 +174,7 @@ func (a *appender) Append(
 		return 0, err
 	}
 	if known.isDueDescription(a.began.UnixMilli()) {
-		next.metadata = new(opts.Metadata)
+		next.metadata = &description{family: strings.Clone(opts.MetricFamilyName), Metadata: opts.Metadata}
 	}
 	if a.isLarge() {
 		next.name = name.bare()

@@ -3,6 +3,9 @@ package scraper
 import (
 	"math"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
@@ -54,6 +57,7 @@ func (a *appender) encodeLarge(all []scraped) []byte {
 	return remotewrite.Join(bodies)
 }
 
+// asSeries returns a series for each sample, and after those one with no samples for each family whose metadata is due.
 func (a *appender) asSeries(piece []scraped) []series.Series {
 	all, samples := make([]series.Series, len(piece)), make([]series.Sample, len(piece))
 	for i, s := range piece {
@@ -62,8 +66,13 @@ func (a *appender) asSeries(piece []scraped) []series.Series {
 		if s.sent.IsEmpty() {
 			all[i].Labels = a.labelAsBefore(s.given, s.key, s.sample.Stale())
 		}
-		if s.metadata != nil {
-			all[i].Metadata = *s.metadata
+	}
+	var last description
+	for _, s := range piece {
+		// A family's series are neighbours.
+		if s.metadata != nil && !s.metadata.IsEmpty() && *s.metadata != last {
+			last = *s.metadata
+			all = append(all, series.Series{Labels: labels.FromStrings(model.MetricNameLabel, last.family), Metadata: last.Metadata})
 		}
 	}
 	return all
