@@ -1,5 +1,7 @@
 # A pattern on the metric's name counted every late host (3.13, in part)
 
+What this entry leaves open is ended by [a later one](the-census-names-suspects.md).
+
 A model checking a record of requests found it, with pattern-on-the-name-counts-unrelated-hosts-behind.py: 5 sources behind, for 0.
 
 **Cause.** A census has hashes of names, so any pattern but a list stood for all metrics.
