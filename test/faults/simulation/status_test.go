@@ -10,7 +10,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // scrape writes a sample of each host through the agent of its number, for two minutes.
@@ -132,7 +131,6 @@ func TestAnAggregatorsWrongClockHidesNoDeadHost(t *testing.T) {
 }
 
 func TestAnAgentWithHostsInSeveralShardsCountsOnce(t *testing.T) {
-	xfail.Always(t, "readiness adds up each shard's count of agents")
 	tellOn(t, layout{logs: 4, nodes: 1}, func(s *story) {
 		for range 8 {
 			time.Sleep(interval * time.Millisecond)
@@ -142,6 +140,6 @@ func TestAnAgentWithHostsInSeveralShardsCountsOnce(t *testing.T) {
 		}
 		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
 		require.NoError(s.t, err)
-		require.Equal(s.t, 1, status.Generations[len(status.Generations)-1].Readiness[0].Total)
+		require.Equal(s.t, admin.Readiness{Tier: plan.Agent, Ready: 1, Total: 1}, status.Generations[len(status.Generations)-1].Readiness[0])
 	})
 }
