@@ -47,6 +47,7 @@ The warning says "fell silent" only of hosts that are silent at the answer's tim
 | Test | Before |
 |---|---|
 | `TestALateHostOfManyJobsIsNotBehindOnOneThatItLacks`, `TestAHostThatIsBackIsNotSilentInARawAnswer` | Marked to fail |
+| `TestAHostThatHasCaughtUpIsNotBehindWhileItsAggregatorWaitsToHearSo` | New. It fails if such hosts are not rechecked. |
 | `TestHundredsOfHostsThatHaveCaughtUpAreNotBehindInARawAnswer`, `TestAHostThatIsBackWithABacklogIsBehindInARawAnswer`, `TestACutOffRegionIsNamedWithin45Seconds` | New, and they fail on 0.4.1 |
 | `TestASourceThatLacksAMatchersValueIsDoubtfulOrUncounted`, `TestSourcesThatHaveReturnedCountAsIfTheyWereNeverSilent` | New. They compare seeded censuses with a scan. |
 

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 func TestALateHostIsNotBehindOnAJobThatItLacks(t *testing.T) { askBesideLateHost(t, 8) }
@@ -112,5 +113,21 @@ func cutOffFor45Seconds(t *testing.T, phase time.Duration) {
 		engine, now := s.all("engine")[0], time.Now().UnixMilli()
 		s.requireAnswer(engine, query.Request{Query: "sum(of_a_few)", End: now}, absent{behind: hostsPerAgent, warning: westIsOverdue.warning})
 		s.requireAnswer(engine, query.Request{Query: "sum(of_the_east)", End: now}, absent{})
+	})
+}
+
+func TestAHostThatHasCaughtUpIsNotBehindWhileItsAggregatorWaitsToHearSo(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		others := append(s.east[:2:2], s.west[1])
+		s.run(s.all("agent"), 2*time.Minute)
+		s.run(others, 2*time.Minute)
+		s.requireAbsent(absent{behind: hostsPerAgent})
+
+		s.delayed(time.Minute, func(m message) bool {
+			return m.to == s.west[0].id && m.method == pull.AgentProgress.Name || standInRead(m)
+		})
+		s.report(s.all("agent"), time.Now(), 1)
+		time.Sleep(25 * time.Second)
+		s.requireAnswer(s.all("engine")[0], query.Request{Query: "sum(up)", End: time.Now().UnixMilli(), Origin: query.FromStore}, absent{})
 	})
 }

@@ -48,7 +48,7 @@ func (p *players) writeAs(of seat) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	shard := appended.Receipts[0].Shard
-	p.written[shard]++
+	p.written[shard] = append(slices.Clip(p.written[shard]), of.ID)
 	if of.Rank%lateEvery == 0 {
 		p.late[shard] = append(slices.Clip(p.late[shard]), of.ID)
 	}

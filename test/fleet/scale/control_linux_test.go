@@ -98,7 +98,7 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 		}
 		measured = append(measured, sizes)
 	}
-	p := &players{site: newSite(t, *agents), written: map[int]int{}, late: map[int][]string{}, sizes: func(rank int) []summary.Size { return measured[rank%len(measured)] }}
+	p := &players{site: newSite(t, *agents), written: map[int][]string{}, late: map[int][]string{}, sizes: func(rank int) []summary.Size { return measured[rank%len(measured)] }}
 	step := func(name string, f func()) {
 		began := time.Now()
 		usage := p.usage(f)
@@ -236,9 +236,9 @@ func (p *players) checkShards() {
 	require.Len(p, reply.Catalog.Shards, len(p.written))
 	shards, sources := map[string]int{}, map[string]int{}
 	for _, shard := range reply.Catalog.Shards {
-		require.NotZero(p, p.written[shard.ID])
+		require.NotEmpty(p, p.written[shard.ID])
 		shards[shard.Aggregators[0]]++
-		sources[shard.Aggregators[0]] += p.written[shard.ID]
+		sources[shard.Aggregators[0]] += len(p.written[shard.ID])
 		for _, id := range shard.Aggregators[:3] {
 			n, _ := reply.Catalog.Node(id)
 			require.Equal(p, shard.Region, n.Region, fmt.Sprint("shard ", shard.ID))

@@ -39,8 +39,8 @@ type players struct {
 	refreshes, followed tally
 
 	mu sync.Mutex
-	// written counts the sources that the store has put in each shard, and late has their agents that are late.
-	written map[int]int
+	// written has the agents of the sources that the store has put in each shard, and late those of them that are late.
+	written map[int][]string
 	late    map[int][]string
 }
 
