@@ -261,11 +261,21 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 // admitSeries relabels a decoded series, and then keeps, drops or refuses it. index is its place in the request.
 // cause, if set, says why all of it is refused, and invalid has the histograms of it that are.
 func (d *decoder) admitSeries(s *series.Series, index int, cause string, invalid []problem) {
+	var draft string
+	if d.limits.export != nil {
+		draft = s.Labels.Get(replica.Label)
+	}
+	if cause == "" && d.limits.export.hasReturned(draft) {
+		return
+	}
 	if cause == "" && len(d.limits.relabeling) > 0 {
 		cause = d.relabel(s)
 		if cause == "" && s.Labels.IsEmpty() {
 			return
 		}
+	}
+	if d.limits.export != nil {
+		s.Labels = d.limits.export.marked(s.Labels, draft)
 	}
 	if len(invalid) > 0 && len(d.pairs) == 0 {
 		s.Labels.Range(func(l labels.Label) { d.pairs = append(d.pairs, l) })
@@ -376,7 +386,7 @@ func (d *decoder) isReserved(l labels.Label) bool {
 		name, forNodes = l.Value, replica.BeatName
 	}
 	fromNode := d.limits.forwarded || d.limits.verbatim
-	return strings.HasPrefix(name, series.ReservedPrefix) && (!fromNode || name != forNodes)
+	return strings.HasPrefix(name, series.ReservedPrefix) && (!fromNode || name != forNodes) && !d.limits.export.mayHave(l)
 }
 
 // precedes is a < b. The first letters of two label names mostly settle it.

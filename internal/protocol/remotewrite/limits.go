@@ -46,11 +46,15 @@ type Limits struct {
 	Copies int
 	// WritePieces, if set, stores the samples of a request that does not fit in memory when decoded.
 	WritePieces series.WritePieces
+	// StoreID, if set, lets the exports of other stores send drafts. It returns the id of the store that is written to.
+	StoreID func(context.Context) (string, error)
 
 	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.
 	verbatim bool
 	// forwarded says that an agent has admitted them. What it sends again may have a store's padding.
 	forwarded bool
+	// export is nil unless the request may have drafts.
+	export *exportMarks
 	// relabeling is applied to each valid series.
 	relabeling []*relabel.Config
 	// seen is that of the receiver, or nil.
@@ -64,7 +68,7 @@ func (l Limits) withDefaults() Limits {
 		Series: cmp.Or(l.Series, 500_000), Samples: cmp.Or(l.Samples, 5_000_000),
 		Labels: cmp.Or(l.Labels, 256), LabelBytes: cmp.Or(l.LabelBytes, 64<<10),
 		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20), SeenBytes: cmp.Or(l.SeenBytes, 4<<20),
-		Copies: cmp.Or(l.Copies, writeCopies), WritePieces: l.WritePieces,
+		Copies: cmp.Or(l.Copies, writeCopies), WritePieces: l.WritePieces, StoreID: l.StoreID,
 	}
 }
 

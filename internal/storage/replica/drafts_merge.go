@@ -176,3 +176,16 @@ func (it *draftsIterator) take(t int64) (shown series.Sample, found bool) {
 	}
 	return shown, found
 }
+
+// Unmerge returns the stored parts of a series that a View has shown for a matcher on ShownLabel: what senders
+// wrote of it, and its drafts if it has any.
+func Unmerge(shown storage.Series) (sent storage.Series, stored []storage.Series) {
+	r, isRenamed := shown.(*renamed)
+	if !isRenamed || len(r.drafts) == 0 {
+		return shown, nil
+	}
+	for _, one := range r.drafts {
+		stored = append(stored, one.Series)
+	}
+	return &renamed{labels: r.labels, parts: r.parts}, stored
+}

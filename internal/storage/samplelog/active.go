@@ -181,7 +181,10 @@ func (t *activeCounts) edit(change func(*activeCounts)) {
 func (a *appender) activate(at uint32, name labels.Labels) bool {
 	s := &a.series[at]
 	if s.isDraft() {
-		s.active = true
+		if !s.active {
+			s.active = true
+			a.count(s, 1)
+		}
 		return a.activateShown(name, s.latest)
 	}
 	if s.active {

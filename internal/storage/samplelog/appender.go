@@ -52,6 +52,8 @@ type appender struct {
 	// counted and perMetric are how many of them are active, and so count towards the source's limits.
 	counted   int
 	perMetric map[pane.Metric]int
+	// drafts is how many drafts are active. They are not among the counted.
+	drafts int
 	// activeWeight is what they count towards the node's limit.
 	activeWeight int64
 	// teamLabel is the one by which they were given their teams, and changes is what activeCounts has not heard of them.
@@ -213,6 +215,7 @@ func (a *appender) reset() {
 	a.series = nil
 	a.byKey = hashIndex{}
 	a.counted = 0
+	a.drafts = 0
 	a.activeWeight = 0
 	a.perMetric = map[pane.Metric]int{}
 }
@@ -230,6 +233,9 @@ func (a *appender) add(s knownSeries) uint32 {
 }
 
 func (a *appender) count(s *knownSeries, sign int) {
+	if s.isDraft() && s.active {
+		a.drafts += sign
+	}
 	if s.weight == 0 || !s.active {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 // A recorded series is stored as any number of drafts, and counts once towards all limits. No draft counts by itself.
@@ -30,8 +31,32 @@ func (a *appender) activateShown(draft labels.Labels, latest int64) bool {
 	return a.activate(at, name)
 }
 
-// admitDraft is admit for a draft. A limit refuses it only if it would refuse the series that it belongs to.
-func (t *transaction) admitDraft(draft labels.Labels, newest int64) *limitViolation {
+// Any sender can pass for an export, so the drafts that those bring cannot be free without bound. A source may have
+// draftsPerSeries for each of its active series, and spareDrafts more. With 1% of hosts always late, rules needed 1.25.
+const draftsPerSeries, spareDrafts = 8, 256
+
+// admitDraft is admit for a draft.
+func (t *transaction) admitDraft(s *knownSeries, draft labels.Labels, newest int64, isNew bool) *limitViolation {
+	a := t.appender
+	switch {
+	case !replica.IsForeignDraft(draft.Get(replica.Label)):
+		return t.admitShown(draft, newest)
+	case !t.rules.isRecent(newest) && isNew:
+		return t.admitOld(s, draft, newest)
+	case !t.rules.isRecent(newest):
+		return nil
+	case int64(a.drafts)+t.growth.foreignDrafts >= spareDrafts+draftsPerSeries*(int64(a.counted)+t.growth.series):
+		return newViolation(cardinality.Source, string(a.name), "the source %.200q is at its limit of %d drafts for each series", a.name, draftsPerSeries)
+	}
+	passed := t.admitShown(draft, newest)
+	if passed == nil {
+		t.growth.foreignDrafts++
+	}
+	return passed
+}
+
+// admitShown refuses a draft only if a limit would refuse the series that it belongs to.
+func (t *transaction) admitShown(draft labels.Labels, newest int64) *limitViolation {
 	name := replica.Shown(draft)
 	key := t.keys.of(name)
 	at, found := t.appender.find(key)

@@ -97,3 +97,21 @@ func TestTheActiveRecordedSeriesEqualARecount(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportsDraftsOfOneSeriesAreBounded(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.limit(cardinality.Limits{SeriesPerTeam: 10})
+		flood := func(rule string, at int64) (refused int) {
+			var all []series.Series
+			for number := range 1000 {
+				name := replica.Draft(labels.FromStrings("__name__", "job:x", "team", "t"), rule, number)
+				all = append(all, series.Series{Labels: name, Samples: []series.Sample{{T: at}}})
+			}
+			return len(w.write(all[:500]...)) + len(w.write(all[500:]...))
+		}
+		foreign := replica.ExportMark("key") + "rule"
+		require.Equal(w.t, 1000-spareDrafts-draftsPerSeries, flood(foreign, now()))
+		require.Equal(w.t, 1000-10, flood(foreign+"2", now()-3*hour))
+		require.Zero(w.t, flood("own", now()))
+	})
+}

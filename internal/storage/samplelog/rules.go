@@ -80,7 +80,7 @@ func (t *transaction) admit(s *knownSeries, name labels.Labels, newest int64, is
 		return nil
 	}
 	if s.isDraft() {
-		return t.admitDraft(name, newest)
+		return t.admitDraft(s, name, newest, isNew)
 	}
 	if a.home == nil && !t.askedForRoom {
 		t.askedForRoom = true
