@@ -24,6 +24,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestFromRaw(t *testing.T) {
@@ -46,6 +47,14 @@ func TestOnTheAgents(t *testing.T) {
 	// A floor, so that the run cannot pass by sending everything to the store.
 	require.Greater(t, counts["via agents"], 18_000)
 	require.Greater(t, counts["via agents, from several"], 10_000)
+}
+
+func TestOnTheRawNodes(t *testing.T) {
+	longtest.Skip(t)
+	t.Parallel()
+	counts := runScripts(t, &harness{nodes: newScriptedNodes(t)})
+	// A floor, so that the run cannot pass by having the engine read the samples.
+	require.Greater(t, counts["evaluated on raw nodes"], 19_000)
 }
 
 func runScripts(t *testing.T, h *harness) map[string]int {
@@ -82,6 +91,7 @@ type harness struct {
 	t               *testing.T
 	cluster         *cluster
 	onAgents        bool
+	nodes           *scriptedNodes
 	server, flagged *promql.Engine
 
 	mu     sync.Mutex
@@ -126,8 +136,18 @@ func (h *harness) newQuery(raw storage.Queryable, req query.Request, prepare fun
 		fleet = newFleet(h.t, sourceLabels(series), series, req.End)
 		answerer = fleet.answerer(raw, query.Limits{})
 	}
-	answer, err := answerer.Query(ctx, req)
+	ask := func() (*query.Answer, error) { return answerer.Query(ctx, req) }
+	if h.nodes != nil {
+		ask = func() (*query.Answer, error) { return h.nodes.query(raw, req) }
+	}
+	answer, err := ask()
 	fromPanes := err == nil && (answer.Origin != query.FromRaw || answer.Via&query.ViaAgents != 0)
+	if h.nodes != nil && err == nil && answer.Stats.Calls > 0 {
+		fromPanes = true
+		if answer.Stats.StoreSeries == 0 {
+			h.counts["evaluated on raw nodes"]++
+		}
+	}
 	h.counts["evaluations"]++
 
 	flagged, invalid := prepare(h.flagged)
@@ -167,6 +187,10 @@ func (h *harness) newQuery(raw storage.Queryable, req query.Request, prepare fun
 		h.t.Errorf("%s: %s", what, fault)
 	}
 
+	if h.nodes != nil && addHints(ours, expected) {
+		h.counts["given a hint of no counter reset, which the store does not keep"]++
+	}
+
 	switch {
 	case differ(expected, exact, 0) != "" || err != nil && expected.Err.Error() != exact.Err.Error():
 		h.counts["checked only against default Prometheus: the suite's feature flags change the result"]++
@@ -181,6 +205,19 @@ func (h *harness) newQuery(raw storage.Queryable, req query.Request, prepare fun
 		}
 	}
 	return answered{flagged, ours}, nil
+}
+
+// addHints marks the histograms of a result as having no counter reset where those of another are, and reports whether it changed any.
+// A few scripts expect that hint, which no API shows.
+func addHints(to, from *promql.Result) (changed bool) {
+	hinted := pointsOf(from)
+	for key, p := range pointsOf(to) {
+		other := hinted[key].h
+		if p.h != nil && other != nil && p.h.CounterResetHint == histogram.UnknownCounterReset && other.CounterResetHint == histogram.NotCounterReset {
+			p.h.CounterResetHint, changed = histogram.NotCounterReset, true
+		}
+	}
+	return changed
 }
 
 // mayBeLost reports whether an annotation is one that panes do not keep. The one warning among them appears
