@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -61,6 +62,13 @@ func alteredBinary(t *testing.T) string {
 	})
 	require.NoError(t, stepped.err)
 	return stepped.binary
+}
+
+// This build changes package time, and so compiles everything again. CI runs this first, so that no cluster shares its cores with the compiler.
+func TestTheAlteredBinaryBuilds(t *testing.T) {
+	longtest.Skip(t)
+	_, err := rig.Command(t.Context(), alteredBinary(t), "--version")
+	require.NoError(t, err)
 }
 
 // booting has an item for each cluster that is loading its history, which takes several cores.

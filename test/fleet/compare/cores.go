@@ -5,7 +5,6 @@ package main
 import (
 	"errors"
 	"os"
-	"runtime"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -57,17 +56,6 @@ func pin(set unix.CPUSet, pids ...int) error {
 		}
 	}
 	return nil
-}
-
-// startOn calls start, whose child processes inherit the set. Servers size their workers as they start.
-func startOn(set unix.CPUSet, start func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var was unix.CPUSet
-	if err := errors.Join(unix.SchedGetaffinity(0, &was), unix.SchedSetaffinity(0, &set)); err != nil {
-		return err
-	}
-	return errors.Join(start(), unix.SchedSetaffinity(0, &was))
 }
 
 // usage returns the CPU seconds that some processes have used, and the largest private memory among them.

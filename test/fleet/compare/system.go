@@ -70,7 +70,7 @@ func (b *bench) up(ctx context.Context, name string, config rig.Config, queries 
 		}
 	}
 	s := &system{name: name}
-	if err := startOn(b.cores.serving, func() (err error) { s.cluster, err = rig.Up(ctx, config); return err }); err != nil {
+	if err := rig.StartOn(b.cores.serving, func() (err error) { s.cluster, err = rig.Up(ctx, config); return err }); err != nil {
 		return nil, err
 	}
 	return b.addTerrace(s, s.cluster)
@@ -165,7 +165,7 @@ func (b *bench) serve(ctx context.Context, m *rig.Machine, name string, program 
 		// An agent allows itself two processors, and more would cost vmagent memory and wake-ups too.
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	}
-	if err := startOn(b.cores.serving, func() error { return m.Inside(cmd.Start) }); err != nil {
+	if err := rig.StartOn(b.cores.serving, func() error { return m.Inside(cmd.Start) }); err != nil {
 		return nil, err
 	}
 	s := &system{name: name, query: "http://" + address, serving: []int{cmd.Process.Pid}, rewrite: asIs}

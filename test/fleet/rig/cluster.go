@@ -69,6 +69,8 @@ type Config struct {
 	Fleet string
 	// Args are passed on to terrace up, or terrace start.
 	Args []string
+	// Cores are those of all its nodes.
+	Cores Cores
 }
 
 // Cluster is a running terrace up. Its Endpoints are as at the start: addresses stay, but pids do not.
@@ -112,7 +114,7 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	for _, path := range config.Queries {
 		args = append(args, "--queries", path)
 	}
-	up, err := Spawn(exec.CommandContext(context.WithoutCancel(ctx), config.Binary, append(args, config.Args...)...), config.LogFile())
+	up, err := config.Cores.Spawn(exec.CommandContext(context.WithoutCancel(ctx), config.Binary, append(args, config.Args...)...), config.LogFile())
 	if err != nil {
 		return nil, err
 	}

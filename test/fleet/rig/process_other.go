@@ -14,3 +14,6 @@ func inNamespaces() *syscall.SysProcAttr { return nil }
 
 // childOf trusts the endpoints file where there is no /proc.
 func childOf(pid, _ int) bool { return pid > 0 }
+
+// confine leaves processes on all cores outside Linux.
+func (Cores) confine(start func() error) error { return start() }

@@ -24,6 +24,8 @@ type Site struct {
 	StoreFlags []string
 	// MoreFlags, unless nil, is asked at each start of a node.
 	MoreFlags func(*Node) []string
+	// Cores are those of the nodes that start from now on.
+	Cores Cores
 	// Network is nil unless the process is isolated.
 	Network *Network
 
@@ -91,7 +93,7 @@ func (s *Site) Start(nodes ...*Node) error {
 		if s.Network != nil {
 			command.SysProcAttr.Credential = &syscall.Credential{Gid: s.Network.group(n)}
 		}
-		child, err := Spawn(command, string(n.Disk)+".log")
+		child, err := s.Cores.Spawn(command, string(n.Disk)+".log")
 		if err != nil {
 			return err
 		}

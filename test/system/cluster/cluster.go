@@ -59,6 +59,20 @@ func Binary(t testing.TB, name string) string {
 	return binary
 }
 
+// OwnCores waits for cores that no other test has, and holds them until this one ends. See rig.ReserveCores.
+// Call it once in a test, and before any cleanup that stops the processes is registered.
+func OwnCores(t testing.TB) rig.Cores {
+	t.Helper()
+	began := time.Now()
+	cores, release, err := rig.ReserveCores(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, release()) })
+	if len(cores) > 0 {
+		t.Logf("%s got the cores %v, after %.0f s", time.Now().Format(time.TimeOnly), cores, time.Since(began).Seconds())
+	}
+	return cores
+}
+
 // File writes a temporary file, and returns its path.
 func File(t testing.TB, name, text string) string {
 	t.Helper()
