@@ -27,6 +27,6 @@ If a resend finds fewer, the agent tells the log. The gap then stays unmended, a
 **Cost.** A flooded agent may use 4 GiB more disk, by default.
 
 The agent's disk is now in version 4. That also covers key 7 of the holdings, which [an earlier fix](emptied-agent-refills.md) had added with no new version.
-Version 3 is read as it is: see `TestAgentsResendWhatTheyTookUnderTheFourthRelease`. An agent that went back to 0.4.0 [at first deleted its copy](going-back-deleted-agents-copies.md).
+Version 3 is read as it is: see `TestAgentsResendWhatTheyTookUnderAnEarlierRelease`. An agent that went back to 0.4.0 [at first deleted its copy](going-back-deleted-agents-copies.md).
 
 **What is left.** An agent that wipes a damaged copy deletes its overflow too. It does not know what it had, so it cannot say what it lacks.

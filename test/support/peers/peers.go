@@ -33,6 +33,7 @@ const (
 	SecondRelease Program = FirstRelease + "@3e0808c"
 	ThirdRelease  Program = FirstRelease + "@8b12857"
 	FourthRelease Program = FirstRelease + "@3b452cf"
+	FifthRelease  Program = FirstRelease + "@fa30e3c4"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the

@@ -14,6 +14,7 @@ var releaseCommits = map[Program]string{
 	SecondRelease: "3e0808cdb61ba1f15e09b9a4b62abdac2e16ec0d",
 	ThirdRelease:  "8b128577da92eaf03e49bea971b9271314c7f77b",
 	FourthRelease: "3b452cfc8c6b4ade08ac11a209254c380a749ef1",
+	FifthRelease:  "fa30e3c42ec4e51921d66eac5e619466a198ee4c",
 }
 
 // ErrNoHistory says that a release cannot be built, as in a shallow clone or an unpacked archive.

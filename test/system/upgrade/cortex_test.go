@@ -31,7 +31,7 @@ type ring struct {
 	replicas []*rig.Child
 }
 
-func startRing(t *testing.T) *ring {
+func startRing(t *testing.T, cores rig.Cores) *ring {
 	cortex, err := peers.Binary(peers.Cortex)
 	require.NoError(t, err)
 	launcher := trial.Released(t, peers.ThirdRelease)
@@ -50,7 +50,7 @@ func startRing(t *testing.T) *ring {
 		command.Dir = r.dir
 		command.Env = append(os.Environ(), fmt.Sprint("NAME=replica-", i), "DATA="+r.dir, "PEERS=127.0.0.1:"+strings.Join(gossip, ",127.0.0.1:"),
 			"HTTP_PORT="+web, "GRPC_PORT="+free(), "GOSSIP_PORT="+gossip[i])
-		child, err := rig.Spawn(command, log)
+		child, err := cores.Spawn(command, log)
 		require.NoError(t, err)
 		t.Cleanup(func() {
 			_ = child.Stop(syscall.SIGKILL) // It may have been stopped.
@@ -103,12 +103,12 @@ func addresses(path string, rings ...*ring) string {
 }
 
 func TestTheMoveFromTwoRingsOfCortex(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, release peers.Program) {
-		rings := []*ring{startRing(t), startRing(t)}
+	forEachRelease(t, releasesToConvert, func(t *testing.T, release peers.Program) {
+		s := newSite(t, trial.Released(t, release))
+		rings := []*ring{startRing(t, s.config.Cores), startRing(t, s.config.Cores)}
 		for _, r := range rings {
 			r.awaitReady(t)
 		}
-		s := newSite(t, trial.Released(t, release))
 		s.config.Args = []string{"--raw-url", addresses("/prometheus", rings...), "--raw-write-url", addresses("/api/v1/push", rings...)}
 		s.start()
 		s.install(lastPlan)

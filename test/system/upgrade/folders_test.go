@@ -28,7 +28,7 @@ import (
 const firstPlan = "queries: [{name: first, expr: 'max(jobs_total)'}]"
 
 func TestTerraceUpOpensAFolderWholeThoughTheUpgradeIsKilled(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, release peers.Program) {
+	forEachRelease(t, releasesToConvert, func(t *testing.T, release peers.Program) {
 		s := newSite(t, trial.Released(t, release))
 		s.start()
 		s.install(firstPlan)
@@ -111,7 +111,7 @@ func (s *site) killUpgrade(text string, delay time.Duration) {
 }
 
 func TestTerraceStartOpensTheFolderOfAKilledCluster(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, release peers.Program) {
+	forEachRelease(t, releasesToConvert, func(t *testing.T, release peers.Program) {
 		var scrapes atomic.Int64
 		target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", "text/plain; version=0.0.4")

@@ -28,6 +28,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/nodelogs"
@@ -35,7 +36,12 @@ import (
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
-var releases = map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease, "8b12857": peers.ThirdRelease}
+var (
+	// releasesToConvert have stores that terrace upgrade must convert.
+	releasesToConvert = map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease, "8b12857": peers.ThirdRelease}
+	// releasesWithLogs have stores of logs and blocks, which a later release opens as they are.
+	releasesWithLogs = map[string]peers.Program{"3b452cf": peers.FourthRelease, "fa30e3c4": peers.FifthRelease}
+)
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
@@ -44,7 +50,7 @@ func long(t *testing.T) {
 	t.Parallel()
 }
 
-func forEachRelease(t *testing.T, test func(*testing.T, peers.Program)) {
+func forEachRelease(t *testing.T, releases map[string]peers.Program, test func(*testing.T, peers.Program)) {
 	long(t)
 	for name, release := range releases {
 		t.Run(name, func(t *testing.T) {
@@ -67,15 +73,26 @@ type site struct {
 }
 
 func newSite(t *testing.T, binary string) *site {
+	cores := cluster.OwnCores(t)
 	s := &site{T: t, now: time.Now().Truncate(time.Minute), sent: map[string]map[float64]string{}}
-	s.config = rig.Config{Binary: binary, Dir: t.TempDir(), Agents: 2, Aggregators: 1, Engines: 1}
+	s.config = rig.Config{Binary: binary, Dir: t.TempDir(), Agents: 2, Aggregators: 1, Engines: 1, Cores: cores}
 	t.Cleanup(func() {
-		if s.running != nil {
-			_ = s.running.Stop() // It may have been killed.
-		}
+		s.end()
 		nodelogs.Report(t, s.config.Logs()...)
 	})
 	return s
+}
+
+// useABucket has the cluster keep two logs on MinIO.
+func (s *site) useABucket() {
+	s.config.Args = []string{"--logs", "2", "--bucket", buckettest.StartMinIO(s.T).NewLocation(s.T)}
+	s.Cleanup(s.end) // The cluster must end before its bucket does.
+}
+
+func (s *site) end() {
+	if s.running != nil {
+		_ = s.running.Stop() // It may have been killed.
+	}
 }
 
 func (s *site) data(path ...string) string {

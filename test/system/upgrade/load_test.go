@@ -93,7 +93,7 @@ type upgrade struct {
 }
 
 func fromEachRelease(t *testing.T, test func(*upgrade)) {
-	forEachRelease(t, func(t *testing.T, release peers.Program) {
+	forEachRelease(t, releasesToConvert, func(t *testing.T, release peers.Program) {
 		old := trial.Released(t, release)
 		next := cluster.Binary(t, "terrace")
 		tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)

@@ -15,10 +15,11 @@ import (
 	"github.com/pellucid-freight/terrace/test/support/peers"
 )
 
-// From the fourth release on, a store is logs and blocks, and a later release opens it as it is.
+func TestAStoreOfAnEarlierReleaseOpensWhole(t *testing.T) {
+	forEachRelease(t, releasesWithLogs, storeOpensWhole)
+}
 
-func TestAStoreOfTheFourthReleaseOpensWhole(t *testing.T) {
-	long(t)
+func storeOpensWhole(t *testing.T, release peers.Program) {
 	for name, c := range map[string]struct {
 		inBucket bool
 		end      func(*site)
@@ -29,12 +30,10 @@ func TestAStoreOfTheFourthReleaseOpensWhole(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var args []string
+			s := newSite(t, trial.Released(t, release))
 			if c.inBucket {
-				args = []string{"--logs", "2", "--bucket", buckettest.StartMinIO(t).NewLocation(t)}
+				s.useABucket()
 			}
-			s := newSite(t, trial.Released(t, peers.FourthRelease))
-			s.config.Args = args
 			s.start()
 			s.writeHosts(30*time.Hour, 10*time.Minute)
 			s.writePair(time.Hour, 10*time.Minute)
@@ -60,15 +59,18 @@ func TestAStoreOfTheFourthReleaseOpensWhole(t *testing.T) {
 	}
 }
 
-func TestABackupOfTheFourthReleaseIsRestored(t *testing.T) {
-	long(t)
+func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
+	forEachRelease(t, releasesWithLogs, backupIsRestored)
+}
+
+func backupIsRestored(t *testing.T, release peers.Program) {
 	for name, newPlace := range map[string]func(*testing.T) string{
 		"from a folder": func(t *testing.T) string { return filepath.Join(t.TempDir(), "backup") },
 		"from a bucket": func(t *testing.T) string { return buckettest.StartMinIO(t).NewLocation(t) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			n := startRawNode(t, release)
 			backup := newPlace(t)
-			n := startFourthRelease(t)
 			n.command("import", "--url", n.url, pastPods(t, 100, time.Now().Add(-72*time.Hour)))
 			n.write(n.readings(5))
 			n.command("backup", n.store(), backup)
@@ -84,9 +86,12 @@ func TestABackupOfTheFourthReleaseIsRestored(t *testing.T) {
 	}
 }
 
-func TestAgentsResendWhatTheyTookUnderTheFourthRelease(t *testing.T) {
-	long(t)
-	s := newSite(t, trial.Released(t, peers.FourthRelease))
+func TestAgentsResendWhatTheyTookUnderAnEarlierRelease(t *testing.T) {
+	forEachRelease(t, releasesWithLogs, agentsResend)
+}
+
+func agentsResend(t *testing.T, release peers.Program) {
+	s := newSite(t, trial.Released(t, release))
 	store, backup := s.data("raw", "store"), filepath.Join(t.TempDir(), "backup")
 	s.start()
 	_, err := rig.Command(t.Context(), s.config.Binary, "backup", store, backup)
@@ -108,7 +113,7 @@ func TestAgentsResendWhatTheyTookUnderTheFourthRelease(t *testing.T) {
 func TestAStoreThatPastPodsHadClosedOpensAgain(t *testing.T) {
 	long(t)
 	const pods = 120_000
-	n := startFourthRelease(t)
+	n := startRawNode(t, peers.FourthRelease)
 	n.write(n.readings(1))
 	n.kill()
 	n.command("import", "--store", n.store(), pastPods(t, pods, time.Now().Add(-20*24*time.Hour)))
@@ -126,7 +131,7 @@ func TestAStoreThatPastPodsHadClosedOpensAgain(t *testing.T) {
 
 func TestAStoreWhoseTailCouldNotBeCutTakesWritesAgain(t *testing.T) {
 	long(t)
-	n := startFourthRelease(t)
+	n := startRawNode(t, peers.FourthRelease)
 	n.write(n.readings(1))
 	readings, flooded := 1, 0
 	const batch = 500

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,15 +32,17 @@ import (
 type rawNode struct {
 	*testing.T
 	binary, dir, url string
-	process          *exec.Cmd
+	cores            rig.Cores
+	process          *rig.Child
 	// began is before every sample that it is sent, and lastReading is the time of the newest from readings.
 	began, lastReading int64
 }
 
-func startFourthRelease(t *testing.T) *rawNode {
+func startRawNode(t *testing.T, release peers.Program) *rawNode {
+	cores := cluster.OwnCores(t)
 	began := time.Now().Add(-30 * time.Minute).UnixMilli()
 	n := &rawNode{
-		T: t, binary: trial.Released(t, peers.FourthRelease), dir: t.TempDir(),
+		T: t, binary: trial.Released(t, release), dir: t.TempDir(), cores: cores,
 		url: "http://" + cluster.LoopbackAddress() + ":8500", began: began, lastReading: began,
 	}
 	t.Cleanup(func() {
@@ -53,25 +56,19 @@ func startFourthRelease(t *testing.T) *rawNode {
 func (n *rawNode) store() string   { return filepath.Join(n.dir, "store") }
 func (n *rawNode) logFile() string { return filepath.Join(n.dir, "raw.log") }
 
+// start begins a new log, so that hasLogged tells only of this run.
 func (n *rawNode) start() {
-	output, err := os.Create(n.logFile())
+	require.NoError(n, os.RemoveAll(n.logFile()))
+	command := exec.Command(n.binary, "raw", "--data", n.dir, "--listen", strings.TrimPrefix(n.url, "http://"), "--max-memory", "256MiB")
+	var err error
+	n.process, err = n.cores.Spawn(command, n.logFile())
 	require.NoError(n, err)
-	defer output.Close()
-	process := exec.Command(n.binary, "raw", "--data", n.dir, "--listen", strings.TrimPrefix(n.url, "http://"), "--max-memory", "256MiB")
-	process.Stderr = output
-	process.SysProcAttr = rig.DieWithParent()
-	require.NoError(n, process.Start())
-	n.process = process
 }
 
 func (n *rawNode) kill() {
-	if n.process == nil {
-		return
+	if n.process != nil {
+		require.NoError(n, n.process.Stop(syscall.SIGKILL), n.logged())
 	}
-	require.NoError(n, n.process.Process.Kill())
-	err := n.process.Wait()
-	n.process = nil
-	require.ErrorContains(n, err, "killed", n.logged())
 }
 
 // upgrade kills the node, and replaces its binary by that of the present source.
