@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/storage"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
@@ -88,7 +90,10 @@ func (c importCommand) reachStore(ctx context.Context) (importRunner, error) {
 			return err
 		}
 		retention := time.Duration(logs[0].RetentionSeconds) * time.Second
-		store = blockimport.Store{Logs: layout.Logs, SourceLabels: layout.SourceLabels, Retention: retention, Room: importRoom(client, logs), Import: client.Import}
+		store = blockimport.Store{
+			Logs: layout.Logs, SourceLabels: layout.SourceLabels, Retention: retention,
+			Room: importRoom(client, logs), Samples: []storage.Queryable{client}, Import: client.Import,
+		}
 		return nil
 	})
 	return func(p *blockimport.Plan) (blockimport.Result, error) { return p.Run(ctx, store, importProgress()) }, err

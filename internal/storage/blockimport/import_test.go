@@ -94,7 +94,8 @@ func newStore(t *testing.T) (Store, func() []string) {
 	take := func(ctx context.Context, log int, batch []byte) (Counts, error) {
 		return logs[log].ImportBatch(ctx, batch)
 	}
-	return Store{Logs: 3, SourceLabels: plan.DefaultSourceLabels(), Import: take}, func() []string { return shownBy(t, logs...) }
+	store := Store{Logs: 3, SourceLabels: plan.DefaultSourceLabels(), Samples: samplesOf(t.Context(), logs), Import: take}
+	return store, func() []string { return shownBy(t, logs...) }
 }
 
 func linesOf(all ...series.Series) (lines []string) {

@@ -77,7 +77,7 @@ func (r *run) entryFor(sent labels.Labels, from origin) entry {
 	e := entry{labels: sent, invalid: checkLabels(sent)}
 	// Agents have taken the replica labels off what they wrote to an embedded store. Any that remain were shown.
 	if e.invalid == nil && !from.embedded && !r.plan.options.AsShown {
-		e.labels = r.scheme.Stored(sent)
+		e.labels = r.paired.stored(r.scheme, sent)
 	}
 	e.source = r.store.SourceLabels.Of(e.labels)
 	e.log = series.LogOf(e.source, r.store.Logs)

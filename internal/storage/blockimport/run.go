@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -35,6 +36,8 @@ type Store struct {
 	Retention time.Duration
 	// Room is nil if it is not known, as for a stopped store.
 	Room *Room
+	// Samples has the stored series, in any number of parts.
+	Samples []storage.Queryable
 	// Import is samplelog's ImportBatch at a log's owner. It is called concurrently.
 	Import func(ctx context.Context, log int, batch []byte) (Counts, error)
 }
@@ -66,6 +69,10 @@ func (p *Plan) Run(ctx context.Context, store Store, report func(Progress)) (Res
 		report: report,
 		scheme: replica.Scheme{Replica: p.options.replicaLabels(), Target: p.options.TargetLabels, Source: store.SourceLabels},
 		newest: time.Now().Add(maxAhead).UnixMilli(),
+	}
+	r.paired, err = findPairedTargets(ctx, store)
+	if err != nil {
+		return Result{}, err
 	}
 	err = r.checkRoom(ctx)
 	if err != nil {
@@ -112,6 +119,7 @@ type run struct {
 	store   Store
 	report  func(Progress)
 	scheme  replica.Scheme
+	paired  pairedTargets
 	newest  int64
 	covered pane.Spans
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/storage"
+
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
@@ -56,15 +58,29 @@ func (s *Stopped) takeNext(ctx context.Context, locked bool, config samplelog.Co
 }
 
 // Target returns the store as Run takes it.
-func (s *Stopped) Target() Store {
+func (s *Stopped) Target(ctx context.Context) Store {
 	return Store{
 		Logs:         len(s.Logs),
 		SourceLabels: s.Store.Settings().SourceLabels,
 		Retention:    s.Logs[0].Retention(),
+		Samples:      samplesOf(ctx, s.Logs),
 		Import: func(ctx context.Context, log int, batch []byte) (Counts, error) {
 			return s.Logs[log].ImportBatch(ctx, batch)
 		},
 	}
+}
+
+func samplesOf(ctx context.Context, logs []*samplelog.Log) (parts []storage.Queryable) {
+	for _, log := range logs {
+		parts = append(parts, storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+			snapshot, err := log.Snapshot(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return snapshot.Querier(from, to)
+		}))
+	}
+	return parts
 }
 
 // Release lets a node take the logs at once, also after an interrupt.
@@ -84,6 +100,6 @@ func (p *Plan) RunStopped(ctx context.Context, b bucket.Bucket, report func(Prog
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := p.Run(ctx, stopped.Target(), report)
+	result, err := p.Run(ctx, stopped.Target(ctx), report)
 	return result, errors.Join(err, stopped.Release(ctx))
 }

@@ -229,7 +229,7 @@ func (u Upgrade) createStore(ctx context.Context, catalog oldCatalog) error {
 }
 
 func (u Upgrade) fill(ctx context.Context, stopped *blockimport.Stopped, catalog oldCatalog, input *blockimport.Plan, gaps []gap) error {
-	target := stopped.Target()
+	target := stopped.Target(ctx)
 	target.Retention = 0 // A store keeps a little more than its retention, which is no reason to stop.
 	result, err := input.Run(ctx, target, u.Progress)
 	u.Say(result.String())
