@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // Selection asks for raw series.
@@ -14,6 +16,8 @@ type Selection struct {
 	From, To   int64
 	Matchers   []*labels.Matcher
 	OnlyLabels bool
+	// AsCounters keeps a change of HA replica from showing a fall.
+	AsCounters bool
 }
 
 // Read returns the sorted series of each selection, from one querier. It has the turn, limits and memory of a raw query.
@@ -29,11 +33,14 @@ func (e *Answerer) Read(ctx context.Context, selections []Selection) (found [][]
 		// Selects share a snapshot only if all are made before any is read.
 		var sets []storage.SeriesSet
 		for _, s := range selections {
-			hints := &storage.SelectHints{Start: s.From, End: s.To}
+			hints := storage.SelectHints{Start: s.From, End: s.To}
+			if s.AsCounters {
+				hints = replica.ForCounters(hints)
+			}
 			if s.OnlyLabels {
 				hints.Func = "series"
 			}
-			sets = append(sets, q.Select(ctx, true, hints, s.Matchers...))
+			sets = append(sets, q.Select(ctx, true, &hints, s.Matchers...))
 		}
 		for i, set := range sets {
 			for set.Next() {

@@ -13,10 +13,12 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -40,6 +42,18 @@ type Selection struct {
 	Matchers []*labels.Matcher
 	// OnlyLabels is set by the hint that Prometheus uses for its series API.
 	OnlyLabels bool
+	// AsCounters is set if the client's hint names a function of counters. It is also set if the client gives no hints,
+	// since a false reset does more harm than a gauge that is held for a moment. See replica.TakesCounters.
+	AsCounters bool
+}
+
+// Hints returns those of a select for the selection.
+func (s Selection) Hints() storage.SelectHints {
+	hints := storage.SelectHints{Start: s.From, End: s.To}
+	if s.AsCounters {
+		return replica.ForCounters(hints)
+	}
+	return hints
 }
 
 // Hull returns the range of one querier for all the selections. They then share its snapshot,
@@ -68,6 +82,7 @@ func Decode(w http.ResponseWriter, r *http.Request) (Request, error) {
 	var patterns dialect.Patterns
 	for _, q := range message.Queries {
 		s := Selection{From: q.StartTimestampMs, To: q.EndTimestampMs, OnlyLabels: q.Hints.GetFunc() == "series"}
+		s.AsCounters = q.Hints == nil || replica.TakesCounters(q.Hints.Func)
 		for _, m := range q.Matchers {
 			matcher, err := Compile(m, &patterns, &charged)
 			if err != nil {

@@ -130,7 +130,8 @@ func (s *sender) stream(ctx context.Context, store storage.ChunkQueryable) error
 
 func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index int64, selection Selection) error {
 	// Clients trim chunks to the range. Doing so here would encode the first and last of each series again.
-	hints := &storage.SelectHints{Start: selection.From, End: selection.To, Limit: s.Limit, DisableTrimming: true}
+	hints := new(selection.Hints())
+	hints.Limit, hints.DisableTrimming = s.Limit, true
 	if selection.OnlyLabels {
 		hints.Func = "series"
 	}
@@ -246,7 +247,7 @@ func sampleOne(ctx context.Context, q storage.Querier, selection Selection, room
 	result := &prompb.QueryResult{}
 	var it chunkenc.Iterator
 	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
-	set := q.Select(ctx, true, &storage.SelectHints{Start: selection.From, End: selection.To}, selection.Matchers...)
+	set := q.Select(ctx, true, new(selection.Hints()), selection.Matchers...)
 	for set.Next() {
 		series := &prompb.TimeSeries{Labels: prompb.FromLabels(set.At().Labels(), nil)}
 		it = set.At().Iterator(it)

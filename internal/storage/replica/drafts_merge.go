@@ -75,17 +75,17 @@ func (d drafts) merge(sent chunkenc.Iterator, span pane.Span) chunkenc.Iterator 
 // withDrafts is Iterator for a series that has drafts.
 func (m *merged) withDrafts() chunkenc.Iterator {
 	if len(m.copies) == 0 {
-		return m.drafts.merge(iteratorOf(m.plain), m.span)
+		return m.drafts.merge(iteratorOf(m.plain), m.read.Span)
 	}
 	// A replica's sample was never a rule's, so samples are taken back before the copies are merged in.
 	undrafted, ofRules := m.drafts.split()
 	senders := *m
 	if m.plain != nil {
 		senders.plain = &storage.SeriesEntry{Lset: m.labels, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
-			return undrafted.merge(m.plain.Iterator(nil), m.span)
+			return undrafted.merge(m.plain.Iterator(nil), m.read.Span)
 		}}
 	}
-	return ofRules.merge(senders.ofSenders(nil), m.span)
+	return ofRules.merge(senders.ofSenders(nil), m.read.Span)
 }
 
 func iteratorOf(s storage.Series) chunkenc.Iterator {

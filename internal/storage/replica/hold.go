@@ -59,3 +59,18 @@ func (p pick) wasSpike(later pick) bool {
 		return trendOf(p.Sample, s) == falling && trendOf(later.Sample, s) == rising
 	})
 }
+
+// lowerToCopies does hold's job from the other side, where copies take over from plain samples. The last of those read no higher
+// than the first of a new replica that is catching up with them. So a plain sample affects no other, and reads and writes
+// without replicas need no wider span.
+func lowerToCopies(plain []pick, copies []*copyOf) {
+	for i := range plain {
+		s := &plain[i].Sample
+		for _, c := range copies {
+			next := c.between(s.T, s.T+backdate)
+			if next.catchUpWith(*s) && c.line.at(next[0].T).replica == c.replica && !c.line.settled(c.replica, next[0].T) {
+				s.F, s.H = next[0].F, next[0].H
+			}
+		}
+	}
+}

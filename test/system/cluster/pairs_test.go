@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +92,52 @@ func TestUsersNeitherSeeNorWriteBeats(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, status)
 		require.Contains(t, text, "reserved")
 	}
+}
+
+// The heir's first values are below the dead leader's last. That is a counter which lags, or a gauge which has fallen.
+func TestOnlyReadersOfCountersHoldAFallAtAChangeOfReplica(t *testing.T) {
+	t.Parallel()
+	const resets, increase, lowest = `sum(resets(x[5m]))`, `sum(increase(x[20m]))`, `min(idelta(x[1m]))`
+	c, end := Start(t, rig.Config{Queries: []string{QueryFile(t, resets, increase, lowest)}, Agents: 1}), pastMinute()
+	death := end.Add(-10 * time.Minute)
+	rising := func(from float64) func(time.Duration) float64 {
+		return func(passed time.Duration) float64 { return from + passed.Seconds() }
+	}
+	c.Write(0,
+		Series(death.Add(-20*time.Minute), death.Add(-15*time.Second), rising(10_000), "__name__", "x", "__replica__", "a", "host", "h"),
+		Series(death, end, rising(11_140), "__name__", "x", "__replica__", "b", "host", "h"))
+	c.Wait()
+	for _, source := range []string{"summary", "raw", "store"} {
+		require.Zero(t, c.Value(resets, death.Add(2*time.Minute), source), source)
+		require.InDelta(t, 1140, c.Value(increase, end, source), 15, source)
+		require.InDelta(t, -45, c.Value(lowest, death, source), 0, source)
+	}
+
+	for _, base := range []string{c.Query[0], c.RawQuery} {
+		atDeath := func(hints *prompb.ReadHints) float64 { return readRemotely(t, base, "x", death, hints) }
+		require.InDelta(t, 11_185, atDeath(&prompb.ReadHints{Func: "rate", RangeMs: 60_000}), 0)
+		require.InDelta(t, 11_185, atDeath(nil), 0, "a client that gives no hints may be reading a counter")
+		require.InDelta(t, 11_140, atDeath(&prompb.ReadHints{Func: "max_over_time", RangeMs: 60_000}), 0)
+		require.InDelta(t, 11_140, atDeath(&prompb.ReadHints{}), 0)
+	}
+}
+
+// readRemotely returns the one sample that Remote Read has of a metric at a time.
+func readRemotely(t *testing.T, base, metric string, at time.Time, hints *prompb.ReadHints) float64 {
+	t.Helper()
+	request, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{
+		StartTimestampMs: at.UnixMilli(), EndTimestampMs: at.UnixMilli(), Hints: hints,
+		Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: metric}},
+	}}}).Marshal()
+	require.NoError(t, err)
+	reply, err := http.Post(base+"/api/v1/read", "application/x-protobuf", bytes.NewReader(snappy.Encode(nil, request)))
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	compressed, err := io.ReadAll(reply.Body)
+	require.NoError(t, err)
+	message, err := snappy.Decode(nil, compressed)
+	require.NoError(t, err, "%s", compressed)
+	var response prompb.ReadResponse
+	require.NoError(t, response.Unmarshal(message))
+	return response.Results[0].Timeseries[0].Samples[0].Value
 }

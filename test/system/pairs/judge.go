@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
@@ -46,6 +47,9 @@ type check struct {
 	relative, absolute float64
 }
 
+// recordedCounter is the check of the values that rate and its like are given. It is read as their operand would be.
+const recordedCounter = "shard:requests"
+
 // checks have $w for a window of four intervals.
 var checks = []check{
 	{expr: "sum by (name) (resets(requests_total[$w]))", high: Reset, low: Gap},
@@ -67,7 +71,7 @@ var checks = []check{
 	{expr: "count(load * on (name) group_left (v) name:state) > bool 0", high: Join, low: Join},
 	{expr: "min by (name) (up)", high: Gap, low: Gap},
 	{expr: "max by (name) (load)", high: Gap, low: Gap, absolute: 12},
-	{expr: "shard:requests", high: Gap, low: Gap, relative: 0.01},
+	{expr: recordedCounter, high: Gap, low: Gap, relative: 0.01},
 }
 
 // verdict returns the kind of error in a value, given the truth's answers around its time.
@@ -117,12 +121,30 @@ var engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e9, Timeout: time.H
 
 func askerOf(store storage.Queryable) Asker {
 	return func(ctx context.Context, expr string, from, to int64) (promql.Matrix, error) {
-		q, err := engine.NewRangeQuery(ctx, store, nil, expr, time.UnixMilli(from), time.UnixMilli(to), time.Duration(Step)*time.Millisecond)
+		read := store
+		if expr == recordedCounter {
+			read = asCounters{store}
+		}
+		q, err := engine.NewRangeQuery(ctx, read, nil, expr, time.UnixMilli(from), time.UnixMilli(to), time.Duration(Step)*time.Millisecond)
 		if err != nil {
 			return nil, err
 		}
 		return q.Exec(ctx).Matrix() // Closing the query would recycle the points.
 	}
+}
+
+// asCounters has each select made as for a function of counters.
+type asCounters struct{ store storage.Queryable }
+
+func (c asCounters) Querier(from, to int64) (storage.Querier, error) {
+	q, err := c.store.Querier(from, to)
+	return counterQuerier{q}, err
+}
+
+type counterQuerier struct{ storage.Querier }
+
+func (q counterQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return q.Querier.Select(ctx, sorted, new(replica.ForCounters(*hints)), matchers...)
 }
 
 // Merged asks what a read shows once all of a trace has been stored.
