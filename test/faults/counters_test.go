@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestCounters(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const (
 		restarted = `sum(increase(restarted[5m]))`

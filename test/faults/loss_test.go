@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -122,6 +123,7 @@ func (l *ledger) loseSince(name string, lose func()) {
 }
 
 func TestAFolderGoesBackToASnapshot(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	l := newLedger(t, rig.Config{Agents: 2})
 	l.write("before", 0)

@@ -31,6 +31,7 @@ func (s *stage) status() admin.Status {
 }
 
 func TestAddingAQueryLeavesTheOthersAlone(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const old, added = `sum(rate(c[5m]))`, `max(c)`
 	s := start(t, rig.Config{}, old)

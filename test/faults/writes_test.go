@@ -42,6 +42,7 @@ func (s *stage) postOnce(url string, series prompb.TimeSeries) int {
 }
 
 func TestWrites(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const (
 		kept  = `sum(count_over_time(kept[5m]))`

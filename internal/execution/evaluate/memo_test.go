@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // part returns the samples of each series that lie in a span.
@@ -90,7 +91,7 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 		query{plan.Summary{Kind: plan.Max, Input: counters, Grouping: byKind}, "max by (kind) (" + counters + ")", false},
 		query{plan.Summary{Kind: plan.TopK, K: 2, Input: counters}, "topk(2, " + counters + ")", false},
 	)
-	for seed := range *oracleSeeds {
+	for seed := range longtest.Size(1, *oracleSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var summaries []*plan.Summary

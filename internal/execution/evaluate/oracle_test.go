@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 var stale = math.Float64frombits(value.StaleNaN)
@@ -128,7 +129,7 @@ func TestInputsEqualThePrometheusEngine(t *testing.T) {
 		summaries = append(summaries, &plan.Summary{Kind: plan.Series, Input: input})
 	}
 	e := prepare(t, summaries...)
-	for seed := range *oracleSeeds {
+	for seed := range longtest.Size(1, *oracleSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 1))

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 var sheetSeeds = flag.Uint64("sheet-seeds", 4, "how many random hosts to evaluate with sheets and without")
@@ -91,7 +92,7 @@ func sheetSummaries() (all []*plan.Summary) {
 }
 
 func TestSheetsChangeNoBitOfAnyPane(t *testing.T) {
-	for seed := range *sheetSeeds {
+	for seed := range longtest.Size(1, *sheetSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, summaries := rand.New(rand.NewPCG(seed, 3)), sheetSummaries()

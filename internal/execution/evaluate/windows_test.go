@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // awkward returns series on which a sliding sum or a sliding rank is easily wrong.
@@ -115,7 +116,7 @@ func (q slidingQuery) check(t *testing.T, all []written.Series, input string, wa
 
 func TestSlidingWindowsEqualThePrometheusEngine(t *testing.T) {
 	const reach = 2*hour + 10*minute
-	for seed := range *oracleSeeds {
+	for seed := range longtest.Size(1, *oracleSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 4))

@@ -27,6 +27,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // These run on the clock of testing/synctest, on a node of 4 cores. Reading a series takes a set time, and nothing else takes any.
@@ -189,6 +190,7 @@ func TestAnEstimateComesInPlaceOfASlowAnswer(t *testing.T) {
 }
 
 func TestUnderOverloadEachQueryIsAnsweredInTimeOrRefusedSoon(t *testing.T) {
+	longtest.Skip(t)
 	for name, heavy := range map[string]*slowLog{"many sources": newLog(300, host{10, time.Millisecond}), "one source": newLog(1, host{3000, time.Millisecond})} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const wideStep, wideEnd = 15_000, 2000 * 15_000
@@ -61,6 +62,7 @@ func lastSteps(query string, n int64) Request {
 }
 
 func TestOnlyAnswersOfOverAHundredThousandPointsAreRounded(t *testing.T) {
+	longtest.Skip(t)
 	for _, c := range []struct {
 		name string
 		// present is how many of the 200 series have a point so many steps back.

@@ -9,10 +9,12 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // Each partition has an equal share of the room, so one that holds most groups would outgrow it.
 func TestASummaryIsNotSplitByALabelWithOneVeryCommonValue(t *testing.T) {
+	longtest.Skip(t)
 	const groups, lanes = 120_000, 1000
 	for name, c := range map[string]struct {
 		hosts, inFirstLane int

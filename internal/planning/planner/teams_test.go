@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/teams"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func queriesOf(t testing.TB, all []teams.Team) []plan.Query {
@@ -91,6 +92,7 @@ func countServed(r *Report) map[Served]int {
 }
 
 func TestSmallQueriesAreCrowdedOutAndALargeOneIsRefused(t *testing.T) {
+	longtest.Skip(t)
 	company := teams.Company(1)
 	company.Teams = 40
 	all := company.Generate()
@@ -147,6 +149,7 @@ func TestAnAgentIsChargedOnlyForItsOwnMetrics(t *testing.T) {
 }
 
 func TestAPlanHasNoMoreThanSoManySummaries(t *testing.T) {
+	longtest.Skip(t)
 	queries := make([]plan.Query, maxSummaries+10)
 	for i := range queries {
 		queries[i] = plan.Query{Expr: fmt.Sprintf("sum(x%d)", i), Groups: 1}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // firewall drops all that is sent on the connections made before it last forgot them.
@@ -44,6 +45,7 @@ func (c trackedConn) Read(p []byte) (int, error) {
 
 // With certificates, all calls to a raw node share one connection, so no write is stored until that is given up.
 func TestCallsResumeAfterAFirewallForgetsTheirConnection(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	dir, caller, callee := t.TempDir(), wire.Identity{Role: wire.Agent, ID: "a"}, wire.Identity{Role: wire.Raw, ID: "r"}
 	authority, _, err := certs.OpenAuthority(dir)

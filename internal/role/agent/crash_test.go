@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // victim is an agent that may fail at any step: a change of its disk, a request to the store, or the reply to one.
@@ -84,6 +85,7 @@ func (v *victim) requireAcknowledgedAreStored() {
 // TestFaultAtEveryStep runs one story again and again, with one fault at each step in turn.
 // The store goes back twice, so the steps include those of mending, and the journal must outlast each fault.
 func TestFaultAtEveryStep(t *testing.T) {
+	longtest.Skip(t)
 	for _, kind := range []string{"crash", "error"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
@@ -126,7 +128,7 @@ func TestFaultAtEveryStep(t *testing.T) {
 // TestRandomCrashesAndDamage has two agents share sources while processes crash, steps fail, and disks are swapped for
 // old, empty and damaged ones. The store stays sound, so it must get no gap.
 func TestRandomCrashesAndDamage(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range longtest.Size[uint64](4, 40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			simulate(t, func(_ *testing.T, w *world) { crashAndDamage(w, seed) })

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // wide is a scrape of a host with so many series.
@@ -272,6 +273,7 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 }
 
 func TestAHoldingThatIsDroppedDuringACatchUpDoesNotPassForWhole(t *testing.T) {
+	longtest.Skip(t)
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
 		m.write(run("one", ago(time.Hour), now()))

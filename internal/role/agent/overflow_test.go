@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // smallMachine has memory for about 150 sources, or a few thousand series.
@@ -72,6 +73,7 @@ func (m *machine) killOnFolder() {
 }
 
 func TestAFullAgentResendsWhatItHadNoMemoryFor(t *testing.T) {
+	longtest.Skip(t)
 	events := map[string]func(*machine){
 		"at once":         func(*machine) {},
 		"two days later":  func(*machine) { pass(49 * time.Hour) },
@@ -102,6 +104,7 @@ func TestAFullAgentResendsWhatItHadNoMemoryFor(t *testing.T) {
 }
 
 func TestTheOverflowIsDeletedOnceItIsTooOldToResend(t *testing.T) {
+	longtest.Skip(t)
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.smallMachine(0)
 		m.write(manySources()...)

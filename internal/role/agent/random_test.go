@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 var seeds = flag.Int("seeds", 40, "how many stories TestRandomFaults runs")
@@ -39,7 +40,7 @@ var storyHosts = []string{"one", "two"}
 // TestRandomFaults checks each pane that an aggregator would take against the store, and at the end that the store has
 // a sample wherever an agent with a sound disk acknowledged one.
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(longtest.Size(3, *seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulateWith(t, store.Config{Logs: 1 + int(seed%2)}, func(t *testing.T, w *world) {
 				w.rng = rand.New(rand.NewPCG(seed, 1))

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const day = 24 * time.Hour
@@ -43,6 +44,7 @@ func TestRetentionFollowsThePlans(t *testing.T) {
 }
 
 func TestPastTwoDaysOnlyWhatThePlansReadIsKept(t *testing.T) {
+	longtest.Skip(t)
 	for name, later := range map[string][]string{"another metric": {"c"}, "any metric": nil} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, w *world) {
@@ -63,6 +65,7 @@ func TestPastTwoDaysOnlyWhatThePlansReadIsKept(t *testing.T) {
 }
 
 func TestALateSampleStaysForTwoDaysAfterItCame(t *testing.T) {
+	longtest.Skip(t)
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
 		m.write(point("late", "one", ago(49*time.Hour), 1), point("x", "one", now(), 1))

@@ -10,11 +10,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func (c *cluster) draw(exprs ...string) { c.script(func() { c.drawn = exprs }) }
 
 func TestWhatIsDrawnAgainAndAgainIsPlannedInSpareRoom(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	servingOnDisks(t, 8<<30, func(c *cluster) {
 		c.script(func() { c.groups["wide"] = 20_000 })

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func (c *cluster) requireRejected(owner, metric string) {
@@ -50,6 +51,7 @@ func TestAGuessedInstallIsMeasuredBeforeItBecomesActive(t *testing.T) {
 }
 
 func TestAPlanThatNoAgentCanMeasureIsRejectedByItsBuild(t *testing.T) {
+	longtest.Skip(t)
 	servingOnDisks(t, 1<<30, func(c *cluster) {
 		c.script(func() {
 			c.groups["huge"], c.measuringTakes = 100_000, 50*time.Second
@@ -85,6 +87,7 @@ func TestAGuessedInstallIsNotRejectedForWhatItCannotHelp(t *testing.T) {
 }
 
 func TestARejectionKeepsAnEarlierInstallThatFits(t *testing.T) {
+	longtest.Skip(t)
 	for name, installed := range map[string][]string{"few queries": {"a", "b"}, "many queries": many} {
 		for first, second := range map[string]string{"modest": "huge", "huge": "modest"} {
 			t.Run(name+", first "+first, func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
@@ -202,6 +203,7 @@ func TestAnAppendWhoseReplyIsLostCountsOnce(t *testing.T) {
 }
 
 func TestHeartbeatsAreCutIntoSnapshotsAndReachNoFollower(t *testing.T) {
+	longtest.Skip(t)
 	serving(t, func(c *cluster) {
 		before, held := c.state(), c.followers["e0"].Catalog()
 		c.cut("c2", true)

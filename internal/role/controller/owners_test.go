@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func (c *cluster) installAs(owner string, metrics ...string) admin.Planned {
@@ -127,6 +128,7 @@ func TestARepeatedAbortDoesNothing(t *testing.T) {
 }
 
 func TestAnEditBuildsOnlyItselfAndWaitsBehindAStagedGeneration(t *testing.T) {
+	longtest.Skip(t)
 	servingMany(t, func(c *cluster) {
 		c.holdBack(plan.Small)
 		require.EqualValues(c, 3, c.installAs("", append(slices.Clone(many), "x")...).Generation)
@@ -146,6 +148,7 @@ func TestAnEditBuildsOnlyItselfAndWaitsBehindAStagedGeneration(t *testing.T) {
 }
 
 func TestAQueryThatIsEditedDuringAFoldStaysInTheSmallPlan(t *testing.T) {
+	longtest.Skip(t)
 	servingMany(t, func(c *cluster) {
 		c.holdBack(plan.Large)
 		var edits []string

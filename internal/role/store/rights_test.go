@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAnAgentWritesOnlyInTheNameOnItsCertificate(t *testing.T) {
@@ -74,6 +75,7 @@ func TestAMadeUpPositionMakesNoGap(t *testing.T) {
 }
 
 func TestAWriteOpensOnlyThreeDaysOfWhatOthersHaveWritten(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, 1, twoNodes, func(t *testing.T, w *world) {
 		first, second, began := w.agent("first"), w.agent("second"), now()
 		count := func(a *agent, host string, from int64) (samples int, _ error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 var kindsOfRequest = map[string]func(buckettest.Request) bool{
@@ -47,6 +48,7 @@ func onSlowBuckets(t *testing.T, nodes []string, test func(t *testing.T, w *worl
 }
 
 func TestOnASlowBucketOnlyADeadOwnerLosesItsLog(t *testing.T) {
+	longtest.Skip(t)
 	onSlowBuckets(t, threeNodes, func(t *testing.T, w *world, delay time.Duration) {
 		time.Sleep(20 * delay)
 		for log := range 3 {

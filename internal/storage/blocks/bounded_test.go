@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // flood returns sorted series of one sample, with so many labels that are ids of a length.
@@ -34,6 +35,7 @@ func sortedByLabels(all []series.Series) []series.Series {
 }
 
 func TestWritesAndMergesOfAnyLabelsFitInTheSameMemory(t *testing.T) {
+	longtest.Skip(t)
 	least := leastIndexBytes
 	leastIndexBytes = 1 << 20
 	t.Cleanup(func() { leastIndexBytes = least })

@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // forked returns the position that a copy of the owner's process would have given to another record in its place.
@@ -62,6 +63,7 @@ func TestALostPageOfDigestsIsNoGap(t *testing.T) {
 }
 
 func TestAPositionThatIsTooOldToCheckIsNoGap(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, func(t *testing.T, w *world) {
 		o := w.take()
 		oldest := o.fillPage(t)

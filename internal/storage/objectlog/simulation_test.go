@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // A seed replays exactly only under: go run ./test/faults/simulation/run --log --first SEED --seeds 1 --verbose
@@ -32,7 +33,7 @@ var (
 // TestSimulation has three nodes take a log from each other, write, read and make checkpoints, while their requests are
 // late, lost and repeated. With an even seed the bucket also loses objects, goes back in time, and is restored.
 func TestSimulation(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+longtest.Size(2, *seeds); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
 			inWorld(t, func(t *testing.T, w *world) {

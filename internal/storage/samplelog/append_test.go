@@ -25,6 +25,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAgeRefusesOnlyWhatBothClocksRefuse(t *testing.T) {
@@ -275,6 +276,7 @@ func TestEveryReadShowsEachRecordWholeWhileAllStepsRace(t *testing.T) {
 }
 
 func TestLongSeriesThatInterleaveKeepTheirValuesInEveryForm(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, manual, func(w *world) {
 		u, model := newUntidy(1), naive{}
 		for range 5 {

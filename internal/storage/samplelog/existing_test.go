@@ -8,10 +8,12 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // A sender repeats a write whose answer it missed, and cannot make it smaller.
 func TestARepeatOfManyMetricsDoesNotHoldEveryPageOfItsBlocks(t *testing.T) {
+	longtest.Skip(t)
 	config := manual
 	config.Resources = NewResources(ResourceConfig{Bytes: 64 << 20})
 	inWorld(t, config, func(w *world) {

@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // pods returns series of one metric and host, with the pods numbered from one number up to another.
@@ -146,6 +147,7 @@ func TestAFloodNeverStopsAKnownHost(t *testing.T) {
 }
 
 func TestANewHostIsTakenOnceAFloodOfSourcesHasEnded(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, manual, func(w *world) {
 		w.withMemory(128 << 10)
 		pass := func(length time.Duration) {
@@ -173,6 +175,7 @@ func TestANewHostIsTakenOnceAFloodOfSourcesHasEnded(t *testing.T) {
 }
 
 func TestSourcesAndMetadataThatWereAdmittedNeverFillTheNode(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, Config{}, func(w *world) {
 		w.withMemory(2 << 20)
 		for round := range 200 {
@@ -261,6 +264,7 @@ func TestCountedMemoryIsNearTheHeap(t *testing.T) {
 
 // A cut that can never fit would keep the node full for good.
 func TestACutNeedsLittleMoreMemoryThanItsTail(t *testing.T) {
+	longtest.Skip(t)
 	for name, write := range map[string]func(i int64) []series.Series{
 		"one dense series": func(i int64) []series.Series {
 			return []series.Series{floats(`cpu`, 1, every(20, now()/hour*hour-hour+i, now()/hour*hour-40*minute)...)}
@@ -300,6 +304,7 @@ func TestACutNeedsLittleMoreMemoryThanItsTail(t *testing.T) {
 }
 
 func TestScatteredSamplesNeverFillTheNodeWithHeaders(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, Config{}, func(w *world) {
 		w.withMemory(1 << 20)
 		var sent []series.Series

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // pastPods returns a series for each of some pods, which ended days ago.
@@ -27,6 +28,7 @@ func (w *world) restartWithin(bytes int64) {
 }
 
 func TestPastPodsKeepNoLiveHostOut(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, manual, func(w *world) {
 		// An upgrade imports with no limit, as release 0.4.0 did. These are twice the room that the owner then has.
 		stored := pastPods(0, 20_000)

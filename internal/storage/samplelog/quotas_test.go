@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func (w *world) limit(limits cardinality.Limits) {
@@ -173,6 +174,7 @@ func TestAFloodOfSourcesLeavesRoomInItsShard(t *testing.T) {
 }
 
 func TestTheTallyEqualsARecount(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, manual, func(w *world) {
 		random := rand.New(rand.NewPCG(1, 2))
 		pick := func(n int) string { return fmt.Sprint("v", random.IntN(n)) }

@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 var seeds = flag.Int("seeds", 6, "how many random histories to try")
@@ -291,7 +292,7 @@ func lookUps(t *testing.T, from storage.Queryable, matchers []*labels.Matcher) m
 }
 
 func TestRandomHistoriesEqualPrometheus(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(longtest.Size(1, *seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &story{untidy: newUntidy(seed), model: naive{}, shards: map[plan.Source]int{}}
 			var questions []question

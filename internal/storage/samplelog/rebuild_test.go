@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
@@ -121,7 +122,7 @@ func (w *world) requireHonest(s *ledger) {
 }
 
 func TestALogThatLosesAnyPieceOpensAndIsMendedByResending(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range longtest.Size[uint64](8, 60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, manual, func(w *world) {
 				random := rand.New(rand.NewPCG(seed, 0))

@@ -10,9 +10,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestARepairKeepsWhatCanBeReadAndTakesTheRestAgain(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, manual, func(w *world) {
 		at := now()
 		all := make([]series.Series, 100_100)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // sendBacklog writes about 100 kB of one source's samples, in a new series.
@@ -35,6 +36,7 @@ func TestABacklogIsRolledUpInPartsThatSuitTheNode(t *testing.T) {
 }
 
 func TestARollUpNeedsNoMemoryForACopyOfItsSamples(t *testing.T) {
+	longtest.Skip(t)
 	config := manual
 	config.Resources = NewResources(ResourceConfig{Account: memory.New(2 << 20)})
 	inWorld(t, config, func(w *world) {

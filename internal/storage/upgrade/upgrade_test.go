@@ -28,6 +28,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // These tests make their input by hand. test/system/upgrade and test/system/imports upgrade the folders of real releases.
@@ -109,6 +110,7 @@ func contentsOf(t *testing.T, b bucket.Bucket) contents {
 }
 
 func TestAfterAKillAtAnyWriteNoNodeServesUntilTheNextRunHasEnded(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		from := embedded(t, load("a", 30*time.Hour), load("a", 0), load("b", 0), load("c", 0), marker(pulseWriter, 0, 0))
 		arrived := pane.Span{From: ago(time.Hour), To: ago(time.Minute)}

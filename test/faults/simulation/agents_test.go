@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // These tests run a plan on the agents without the query layer, which would hide a failure by asking the raw store.
@@ -113,6 +114,7 @@ func (s *story) writeNowEverywhere() {
 }
 
 func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
+	longtest.Skip(t)
 	// Each prepares for a write of host 0, and returns the agent that takes it.
 	for name, prepare := range map[string]func(*story) int{
 		"new writer": func(*story) int { return 1 },
@@ -150,6 +152,7 @@ func TestAQueryFindsAWriteThatNoRoundHasSeen(t *testing.T) {
 }
 
 func TestAQueryWaitsLittleForAPausedAgentAndALostAggregator(t *testing.T) {
+	longtest.Skip(t)
 	inRegion(t, func(s *story, _ *machine) {
 		s.meddle(func(m message) fate {
 			if m.method == pull.AgentAsk.Name {

@@ -18,13 +18,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const exportMethod = "engine/export"
 
 // In this storm every other fault moves copies between four engines.
 func TestEnginesComeAndGoUnderLateWrites(t *testing.T) {
-	for seed := *first; seed < *first+uint64(*seeds)/2; seed++ {
+	for seed := *first; seed < *first+uint64(seedCount())/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if !*steady {
 				t.Parallel()
@@ -102,6 +103,7 @@ func (s *story) oldPanes() (source, receiver *machine) {
 func (s *story) repair() { s.writeOne(s.all("agent")[0], sample{0, s.bursts[0] - 70_000}) }
 
 func TestCopiesMoveWithNoNewGenerationAndNoWorkForAgents(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		drained, lost, kept := s.threeEngines()
 		time.Sleep(10 * time.Minute)
@@ -151,6 +153,7 @@ func TestCopiesMoveWithNoNewGenerationAndNoWorkForAgents(t *testing.T) {
 }
 
 func TestAnOldHolderStaysUntilTheNewOneIsReady(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		next, old, other := s.threeEngines()
 		time.Sleep(10 * time.Minute)
@@ -171,6 +174,7 @@ func TestAnOldHolderStaysUntilTheNewOneIsReady(t *testing.T) {
 }
 
 func TestPanesThatNoHolderSendsComeFromTheAgents(t *testing.T) {
+	longtest.Skip(t)
 	for _, lost := range []string{"engine/offer", "engine/reach", exportMethod} {
 		t.Run(strings.TrimPrefix(lost, "engine/"), func(t *testing.T) {
 			tell(t, func(s *story) {

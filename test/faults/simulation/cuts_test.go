@@ -161,6 +161,7 @@ func TestAHalfCutOffAggregatorCostsNoMoreThanADeadOne(t *testing.T) {
 }
 
 func TestAnAggregatorWithoutTheStoreHandsOverADeadAgentsShard(t *testing.T) {
+	longtest.Skip(t)
 	withCuts(t, 12, func(c *cutStory) {
 		c.pause(true, c.agentsOf[c.merger][0])
 		c.requireFresh(c.all("engine"), 30*time.Second)

@@ -116,6 +116,7 @@ func (s *story) rebuild(keep time.Duration) {
 }
 
 func TestASourceReturnsToAnEarlierOwner(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		for _, agent := range []int{0, 1, 0} {
 			time.Sleep(17 * time.Minute)
@@ -126,6 +127,7 @@ func TestASourceReturnsToAnEarlierOwner(t *testing.T) {
 }
 
 func TestASharedSourceGetsAnOwnerAgain(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		for _, agent := range []int{0, 1, 0, 0, 0, 0} {
 			s.burst(agent, 0)

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/engine"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // evaluateRule asks as a ruler does, and judges the answer.
@@ -74,6 +75,7 @@ func lastHalfHour() query.Request {
 }
 
 func TestAGraphIsDrawnWithItsAgeWhileNothingFreshCanBeHad(t *testing.T) {
+	longtest.Skip(t)
 	for name, stop := range map[string]func(*story, *machine){
 		"the store is dead":   func(s *story, m *machine) { s.crash(m, s.rng) },
 		"the store is frozen": func(s *story, m *machine) { s.pause(true, m) },
@@ -144,6 +146,7 @@ func TestAnOldGraphDoesNotFindAFrozenStoreAnewAtEachRefresh(t *testing.T) {
 }
 
 func TestAnEngineThatIsBehindIsNotReadyWhileAnotherIsFresh(t *testing.T) {
+	longtest.Skip(t)
 	for name, role := range map[string]string{"cut off from the aggregators": "aggregator", "cut off from all": ""} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/engine"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // ways names the two ways to read another engine by the call that must be lost to leave no other.
@@ -58,6 +59,7 @@ func (s *story) wipe(m *machine) {
 }
 
 func TestARebuildingEngineIsNotReadyAndAnswersFromTheFarCopy(t *testing.T) {
+	longtest.Skip(t)
 	for way, lost := range ways {
 		t.Run(way, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -104,6 +106,7 @@ func TestEnginesThatAllLackPanesAreReadyAndAnswerFromRaw(t *testing.T) {
 
 // The holder that is asked first has stopped taking in panes, and is by far the quicker to answer.
 func TestARefreshDoesNotGoBackInTime(t *testing.T) {
+	longtest.Skip(t)
 	for way, lost := range ways {
 		t.Run(way, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -137,6 +140,7 @@ func TestARefreshDoesNotGoBackInTime(t *testing.T) {
 
 // The holder that is ahead has no processor for some seconds, and has not failed.
 func TestARefreshDoesNotGoBackWhileAHolderIsSlow(t *testing.T) {
+	longtest.Skip(t)
 	for way, lost := range ways {
 		t.Run(way, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -165,6 +169,7 @@ func TestARefreshDoesNotGoBackWhileAHolderIsSlow(t *testing.T) {
 }
 
 func TestASilentHolderDelaysOnlyTheFirstQueries(t *testing.T) {
+	longtest.Skip(t)
 	for way, lost := range ways {
 		t.Run(way, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -274,6 +279,7 @@ func TestAnEngineWithoutRoundsCountsANewlyLateSource(t *testing.T) {
 
 // A shard costs an aggregator most at first, when it calls every agent anew. The first one back must not be handed them all.
 func TestAggregatorsThatRestartTogetherShareTheShards(t *testing.T) {
+	longtest.Skip(t)
 	const aggregators, shards = 12, 24
 	for _, outage := range []time.Duration{time.Second, 30 * time.Second} {
 		t.Run(outage.String(), func(t *testing.T) {
@@ -360,6 +366,7 @@ func TestWithNoHolderAQueryIsAnsweredOrSoonRefused(t *testing.T) {
 
 // A query may queue for the agents, then for the store, and again each time that it is evicted there.
 func TestWithNoHolderARefusalIsQuickHoweverOftenTheQueryQueues(t *testing.T) {
+	longtest.Skip(t)
 	for name, noAgents := range map[string]bool{"agents": false, "store": true, "only the store": false} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // These stories are of the owners of logs, and of the leader of the controllers.
@@ -51,6 +52,7 @@ func onSharedLogs(t *testing.T, script func(*story)) {
 }
 
 func TestALogOutlastsItsOwner(t *testing.T) {
+	longtest.Skip(t)
 	for name, lose := range map[string]func(s *story, owner *machine, on bool){
 		"paused":                  func(s *story, owner *machine, on bool) { s.pause(on, owner) },
 		"cut off from the bucket": func(s *story, owner *machine, on bool) { s.stall(on, owner) },

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // So many groups, with few on each agent, have a summary split on the aggregators and spread over the engines.
@@ -35,7 +36,7 @@ func (w *world) requireSpread(s *plan.Summary) {
 }
 
 func TestPartitionsOnFourEnginesSurviveFaults(t *testing.T) {
-	for seed := *first; seed < *first+uint64(*seeds)/2; seed++ {
+	for seed := *first; seed < *first+uint64(seedCount())/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if !*steady {
 				t.Parallel()
@@ -109,6 +110,7 @@ func TestALostPartitionTakesOnlyItsOwnServices(t *testing.T) {
 
 // Each write raises all services to one value, and their partitions are repaired by different engines.
 func TestAValueFromSeveralEnginesHasNoHalfOfAWrite(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		const byService = `sum by (service) (max_over_time(x[5m]))`
 		s.spread(byService)

@@ -81,11 +81,13 @@ func asksForOldPanes(m message) bool {
 }
 
 func TestOneMergeServesBothCopies(t *testing.T) {
+	longtest.Skip(t)
 	askLate(t, func(sinceLost time.Duration) bool { return sinceLost >= 500*time.Millisecond }, 0)
 }
 
 // A pull that is failing over has passed its merger, and asks another. That one asks each of the four shards once at most.
 func TestAFailoverCostsAtMostOneMoreMerge(t *testing.T) {
+	longtest.Skip(t)
 	rested := false
 	askLate(t, func(sinceLost time.Duration) bool {
 		rested = rested || sinceLost >= 500*time.Millisecond
@@ -124,6 +126,7 @@ func askLate(t *testing.T, mayEnd func(sinceLost time.Duration) bool, calls int6
 }
 
 func TestAMergerKeepsNothingPastItsFloors(t *testing.T) {
+	longtest.Skip(t)
 	inRegion(t, func(s *story, _ *machine) {
 		for host, agent := range s.all("agent") {
 			s.writeOne(agent, sample{host, s.bursts[0] - 70_000})
@@ -133,6 +136,7 @@ func TestAMergerKeepsNothingPastItsFloors(t *testing.T) {
 }
 
 func TestAMergerWhoseCatalogLagsMergesANewShard(t *testing.T) {
+	longtest.Skip(t)
 	inRegionOf(t, 3, func(s *story, merger *machine) {
 		s.meddle(func(m message) fate {
 			return fate{loseRequest: m.from == merger.id && m.method == controlapi.Catalog.Name}
@@ -180,6 +184,7 @@ func TestLosingAMergerCostsLittleLagAndNoRefusal(t *testing.T) {
 }
 
 func TestALateHostCostsOnlyItsOwnShard(t *testing.T) {
+	longtest.Skip(t)
 	restartAll := func(s *story, meanwhile func()) {
 		for _, m := range s.all("aggregator") {
 			s.crash(m, s.rng)

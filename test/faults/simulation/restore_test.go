@@ -114,6 +114,7 @@ func TestAnAgentMendsWhatOnlyItHas(t *testing.T) {
 
 // A write slips in between a round's cut and its panes, and is then lost with its agent's disk. The log still has the cut.
 func TestAPaneGoesWithAPositionBeyondItsCursor(t *testing.T) {
+	longtest.Skip(t)
 	for name, readsStore := range map[string]bool{"from an agent": false, "from a stand-in": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -171,6 +172,7 @@ func TestAnAgentThatIsAheadOfTheLogGivesNoPanes(t *testing.T) {
 
 // A round has seen the write, and then the log loses it for good.
 func TestPanesGoWithTheirCursor(t *testing.T) {
+	longtest.Skip(t)
 	for way, goBack := range goingBack {
 		t.Run(way, func(t *testing.T) {
 			tellOn(t, inBucket, func(s *story) {

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // count returns how many of the calls during f pass a test.
@@ -64,6 +65,7 @@ func (s *story) requireServed(burst int64) {
 }
 
 func TestALongerPlanServesARetiredSourcesTime(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		s.burst(0, 0)
 		s.lull(s.rng, 59*time.Hour, nil) // its headers are forgotten
@@ -80,6 +82,7 @@ func TestALongerPlanServesARetiredSourcesTime(t *testing.T) {
 }
 
 func TestASilentHostCostsNoReadsOfSamplesUntilItWrites(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		silent := s.all("agent")[0]
 		s.burst(0, 0)
@@ -93,6 +96,7 @@ func TestASilentHostCostsNoReadsOfSamplesUntilItWrites(t *testing.T) {
 }
 
 func TestALongSilentHostIsLeftAlone(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		gone := s.all("agent")[0]
 		s.burst(0, 0)

@@ -13,10 +13,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // A plan is built again while its panels refresh on four engines. Engines hear of each step at different times.
 func TestNoPlannedAnswerNeedsRawDuringARollout(t *testing.T) {
+	longtest.Skip(t)
 	const history = 3 * time.Hour
 	for name, c := range map[string]struct {
 		// lateBy is the age of the samples that one host sends. The delays are those of the new generation's two passes, and of its live panes.

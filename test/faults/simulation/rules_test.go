@@ -228,6 +228,7 @@ func TestAGroupMovesWithItsAlerts(t *testing.T) {
 }
 
 func TestACutOffRegionGivesOnePage(t *testing.T) {
+	longtest.Skip(t)
 	withRules(t, func(s *ruled) {
 		s.heat.Store("agent-0-0", 2.0)
 		s.heat.Store("agent-3-0", 3.0)
@@ -257,6 +258,7 @@ func TestACutOffRegionGivesOnePage(t *testing.T) {
 }
 
 func TestAnOutageOfTheStoreGivesOnePage(t *testing.T) {
+	longtest.Skip(t)
 	withRules(t, func(s *ruled) {
 		s.heat.Store("agent-0-0", 3.0)
 		time.Sleep(4 * time.Minute)
@@ -281,6 +283,7 @@ func TestAnOutageOfTheStoreGivesOnePage(t *testing.T) {
 }
 
 func TestAnEngineThatDiesWithTheStoreResolvesNoAlert(t *testing.T) {
+	longtest.Skip(t)
 	withRules(t, func(s *ruled) {
 		s.heat.Store("agent-0-0", 2.0)
 		s.heat.Store("agent-0-1", 2.0)
@@ -325,6 +328,7 @@ func TestAnAlertOfARuleThatWasJustPutBackIsResolvedByTheNextEngine(t *testing.T)
 
 // What a rule writes late must not pass for a backlog of the hosts that it is about.
 func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
+	longtest.Skip(t)
 	withRules(t, func(s *ruled) {
 		for _, r := range s.rulers {
 			r.Install("late", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, query_offset: 2m, rules: [{record: "host:up", expr: up}]}]`}}, time.Now())
@@ -336,6 +340,7 @@ func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
 }
 
 func TestRulesNeedNoRoundsOfTheirOwn(t *testing.T) {
+	longtest.Skip(t)
 	withRules(t, func(s *ruled) {
 		calls := func(rules string) (rounds, reads int64) {
 			for _, r := range s.rulers {

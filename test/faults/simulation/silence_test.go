@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // outcome is what became of one of many queries.
@@ -52,6 +53,7 @@ func (s *story) severAll(cut bool, a *machine, from ...*machine) {
 }
 
 func TestAQueryNeverWaitsOutASilence(t *testing.T) {
+	longtest.Skip(t)
 	const narrow = `sum by (service) (sum_over_time(g{host="h0"}[40s]))`
 	freeze := func(s *story, on bool, machines ...*machine) { s.pause(on, append(machines, s.all("raw")...)...) }
 	for name, c := range map[string]struct {
@@ -137,6 +139,7 @@ func TestAQueryNeverWaitsOutASilence(t *testing.T) {
 
 // No other query's calls help this one to find the aggregators silent.
 func TestALoneQueryGivesUpAllSilentAggregatorsTogether(t *testing.T) {
+	longtest.Skip(t)
 	inRegion(t, func(s *story, _ *machine) {
 		s.askAllAgents()
 		s.grow("aggregator", 8)

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAHostThatIsLateWithOneMetricAndStoppedAnotherCountsOnce(t *testing.T) {
+	longtest.Skip(t)
 	inTwoRegions(t, func(s twoRegions) {
 		requireOfBoth := func(want absent) {
 			for _, m := range s.all("engine") {

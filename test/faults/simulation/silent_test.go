@@ -128,6 +128,7 @@ var (
 )
 
 func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
+	longtest.Skip(t)
 	inTwoRegions(t, func(s twoRegions) {
 		s.run(s.all("agent"), 2*time.Minute)
 		s.requireAbsent(absent{})
@@ -157,6 +158,7 @@ func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 }
 
 func TestHostsWithImportedHistoryCountInTheirAgentsRegion(t *testing.T) {
+	longtest.Skip(t)
 	inTwoRegions(t, func(s twoRegions) {
 		for _, m := range s.all("agent") {
 			for host := range hostsPerAgent {
@@ -235,6 +237,7 @@ func TestARulerDoesNotHideASilentRegion(t *testing.T) {
 }
 
 func TestRemovingItsAgentsEndsARegionsSilence(t *testing.T) {
+	longtest.Skip(t)
 	inTwoRegions(t, func(s twoRegions) {
 		s.run(s.all("agent"), 2*time.Minute)
 		s.cutWest(true)
@@ -252,6 +255,7 @@ func TestRemovingItsAgentsEndsARegionsSilence(t *testing.T) {
 
 // The agents go on answering, and forget their hosts after some minutes.
 func TestHostsOfARunningAgentAreSilentUnlessTheyEndTheirSeries(t *testing.T) {
+	longtest.Skip(t)
 	stale := math.Float64frombits(value.StaleNaN)
 	inTwoRegions(t, func(s twoRegions) {
 		s.run(s.all("agent"), 2*time.Minute)

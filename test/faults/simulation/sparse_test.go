@@ -11,10 +11,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // The host's agent has been handed only the summary of x, and all panes of y are blank on every tier.
 func TestAHostThatGainsAMetricIsInItsPanes(t *testing.T) {
+	longtest.Skip(t)
 	for _, gain := range []struct {
 		name    string
 		age     time.Duration

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // teamShapes are those of edits. No other query's summary serves them.
@@ -54,7 +55,8 @@ func ballast() (all []shape) {
 }
 
 func TestTeamsEditThroughFaults(t *testing.T) {
-	for seed := *first; seed < *first+uint64(*seeds+9)/10; seed++ {
+	longtest.Skip(t)
+	for seed := *first; seed < *first+uint64(seedCount()+9)/10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if !*steady {
 				t.Parallel()
@@ -148,6 +150,7 @@ func (s *story) slowHistory(fates func(track plan.Track) fate) {
 }
 
 func TestAQueryThatIsEditedDuringAFoldIsNeverLeftToRaw(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		asker, _ := s.twoEngines(true)
 		require.NoError(s.t, s.installAs("ballast", time.Hour, ballast()...))
@@ -181,6 +184,7 @@ func TestAQueryThatIsEditedDuringAFoldIsNeverLeftToRaw(t *testing.T) {
 }
 
 func TestWaitReturnsWhileEditsComeFasterThanTheyAreBuilt(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		asker, _ := s.twoEngines(false)
 		require.NoError(s.t, s.installAs("ballast", time.Hour, ballast()...))

@@ -11,9 +11,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestLateSamplesRepairOnlyTheSummariesOfTheirMetric(t *testing.T) {
+	longtest.Skip(t)
 	tell(t, func(s *story) {
 		s.burst(0, 0)
 		time.Sleep(10 * time.Minute)

@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // wideGraph is a graph of over 100,000 points, which two engines hold and a third does not.
@@ -113,6 +114,7 @@ func (g *wideGraph) judge(factor float64) {
 
 // The two holders hear of a write at different moments, so the second could not finish what the first had begun.
 func TestAHolderIsLostInMidAnswer(t *testing.T) {
+	longtest.Skip(t)
 	for name, lose := range map[string]func(*story, *machine) (undo func()){
 		"neither": func(*story, *machine) func() { return func() {} },
 		"crash":   func(s *story, m *machine) func() { s.crash(m, s.rng); return func() { s.start(m) } },

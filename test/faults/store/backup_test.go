@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // soFar returns a load that has the answers that were given until now, and sends nothing.
@@ -83,6 +84,7 @@ func checkRestored(t *testing.T, s *site, saved *load) {
 }
 
 func TestAFolderIsBackedUpUnderLoadAndRestored(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	store, backup, restored := t.TempDir(), t.TempDir(), t.TempDir()
 	saved := backUpUnderLoad(t, newSite(t, 1, hosts*rivals, "--bucket", store), store, backup)

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestRoundedAnswers(t *testing.T) {
+	longtest.Skip(t)
 	p := newPrometheus(t, end)
 	const counts = `sum by (host, service, route, code) (http_requests_total)`
 	const buckets = `sum by (host, service, route, le) (http_request_duration_seconds_bucket)`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -104,6 +105,7 @@ func TestCascadeIsRejectedWithoutRoom(t *testing.T) {
 
 // TestEachPlacementRuns shrinks the lower tiers until one sketch has been folded on each.
 func TestEachPlacementRuns(t *testing.T) {
+	longtest.Skip(t)
 	const n = 10_000
 	for tier, args := range map[plan.Tier][]string{
 		plan.Agent:      nil,

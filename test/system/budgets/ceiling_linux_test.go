@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -79,6 +80,7 @@ func requireServed(t *testing.T, base, parameters string) {
 }
 
 func TestClientsThatStallCannotPassACeiling(t *testing.T) {
+	longtest.Skip(t)
 	c, end := startSmall(t, "sum by (svc) (m)"), justNow()
 	writeNoise(c, end)
 	c.Wait()
@@ -112,6 +114,7 @@ func TestClientsThatStallCannotPassACeiling(t *testing.T) {
 }
 
 func TestWhatAQueryCreatesCannotPassACeiling(t *testing.T) {
+	longtest.Skip(t)
 	c, end := startSmall(t, "sum(up)"), justNow()
 	writeNoise(c, end)
 	// Each pod has one sample, as where pods come and go.
@@ -202,6 +205,7 @@ func requireKnownSeriesGoOn(t *testing.T, c *watched, at time.Time) {
 }
 
 func TestNewSeriesCannotPassTheStoresCeiling(t *testing.T) {
+	longtest.Skip(t)
 	c, at, padding := startSmall(t, "sum(up)"), justNow(), strings.Repeat("p", 1000)
 	c.Write(0, gauge(at.Add(-time.Minute), 1, "__name__", "up", "host", "h"))
 	require.Contains(t, fillUp(t, c, func(i int) prompb.TimeSeries {
@@ -212,6 +216,7 @@ func TestNewSeriesCannotPassTheStoresCeiling(t *testing.T) {
 
 // The agent fills first, and leaves further sources to the store and to stand-ins.
 func TestNewSourcesCannotPassTheCeilingOfAnAgentOrAnAggregator(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := start(t, rig.Config{Queries: []string{cluster.QueryFile(t, "sum(up)")}, Args: []string{"--max-memory=agent=112MiB", "--aggregator-memory=256MiB"}})
 	at := justNow()
@@ -224,6 +229,7 @@ func TestNewSourcesCannotPassTheCeilingOfAnAgentOrAnAggregator(t *testing.T) {
 }
 
 func TestLargeWritesAndPlansCannotPassACeiling(t *testing.T) {
+	longtest.Skip(t)
 	c, at := startSmall(t, "sum(up)"), justNow()
 	history := func(series int) (batch []prompb.TimeSeries) {
 		for i := range series {

@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -63,6 +64,7 @@ func TestASummaryThatGrowsIsMovedUp(t *testing.T) {
 
 // TestMoreSeriesThanThereIsRoomForAreNeverCutShort has an agent with room for the 1,000 groups that are declared, and their margin.
 func TestMoreSeriesThanThereIsRoomForAreNeverCutShort(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const total = `count(sum by (id) (x))`
 	file := cluster.File(t, "queries.yaml", "queries:\n  - {name: total, expr: '"+total+"', groups: 1000, groups_per_agent: 1000, history: 5m}\n")
@@ -126,6 +128,7 @@ func TestChurnLeavesMemoryFlat(t *testing.T) {
 // TestHistoryPassesThroughSmallNodes has an hour of panes that is larger than an aggregator, and that an empty
 // cluster could not foresee. An engine with room builds it on the first plan, and one without gives it up alone.
 func TestHistoryPassesThroughSmallNodes(t *testing.T) {
+	longtest.Skip(t)
 	const groups, wide, narrow = 6000, `sum(count by (id) (x))`, `max(x)`
 	file := cluster.File(t, "queries.yaml", fmt.Sprintf("queries:\n  - {name: wide, expr: '%s', history: 1h}\n  - {name: narrow, expr: '%s'}\n", wide, narrow))
 	for engine, source := range map[string]string{"128MiB": "summary", "32MiB": "raw"} {

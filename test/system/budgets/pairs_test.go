@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -57,6 +58,7 @@ func (q pairQuery) oneGroup(pair int) string {
 
 // A twenty-fifth of the pairs, on an agent with a twenty-fourth of the memory.
 func TestPairsThatAnAgentCannotHoldAtOnce(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	servePairs(t, rig.Config{Agents: 1, Aggregators: 2, Args: []string{"--agent-memory=2MiB"}}, 10_000, 20*time.Minute, 0)
 }

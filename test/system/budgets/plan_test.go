@@ -11,10 +11,12 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 func TestAJoinThatTheDataDefeatsIsPlannedAgain(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const join = `sum(a * on (instance) b)`
 	c, at := start(t, rig.Config{}), justNow()
@@ -32,6 +34,7 @@ func TestAJoinThatTheDataDefeatsIsPlannedAgain(t *testing.T) {
 }
 
 func TestWhatFellToRawIsSuggestedCheckedAndThenServed(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const planned, unplanned = `sum(x)`, `max by (zone) (x)`
 	c, at := start(t, rig.Config{Queries: []string{cluster.QueryFile(t, planned)}}), justNow()
