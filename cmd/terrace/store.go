@@ -204,6 +204,10 @@ func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client
 		if err != nil {
 			return err
 		}
+		err = printDisplaced(ctx, client, gap)
+		if err != nil {
+			return err
+		}
 		if c.DryRun {
 			continue
 		}
@@ -268,6 +272,23 @@ func printMended(ctx context.Context, client *storeapi.Client, gap objectlog.Gap
 		for _, row := range table.Sources {
 			fmt.Printf("  %q: %s\n", row.Source, describeMending(row, gap))
 		}
+	}
+	return nil
+}
+
+// printDisplaced lists the acknowledged samples of a gap that could not come back, since other values had their places.
+func printDisplaced(ctx context.Context, client *storeapi.Client, gap objectlog.Gap) error {
+	limited, cancel := client.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	displaced, err := client.Displaced(limited, gap)
+	if err != nil {
+		return err
+	}
+	for _, value := range displaced.Values {
+		fmt.Printf("  Replaced: %s\n", value)
+	}
+	if displaced.IsFull {
+		fmt.Println("  More values were replaced than a gap can list. The logs of the raw nodes have the rest.")
 	}
 	return nil
 }

@@ -32,6 +32,11 @@ func (c *Client) ClearGap(ctx context.Context, gap objectlog.Gap) error {
 	return err
 }
 
+// Displaced returns the lost samples of a gap whose places other values have taken.
+func (c *Client) Displaced(ctx context.Context, gap objectlog.Gap) (objectlog.Displaced, error) {
+	return call(ctx, c, Displaced, gap.Log, gap.ID)
+}
+
 // SetRetention says how long every log keeps its samples.
 func (c *Client) SetRetention(ctx context.Context, retention time.Duration) error {
 	layout, err := c.Layout(ctx)

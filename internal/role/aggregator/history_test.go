@@ -92,6 +92,7 @@ func TestOnlyTheCallerWhoseCursorIsLostIsToldSo(t *testing.T) {
 		require.EqualValues(w, 3, w.sum())
 
 		restore()
+		time.Sleep(time.Minute) // A restored store holds backlogs at first.
 		w.raw.Write(sample("x", "new", w.at, 4))
 		w.cursor = &kept
 		require.True(w, w.round().Changed.Times().Has(w.at))

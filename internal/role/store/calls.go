@@ -265,6 +265,10 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 	return status, nil
 }
 
+func listDisplaced(ctx context.Context, log *ownedLog, gapID string) (objectlog.Displaced, error) {
+	return log.objects.Displaced(ctx, gapID)
+}
+
 func clearGap(ctx context.Context, log *ownedLog, id string) (wire.Empty, error) {
 	return wire.Empty{}, log.objects.ClearGap(ctx, id)
 }

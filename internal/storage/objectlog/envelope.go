@@ -32,10 +32,10 @@ const (
 	checksumBytes = 4
 )
 
-// version returns the version in which a kind of object is written. Version 2 only adds fields to a manifest's gaps.
+// version returns the version in which a kind of object is written. Versions 2 and 3 only add fields to a manifest's gaps.
 func (kind magic) version() byte {
 	if kind == manifestMagic || kind == backupMagic {
-		return 2
+		return 3
 	}
 	return 1
 }

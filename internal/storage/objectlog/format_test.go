@@ -89,7 +89,7 @@ func TestALaterVersionIsRefusedAndIsNoGap(t *testing.T) {
 		content := withoutChecksum(t, memory, key)
 		content[4] = 2
 		if strings.Contains(key, "/manifest/") {
-			content[4] = 3
+			content[4] = 4
 		}
 		putWithChecksum(t, memory, key, content)
 		_, err := takeLog(t.Context(), memory, 0, objectlog.Options{})

@@ -78,8 +78,9 @@ type storedGap struct {
 	// Stranded is the segments that followed a damaged one. They are kept until the gap is cleared.
 	Stranded []segmentRange `cbor:",omitempty"`
 	// ClearedAt is the Seq of the record that cleared the gap, or 0.
-	ClearedAt uint64 `cbor:",omitempty"`
-	Roster    Roster `cbor:",omitzero"`
+	ClearedAt uint64    `cbor:",omitempty"`
+	Roster    Roster    `cbor:",omitzero"`
+	Displaced Displaced `cbor:",omitzero"`
 }
 
 // queuedGap is a gap whose record is not durable yet. Heads show it already, in case the disk is full.
@@ -335,6 +336,7 @@ func (l *Log) applyClear(id RecordID, gapID string) {
 		l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
 		l.gaps[index].ClearedAt = id.Seq
 		l.gaps[index].Roster = Roster{}
+		l.gaps[index].Displaced = Displaced{}
 	}
 }
 

@@ -33,7 +33,7 @@ type FindWriters func(backedUp int64) WriterFinder
 type WriterFinder interface {
 	Machine
 	// Writers returns those that may have records which the backup lacks.
-	Writers() []string
+	Writers() Writers
 }
 
 // replacedIn returns the stores in a bucket that the backup was made of, or that were restored from those.
@@ -98,22 +98,20 @@ func (m *manifest) unbrokenUntil(since int64) int64 {
 	return m.Head.Time
 }
 
-// writersOf returns, by log, the sorted writers of the replaced stores. Those stores must have stopped acknowledging.
-func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options RestoreOptions) map[int][]string {
+// writersOf returns, by log, the writers of the replaced stores. Those stores must have stopped acknowledging.
+func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options RestoreOptions) map[int]Writers {
 	if options.FindWriters == nil || options.Drill {
 		return nil
 	}
-	found := make([][]string, m.Store.Settings.Logs)
+	found := make([]Writers, m.Store.Settings.Logs)
 	var readers errgroup.Group
 	readers.SetLimit(parallelLogs)
 	for log := range found {
 		readers.Go(func() error {
-			var all []string
+			found[log] = Writers{}
 			for _, store := range replaced {
-				all = append(all, readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began))...)
+				found[log].add(readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began)))
 			}
-			slices.Sort(all)
-			found[log] = slices.Compact(all)
 			return nil
 		})
 	}
@@ -122,7 +120,7 @@ func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options R
 }
 
 // readWriters returns the writers that a log's readable objects name, and those that its gaps still wait for.
-func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder) []string {
+func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder) Writers {
 	m, err := newestManifest(ctx, objects, nil)
 	if err != nil {
 		m = new(manifest)
@@ -139,5 +137,7 @@ func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder
 			}
 		}
 	}
-	return append(m.awaited(), finder.Writers()...)
+	writers := m.awaited()
+	writers.add(finder.Writers())
+	return writers
 }

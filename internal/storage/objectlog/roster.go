@@ -2,6 +2,7 @@ package objectlog
 
 import (
 	"context"
+	"maps"
 	"slices"
 )
 
@@ -10,10 +11,13 @@ type Roster struct {
 	// Silent have yet to say whether they owe samples. Owing have said that they do.
 	Silent []string `cbor:",omitempty"`
 	Owing  []string `cbor:",omitempty"`
+	// Wrote has, for some of Silent, the sorted hashes of the sources that each wrote to a store that a restore has replaced.
+	Wrote map[string][]uint32 `cbor:",omitempty"`
 	// Begun says that an owner has added the writers that the log itself knows.
 	Begun bool `cbor:",omitempty"`
 }
 
+// equal does not compare Wrote, which changes only with Silent.
 func (r Roster) equal(other Roster) bool {
 	return r.Begun == other.Begun && slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Owing, other.Owing)
 }
@@ -42,7 +46,12 @@ func (l *Log) SetRoster(gapID string, roster Roster, mended bool) bool {
 
 // SaveDebt returns once every later owner will know the gaps to which a writer owes samples.
 func (l *Log) SaveDebt(ctx context.Context, writer string) error {
-	if !l.hasUnsavedDebt(writer) {
+	return l.saveGapsIf(ctx, func() bool { return l.hasUnsavedDebt(writer) })
+}
+
+// saveGapsIf returns once the manifest in force has a change of the gaps. isUnsaved reports whether it lacks that.
+func (l *Log) saveGapsIf(ctx context.Context, isUnsaved func() bool) error {
+	if !isUnsaved() {
 		return nil
 	}
 	ctx, cancel := l.whileOpen(ctx)
@@ -52,8 +61,8 @@ func (l *Log) SaveDebt(ctx context.Context, writer string) error {
 		return context.Cause(ctx)
 	}
 	defer l.manifestGate.Leave()
-	// One manifest serves all the writers that have waited for the gate together.
-	if l.Err() != nil || !l.hasUnsavedDebt(writer) {
+	// One manifest serves all the callers that have waited for the gate together.
+	if l.Err() != nil || !isUnsaved() {
 		return l.Err()
 	}
 	return l.commitManifest(ctx, l.draftManifest())
@@ -74,10 +83,34 @@ func (l *Log) hasUnsavedDebt(writer string) bool {
 	return false
 }
 
+// Writers has the hashes of the sources that each of some writers is known to have written, in any order.
+type Writers map[string][]uint32
+
+func (w Writers) add(others Writers) {
+	for writer, sources := range others {
+		w[writer] = append(w[writer], sources...)
+	}
+}
+
+// asRoster returns a roster on which they are all silent.
+func (w Writers) asRoster() Roster {
+	if len(w) == 0 {
+		return Roster{}
+	}
+	r := Roster{Silent: slices.Sorted(maps.Keys(w)), Wrote: map[string][]uint32{}}
+	for writer, sources := range w {
+		r.Wrote[writer] = slices.Compact(slices.Sorted(slices.Values(sources)))
+	}
+	return r
+}
+
 // awaited returns the writers that any of the manifest's gaps waits for.
-func (m *manifest) awaited() (writers []string) {
+func (m *manifest) awaited() Writers {
+	writers := Writers{}
 	for _, gap := range m.Gaps {
-		writers = slices.Concat(writers, gap.Roster.Silent, gap.Roster.Owing)
+		for _, writer := range slices.Concat(gap.Roster.Silent, gap.Roster.Owing) {
+			writers[writer] = append(writers[writer], gap.Roster.Wrote[writer]...)
+		}
 	}
 	return writers
 }

@@ -5,20 +5,22 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// agentFinder reads only who has written to a log. It passes over what it cannot read, since the log may be broken.
+// agentFinder reads only who has written which sources of a log. It passes over what it cannot read, since the log may be broken.
 type agentFinder struct {
 	backedUp int64
-	agents   map[string]bool
+	// agents has the hashes of each one's sources.
+	agents map[string]map[uint32]bool
 }
 
 // FindAgents is the objectlog.RestoreOptions.FindWriters of a log of samples.
 func FindAgents(backedUp int64) objectlog.WriterFinder {
-	return &agentFinder{backedUp: backedUp, agents: map[string]bool{}}
+	return &agentFinder{backedUp: backedUp, agents: map[string]map[uint32]bool{}}
 }
 
 func (f *agentFinder) Load(ctx context.Context, stored objectlog.Checkpoint, data bucket.Bucket) error {
@@ -36,23 +38,36 @@ func (f *agentFinder) Load(ctx context.Context, stored objectlog.Checkpoint, dat
 
 func (f *agentFinder) noteRow(r row) error {
 	for _, w := range r.writers {
-		f.note(w.Writer, w.wrote)
+		f.note(w.Writer, r.name, w.wrote)
 	}
 	return nil
 }
 
 func (f *agentFinder) Apply(r objectlog.Record) error {
 	decoded, err := decodeRecord(r.Data)
-	if err == nil && len(decoded.updates) > 0 { // No agent resends metadata.
-		f.note(decoded.writer, r.ID.Time)
+	if err != nil {
+		return nil
+	}
+	for _, u := range decoded.updates {
+		f.note(decoded.writer, u.source, r.ID.Time)
 	}
 	return nil
 }
 
-func (f *agentFinder) note(writer header.Writer, wrote int64) {
-	if mayOwe(writer, wrote, f.backedUp) {
-		f.agents[writer.ID] = true
+func (f *agentFinder) note(writer header.Writer, name plan.Source, wrote int64) {
+	if !mayOwe(writer, wrote, f.backedUp) {
+		return
 	}
+	if f.agents[writer.ID] == nil {
+		f.agents[writer.ID] = map[uint32]bool{}
+	}
+	f.agents[writer.ID][header.HashSource(name)] = true
 }
 
-func (f *agentFinder) Writers() []string { return slices.Collect(maps.Keys(f.agents)) }
+func (f *agentFinder) Writers() objectlog.Writers {
+	writers := objectlog.Writers{}
+	for agent, sources := range f.agents {
+		writers[agent] = slices.Collect(maps.Keys(sources))
+	}
+	return writers
+}

@@ -48,6 +48,8 @@ type transaction struct {
 	withBeats []series.Series
 	// resent has the samples of replicas that a mending write repeats. A damaged block may have lost only their beats.
 	resent []series.Series
+	// displaced has the samples of a mending write that found another value in their place.
+	displaced []displacedValue
 	// added and repeats count samples other than beats.
 	added, repeats int
 	// old counts the kept series that have no recent sample.
@@ -269,6 +271,9 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 			}
 		case taken:
 			t.refuse(index, series.KindConflict, series.Conflict, sample.T)
+			if t.rules.mending && index != addedBeat {
+				t.displaced = append(t.displaced, displacedValue{name: s.Labels, lost: sample, kept: stored})
+			}
 		case t.rules.acceptsTime(sample.T) && sample.T >= t.view.Forgotten:
 			kept = append(kept, sample)
 		default:

@@ -57,7 +57,11 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 	require.NoError(t, err)
 	s.start(s.nodes...)
 	write(storeapi.Write{Series: l.batch(0, 0, 1), Mending: true})
-	write(storeapi.Write{Series: l.batch(1, 0, 1)})
+	_, err = agent.Append(t.Context(), storeapi.Write{Writer: self, Series: l.batch(1, 0, 1)})
+	require.ErrorContains(t, err, "may have lost other values", "a backlog waits for agents that the backup lacks")
+	fresh := &load{began: time.Now().UnixMilli()}
+	write(storeapi.Write{Series: fresh.batch(1, 0, 0)})
+	write(storeapi.Write{Series: fresh.batch(1, 1, 0)[1:2], Mending: true}) // This finds another value in its place.
 
 	assert.Regexp(t, `0 +raw-0 .* 10d\n(.*\n)+Gap \w+ in log 0`, run("status"))
 	assert.True(t, wire.Is(agent.SetRetention(t.Context(), 100*time.Hour), wire.Denied))
@@ -65,6 +69,7 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 	assert.Contains(t, listed, `"host=0": 20 samples have come back`)
 	assert.Contains(t, listed, `"host=1": has written since`)
 	assert.Contains(t, listed, `"host=2": silent since`)
+	assert.Regexp(t, `Replaced: .*host="1", n="1"} at \S+ was \S+, and is now `, listed)
 	_, err = s.command("clear-gap", "nonesuch")
 	assert.ErrorContains(t, err, "no open gap")
 	assert.Contains(t, s.firstLine("clear-gap", "--all"), "Waiting until no agent")

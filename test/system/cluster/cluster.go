@@ -277,7 +277,9 @@ func (c *Cluster) Value(expr string, at time.Time, source string) float64 {
 // Stored returns the series that a selector matches in the raw store, with their samples of the last 27 hours.
 func (c *Cluster) Stored(selector string) []check.Series {
 	c.t.Helper()
-	status, response := c.Try(c.RawQuery, load.Instant(selector+"[28h]", time.Now().Add(time.Hour)))
+	request := load.Instant(selector+"[28h]", time.Now().Add(time.Hour))
+	request.Draw = true // Over an unmended gap the store refuses any other.
+	status, response := c.Try(c.RawQuery, request)
 	require.Equal(c.t, http.StatusOK, status, response.Error)
 	return response.Data.Result
 }

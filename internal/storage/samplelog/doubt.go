@@ -1,0 +1,116 @@
+package samplelog
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// An agent that has not said what it owes may owe these:
+//
+//   - In a source that it is known to have written, all of the gap's times but those of fresh samples.
+//   - In a source that nobody is known to have written before the loss, all of the gap's times.
+//
+// Once it is taken to be down, it gets nothing in the sources that are known only under other agents. Senders keep their
+// samples in order, and all have a backlog after an outage, so one dead agent would otherwise stop the whole fleet's writes.
+
+const (
+	// clockSlack is how far ahead of its source's clock a sample may be, and still pass for a fresh one.
+	clockSlack = 5 * time.Second
+	// maxAheadSources bounds doubt.ahead.
+	maxAheadSources = 1 << 16
+)
+
+// doubt says which samples a gap may have taken, where no agent has said. It is safe for concurrent use.
+type doubt struct {
+	gap objectlog.Gap
+	// replacedSources has the hashes of the sources that a restore has found in the store that it replaced.
+	replacedSources map[uint32]bool
+
+	mu sync.Mutex
+	// ahead covers the times of the samples that were refused while they lay in the future, by the hash of their source.
+	// Their senders repeat them until they no longer do, and they must not then pass for fresh.
+	ahead map[uint32]pane.Span
+}
+
+// newDoubt takes the hashes of the sources that each agent wrote to a replaced store.
+func newDoubt(gap objectlog.Gap, wrote map[string][]uint32) *doubt {
+	d := &doubt{gap: gap, replacedSources: map[uint32]bool{}, ahead: map[uint32]pane.Span{}}
+	for _, hashes := range wrote {
+		for _, hash := range hashes {
+			d.replacedSources[hash] = true
+		}
+	}
+	return d
+}
+
+// allTimes returns the times of the samples that the gap may have taken.
+func (d *doubt) allTimes() pane.Spans {
+	return pane.Set(storableTimes.Intersect(pane.Span{From: d.gap.From, To: d.gap.To}))
+}
+
+// isNew reports whether the log may have lost a source altogether, and no agent has shown it to be its own since.
+func (d *doubt) isNew(name plan.Source, row *source) bool {
+	if d.gap.From != math.MinInt64 { // The loss of a block leaves the table of sources whole.
+		return false
+	}
+	isKnown := row != nil && len(row.history) > 0 && (row.first.Time <= d.gap.Written || row.mended.samples > 0)
+	return !isKnown && !d.replacedSources[header.HashSource(name)]
+}
+
+// allButFresh returns allTimes without those that a source's clock has shown since the loss was found.
+func (d *doubt) allButFresh(name plan.Source, row *source) pane.Spans {
+	fresh := pane.Set(d.freshTimes(row))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if refused, found := d.ahead[header.HashSource(name)]; found {
+		fresh = fresh.Subtract(pane.Set(refused))
+	}
+	return d.allTimes().Subtract(fresh)
+}
+
+func (d *doubt) freshTimes(row *source) pane.Span {
+	lead := d.clockLead(row)
+	return pane.Span{From: d.gap.Written + lead, To: time.Now().Add(clockSlack).UnixMilli() + lead}
+}
+
+// clockLead returns how many milliseconds a source's clock was ahead in its last samples before the loss, or 0.
+func (d *doubt) clockLead(row *source) int64 {
+	if row == nil {
+		return 0
+	}
+	for _, e := range slices.Backward(row.history) {
+		if e.last.Time <= d.gap.Written && len(e.written) > 0 {
+			return max(e.written.Times().Hull().To-e.last.Time, 0)
+		}
+	}
+	return 0
+}
+
+// noteRefused remembers the times of those of a source's refused samples that lie in the future.
+func (d *doubt) noteRefused(name plan.Source, row *source, refused []keptSeries) {
+	future, hash := d.freshTimes(row).To+1, header.HashSource(name)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, k := range refused {
+		first, _ := series.Find(k.samples, future)
+		if first == len(k.samples) {
+			continue
+		}
+		times := pane.Span{From: k.samples[first].T, To: k.samples[len(k.samples)-1].T}
+		before, found := d.ahead[hash]
+		switch {
+		case found:
+			d.ahead[hash] = pane.Set(before, times).Hull()
+		case len(d.ahead) < maxAheadSources:
+			d.ahead[hash] = times
+		}
+	}
+}
