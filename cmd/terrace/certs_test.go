@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,10 +9,14 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 func TestARenewalHandsOutNoFolderOfAFormerAuthority(t *testing.T) {
-	old := certsCommand{Dir: t.TempDir(), Valid: model.Duration(time.Hour), Nodes: []string{"agent:a"}}
+	old := certsCommand{Dir: t.TempDir(), Valid: model.Duration(time.Hour), Nodes: []string{"agent:a"}, Sources: launch.Sources{"any"}}
 	next := old
 	next.Dir = t.TempDir()
 	require.NoError(t, old.Run())
@@ -19,4 +24,54 @@ func TestARenewalHandsOutNoFolderOfAFormerAuthority(t *testing.T) {
 	require.NoError(t, old.Run())
 	require.NoError(t, os.Rename(filepath.Join(next.Dir, "authority.pem"), filepath.Join(old.Dir, "authority.pem")))
 	require.ErrorContains(t, old.Run(), "another authority")
+}
+
+// scopeIn returns the sources that an agent's certificate lists.
+func scopeIn(t *testing.T, dir, folder, id string) wire.Scope {
+	path := filepath.Join(dir, folder, id+".agent.pem")
+	pair, err := tls.LoadX509KeyPair(path, path)
+	require.NoError(t, err)
+	return certs.ScopeOf(pair.Leaf)
+}
+
+func TestANewAgentGetsNoCertificateWithoutItsSources(t *testing.T) {
+	dir := t.TempDir()
+	run := func(c certsCommand) error {
+		c.Dir, c.Valid = dir, model.Duration(time.Hour)
+		return c.Run()
+	}
+	require.ErrorContains(t, run(certsCommand{Nodes: []string{"agent:web"}}), "give --sources")
+	require.NoFileExists(t, filepath.Join(dir, "web", "web.agent.pem"))
+	require.NoError(t, run(certsCommand{Nodes: []string{"engine:e"}}))
+
+	own := wire.Scope{"host=web", "instance=web:*", "host=ü /?#%", "(no source label)"}
+	require.NoError(t, run(certsCommand{Nodes: []string{"agent:web"}, Sources: launch.Sources{"host={id}", "instance={machine}:*", own[2], "unlabelled"}}))
+	require.NoError(t, run(certsCommand{Nodes: []string{"agent:central"}, Sources: launch.Sources{"any"}}))
+	for _, renewal := range []certsCommand{{Renew: true}, {Renew: true, Nodes: []string{"agent:web"}}, {Sources: launch.Sources{"host=other"}}} {
+		require.NoError(t, run(renewal))
+		require.Equal(t, own, scopeIn(t, dir, "web", "web"))
+		require.Equal(t, wire.Scope{wire.AnySource}, scopeIn(t, dir, "central", "central"))
+	}
+	require.NoError(t, run(certsCommand{Nodes: []string{"agent:central"}, Sources: launch.Sources{"host=db-*"}}))
+	require.Equal(t, wire.Scope{"host=db-*"}, scopeIn(t, dir, "central", "central"))
+
+	require.NoError(t, os.Truncate(filepath.Join(dir, "web", "web.agent.pem"), 300))
+	require.ErrorContains(t, run(certsCommand{}), "give --sources", "a damaged certificate must not come back unconfined")
+}
+
+func TestAFleetsDescriptionGivesItsAgentsTheirSources(t *testing.T) {
+	dir, fleet := t.TempDir(), filepath.Join(t.TempDir(), "fleet.yaml")
+	run := func(roles string) error {
+		require.NoError(t, os.WriteFile(fleet, []byte(roles+`
+machines:
+  - {name: core, run: {raw: 1, controller: 1, aggregator: 1, engine: 1, agent: 1}, roles: {agent: {sources: any}}}
+  - {name: "web{1..2}", run: {agent: 1}}`), 0o600))
+		return certsCommand{Dir: dir, Fleet: fleet, Valid: model.Duration(time.Hour)}.Run()
+	}
+	require.ErrorContains(t, run(""), "roles.agent.sources")
+	for _, label := range []string{"host", "instance"} {
+		require.NoError(t, run(`roles: {agent: {sources: ["`+label+`={machine}"]}}`))
+		require.Equal(t, wire.Scope{label + "=web2"}, scopeIn(t, dir, "web2", "agent-web2-0"))
+		require.Equal(t, wire.Scope{wire.AnySource}, scopeIn(t, dir, "core", "agent-core-0"))
+	}
 }

@@ -73,6 +73,8 @@ type roleKeys struct {
 	WebConfig string            `yaml:"web_config"`
 	Flags     flags             `yaml:"flags"`
 	Env       map[string]string `yaml:"env"`
+	// Sources is for the certificates of agents.
+	Sources Sources `yaml:"sources"`
 	// ReplicaPort has no effect. Descriptions of this version may have it.
 	ReplicaPort int `yaml:"replica_port"`
 }
@@ -114,10 +116,14 @@ func (s settings) over(fleet settings, dir string) settings {
 	}
 	for _, role := range wire.NodeRoles {
 		own, all, ports := s.Roles.of(role), fleet.Roles.of(role), node.DefaultPorts[role]
+		sources := own.Sources
+		if len(sources) == 0 {
+			sources = all.Sources
+		}
 		*own = roleKeys{
 			Memory: cmp.Or(own.Memory, all.Memory), Expose: cmp.Or(own.Expose, all.Expose, new(false)), WebConfig: path(own.WebConfig, all.WebConfig),
 			Port: cmp.Or(own.Port, all.Port, textfile.Count(ports.Public)), PeerPort: cmp.Or(own.PeerPort, all.PeerPort, textfile.Count(ports.Peer)),
-			Flags: merge(all.Flags, own.Flags), Env: merge(all.Env, own.Env),
+			Flags: merge(all.Flags, own.Flags), Env: merge(all.Env, own.Env), Sources: sources,
 		}
 	}
 	return s
@@ -213,7 +219,12 @@ func (f *Fleet) add(keys *machineKeys) error {
 			return fmt.Errorf("roles.%s has no memory budget; remove the key, and give a ceiling as flags: {max-memory: SIZE}", role)
 		}
 	}
-	return nil
+	for _, role := range wire.NodeRoles {
+		if role != wire.Agent && len(keys.Settings.Roles.of(role).Sources) > 0 {
+			return fmt.Errorf("roles.%s has sources, which are only for agents; remove the key", role)
+		}
+	}
+	return f.CheckSources(keys.Settings.Roles.Agent.Sources)
 }
 
 // addMachine adds one machine and the nodes that it runs.

@@ -2,6 +2,8 @@ package certs
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"io"
 	"log"
 	"net"
@@ -29,7 +31,7 @@ func cluster(t testing.TB, life time.Duration) string {
 	authority, made, err := OpenAuthority(dir)
 	require.NoError(t, err)
 	require.True(t, made)
-	_, err = authority.Issue(filepath.Join(dir, "m"), []wire.Identity{agentA, agentB, aggregator, Admin}, life, time.Now())
+	_, err = authority.Granting(GrantAny).Issue(filepath.Join(dir, "m"), []wire.Identity{agentA, agentB, aggregator, Admin}, life, time.Now())
 	require.NoError(t, err)
 	return filepath.Join(dir, "m")
 }
@@ -124,10 +126,10 @@ func TestIssuingAgainAddsAndRenews(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, made)
 	holders := []wire.Identity{agentA, {Role: wire.Engine, ID: "new"}}
-	n, err := authority.Issue(dir, holders, time.Hour, time.Now())
+	n, err := authority.Granting(GrantAny).Issue(dir, holders, time.Hour, time.Now())
 	require.NoError(t, err)
 	require.Equal(t, 1, n)
-	n, err = authority.Issue(dir, holders, 9*time.Hour, time.Now().Add(2*time.Hour))
+	n, err = authority.Granting(GrantAny).Issue(dir, holders, 9*time.Hour, time.Now().Add(2*time.Hour))
 	require.NoError(t, err)
 	require.Equal(t, 2, n)
 	info, err := os.Stat(load(t, dir, agentA).File)
@@ -135,7 +137,7 @@ func TestIssuingAgainAddsAndRenews(t *testing.T) {
 	require.EqualValues(t, 0o600, info.Mode().Perm())
 
 	for _, id := range []string{"", "../a", "a~2", "@catalog"} {
-		_, err = authority.Issue(dir, []wire.Identity{{Role: wire.Agent, ID: id}}, time.Hour, time.Now())
+		_, err = authority.Granting(GrantAny).Issue(dir, []wire.Identity{{Role: wire.Agent, ID: id}}, time.Hour, time.Now())
 		require.ErrorContains(t, err, "no valid name")
 	}
 	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(dir), authorityFile)))
@@ -161,4 +163,30 @@ func BenchmarkCall(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestACertificateOfAnEarlierReleaseIsUnconfinedUntilItIsGivenSources(t *testing.T) {
+	dir := t.TempDir()
+	authority, _, err := OpenAuthority(dir)
+	require.NoError(t, err)
+	data, err := sign(&x509.Certificate{Subject: pkix.Name{CommonName: agentA.ID, OrganizationalUnit: []string{"agent"}}}, time.Hour, &authority.pair)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(fileOf(dir, agentA), data, 0o600))
+	// reported renews the certificate, and returns what a node that it calls then reports.
+	reported := func(by *Authority) []Unconfined {
+		_, err := by.Issue(dir, []wire.Identity{agentA}, time.Hour, time.Now().Add(year))
+		require.NoError(t, err)
+		agent, err := Load(dir, agentA)
+		require.NoError(t, err)
+		callee := &Credential{}
+		callee.noteCaller(agent.current().chain)
+		return callee.Unconfined()
+	}
+	granting := func(source string, replaces bool) *Authority {
+		return authority.Granting(func(string) Grant { return Grant{Scope: wire.Scope{source}, Replaces: replaces} })
+	}
+	require.Equal(t, []Unconfined{{Agent: agentA.ID}}, reported(authority))
+	require.Empty(t, reported(granting("host=a", false)))
+	require.Empty(t, reported(authority.Granting(GrantAny)))
+	require.Equal(t, []Unconfined{{Agent: agentA.ID, Chosen: true}}, reported(granting("host=*", true)))
 }

@@ -53,6 +53,7 @@ func (c *Credential) Endings() []Ending {
 func (c *Credential) noteCaller(chain []*x509.Certificate) {
 	if holderOf(chain[0]).Role == wire.Agent {
 		c.peers.note(chain)
+		c.unconfined.note(chain[0])
 	}
 }
 

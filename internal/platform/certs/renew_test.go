@@ -24,7 +24,7 @@ func reissue(t *testing.T, from, dir string, life time.Duration, credentials ...
 	authority, _, err := OpenAuthority(filepath.Dir(from))
 	require.NoError(t, err)
 	for _, c := range credentials {
-		_, err = authority.Issue(dir, []wire.Identity{c.holder}, life, time.Now().Add(100*year))
+		_, err = authority.Granting(GrantAny).Issue(dir, []wire.Identity{c.holder}, life, time.Now().Add(100*year))
 		require.NoError(t, err)
 		lookAgain(c)
 	}
@@ -153,7 +153,7 @@ func TestAMoveToANewAuthorityIsNeverUndone(t *testing.T) {
 	old, _, err := OpenAuthority(filepath.Dir(dir))
 	require.NoError(t, err)
 	restart := func() {
-		made, err := old.Issue(dir, []wire.Identity{agentA}, year, time.Now())
+		made, err := old.Granting(GrantAny).Issue(dir, []wire.Identity{agentA}, year, time.Now())
 		require.NoError(t, err)
 		require.Zero(t, made)
 	}
@@ -164,7 +164,7 @@ func TestAMoveToANewAuthorityIsNeverUndone(t *testing.T) {
 	moved := load(t, next, agentB).Authorities()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, caFile), []byte(moved), 0o600))
 	restart()
-	_, err = old.Issue(dir, []wire.Identity{agentA}, year, time.Now().Add(2*year))
+	_, err = old.Granting(GrantAny).Issue(dir, []wire.Identity{agentA}, year, time.Now().Add(2*year))
 	require.ErrorContains(t, err, "replace authority.pem")
 	require.Equal(t, moved, load(t, dir, agentA).Authorities())
 }

@@ -29,7 +29,7 @@ type versionKey struct{}
 
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
 // TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
-// It also notes callers' certificates for Endings. The server must have its Handler and its ConnContext.
+// It also notes callers' certificates for Endings and Unconfined. The server must have its Handler and its ConnContext.
 func (c *Credential) RetireConnections(s *http.Server) {
 	handler, connContext := s.Handler, s.ConnContext
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {

@@ -50,7 +50,7 @@ func TestCallsResumeAfterAFirewallForgetsTheirConnection(t *testing.T) {
 	dir, caller, callee := t.TempDir(), wire.Identity{Role: wire.Agent, ID: "a"}, wire.Identity{Role: wire.Raw, ID: "r"}
 	authority, _, err := certs.OpenAuthority(dir)
 	require.NoError(t, err)
-	_, err = authority.Issue(filepath.Join(dir, "nodes"), []wire.Identity{caller, callee}, time.Hour, time.Now())
+	_, err = authority.Granting(certs.GrantAny).Issue(filepath.Join(dir, "nodes"), []wire.Identity{caller, callee}, time.Hour, time.Now())
 	require.NoError(t, err)
 	load := func(who wire.Identity) *certs.Credential {
 		credential, err := certs.Load(filepath.Join(dir, "nodes"), who)

@@ -20,7 +20,7 @@ func TestWithCertificatesEveryRoleLimitsItsConnections(t *testing.T) {
 		cfg.Certs, cfg.PeerListen = filepath.Join(dir, "n"), "127.0.0.1:0"
 		authority, _, err := certs.OpenAuthority(dir)
 		require.NoError(t, err)
-		_, err = authority.Issue(cfg.Certs, []wire.Identity{{Role: role, ID: cfg.ID}}, time.Hour, time.Now())
+		_, err = authority.Granting(certs.GrantAny).Issue(cfg.Certs, []wire.Identity{{Role: role, ID: cfg.ID}}, time.Hour, time.Now())
 		require.NoError(t, err)
 		limited := 0
 		ctx, stop := context.WithCancel(t.Context())

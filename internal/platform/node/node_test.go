@@ -138,7 +138,7 @@ func TestAHealthOnlyPortServesNothingElse(t *testing.T) {
 	cfg.Listen, cfg.PeerListen, cfg.Certs, cfg.HealthOnly = port.Address(free), "127.0.0.1:0", t.TempDir(), true
 	authority, _, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
-	_, err = authority.Issue(cfg.Certs, []wire.Identity{{Role: wire.Agent, ID: cfg.ID}}, time.Hour, time.Now())
+	_, err = authority.Granting(certs.GrantAny).Issue(cfg.Certs, []wire.Identity{{Role: wire.Agent, ID: cfg.ID}}, time.Hour, time.Now())
 	require.NoError(t, err)
 	_, stop := start(t, cfg)
 	for path, want := range map[string]int{"/metrics": 200, "/-/healthy": 200, "/api/v1/query": 403, "/api/v1/read": 403} {

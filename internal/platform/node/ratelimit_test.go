@@ -21,7 +21,7 @@ func TestAWritePastTheRateLimitIsRetried(t *testing.T) {
 	cfg.Listen, cfg.PeerListen, cfg.Certs, cfg.WebConfig = port.Address(number), "127.0.0.1:0", filepath.Join(dir, "n"), filepath.Join(dir, "web.yaml")
 	authority, _, err := certs.OpenAuthority(dir)
 	require.NoError(t, err)
-	_, err = authority.Issue(cfg.Certs, []wire.Identity{{Role: wire.Agent, ID: cfg.ID}}, time.Hour, time.Now())
+	_, err = authority.Granting(certs.GrantAny).Issue(cfg.Certs, []wire.Identity{{Role: wire.Agent, ID: cfg.ID}}, time.Hour, time.Now())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(cfg.WebConfig, []byte("rate_limit: {interval: 1h, burst: 1}"), 0o600))
 	n, stop := start(t, cfg)

@@ -58,8 +58,10 @@ func (c *controller) checkAgentCertificates(ctx context.Context) {
 	}
 }
 
-// describeCertificates adds to a status the certificates that this controller, a node that reports or a log's owner has found near their end.
+// describeCertificates adds to a status the certificates that this controller, a node that reports or a log's owner has found near their end,
+// and those that are unconfined.
 func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports, logs []admin.Log) {
+	describeUnconfined(status, logs)
 	endings := c.node.Credential.Endings()
 	for _, report := range reports {
 		endings = append(endings, report.Certificates...)
@@ -83,5 +85,21 @@ func (c *controller) describeCertificates(status *admin.Status, reports rules.Re
 	if len(list) > 0 {
 		problem(status, "certificate_ending", "Run terrace certs again, and copy each folder to its machine. Nodes need no restart.",
 			"certificates are near their end, after which other nodes refuse their holders: %s", strings.Join(list, ", "))
+	}
+}
+
+// describeUnconfined lists the agents whose keys open every host. That is a problem unless an admin has chosen it.
+func describeUnconfined(status *admin.Status, logs []admin.Log) {
+	var all []certs.Unconfined
+	for _, log := range logs {
+		if !log.Down {
+			all = append(all, log.Unconfined...)
+		}
+	}
+	status.Unconfined = certs.FirstUnconfined(all)
+	unchosen := slices.DeleteFunc(slices.Clone(status.Unconfined), func(u certs.Unconfined) bool { return u.Chosen })
+	if len(unchosen) > 0 {
+		problem(status, "certificate_unconfined", "Run terrace certs with --sources, and copy each folder to its machine. Nodes need no restart.",
+			"the certificates of some agents list no sources, so their keys write and read every host: %s", admin.ListUnconfined(unchosen))
 	}
 }

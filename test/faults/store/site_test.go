@@ -76,7 +76,7 @@ func newSite(t testing.TB, nodes, agents int, flags ...string) *site {
 	}
 	authority, _, err := certs.OpenAuthority(filepath.Join(s.dir, "authority"))
 	require.NoError(t, err)
-	_, err = authority.Issue(s.certs(), holders, 24*time.Hour, time.Now())
+	_, err = authority.Granting(certs.GrantAny).Issue(s.certs(), holders, 24*time.Hour, time.Now())
 	require.NoError(t, err)
 
 	t.Cleanup(s.stop)

@@ -212,7 +212,7 @@ machines:
 	if err := errors.Join(os.WriteFile(description, file, 0o644), os.WriteFile(queries, fleet.QueriesOfNow(), 0o644)); err != nil {
 		return nil, err
 	}
-	if _, err := rig.Command(ctx, binary, "certs", "--dir", certs, "--fleet", description); err != nil {
+	if _, err := rig.Command(ctx, binary, "certs", "--dir", certs, "--fleet", description, "--sources", "any"); err != nil {
 		return nil, err
 	}
 	var clusters []*rig.Cluster

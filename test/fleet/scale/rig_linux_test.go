@@ -60,7 +60,7 @@ func newSite(t *testing.T, agents int) *site {
 	}
 	path := cluster.File(t, "fleet.yaml", text)
 	began := time.Now()
-	_, err := rig.Command(t.Context(), s.binary, "certs", "--dir", s.dir+"/certs", "--fleet", path)
+	_, err := rig.Command(t.Context(), s.binary, "certs", "--dir", s.dir+"/certs", "--fleet", path, "--sources", "any")
 	require.NoError(t, err)
 	t.Logf("terrace certs: %v", since(began))
 

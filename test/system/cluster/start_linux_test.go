@@ -21,7 +21,7 @@ func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {
 		return err
 	}
 	start := func(fleet, machine string) *Cluster {
-		require.NoError(t, terrace("certs", "--dir", dir+"/certs", "--fleet", fleet))
+		require.NoError(t, terrace("certs", "--dir", dir+"/certs", "--fleet", fleet, "--sources", "any"))
 		command := exec.Command(binary, "start", "--fleet", fleet, "--machine", machine, "--data", filepath.Join(dir, machine), "--certs", dir+"/certs/"+machine)
 		command.Stderr = t.Output()
 		require.NoError(t, command.Start())
