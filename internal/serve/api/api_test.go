@@ -221,7 +221,7 @@ func (s gappedStore) LabelNames(context.Context, *storage.LabelHints, ...*labels
 func TestAResponseWarnsOfEveryGap(t *testing.T) {
 	store := gappedStore{Querier: storage.NoopQuerier(), SeriesSet: storage.EmptySeriesSet()}
 	for log := range 20 {
-		store.warnings.Add(header.GapWarning{Gap: objectlog.Gap{Log: log}})
+		store.warnings.Add(header.GapWarning{Gap: objectlog.Gap{Log: log, Mended: true}})
 	}
 	queries, mux := query.New(nil, &storage.MockQueryable{MockQuerier: store}, query.Limits{}, nil), http.NewServeMux()
 	Register(mux, queries, nil)

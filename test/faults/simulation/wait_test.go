@@ -107,6 +107,7 @@ func TestWaitOutlastsTheLossOfThePlan(t *testing.T) {
 		s.revert(s.rng, before, objectlog.Catalog)
 		s.startRawNodes()
 		time.Sleep(time.Minute)
+		s.endGaps() // The logs of samples cannot tell that only the catalog's has gone back.
 		s.installHistory(s.rng, time.Hour)
 
 		engine := s.all("engine")[0]
