@@ -1,5 +1,7 @@
 # Names that say what they do, and a request in stages
 
+The part on the request is replaced by [query-in-three-parts.md](query-in-three-parts.md).
+
 ## The problem
 
 A review of 8b12857 found the code compressed, and not simple. One verb named many acts: `settle` dropped old records in

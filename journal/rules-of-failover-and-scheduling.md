@@ -374,5 +374,4 @@ A query costs every agent at least 0.7 ms, however little it reads there. So the
 
 Steps that are too old for the agents stay on the raw nodes, which also take the query back if the agents fail.
 
-With the hidden flag `--query-all-agents`, an engine asks the agents whatever that costs. If only a few groups of a sketch are too near a threshold to decide,
-it then evaluates just those exactly, and the answer is `mixed`.
+The hidden flag `--query-all-agents`, and the exact evaluation of single groups of a sketch, were deleted: see [query-in-three-parts.md](query-in-three-parts.md).

@@ -1,5 +1,7 @@
 # Unplanned queries stay on the store
 
+The hidden flag that this entry describes has been deleted: see [query-in-three-parts.md](query-in-three-parts.md).
+
 ## The problem
 
 [Queries on agents](queries-on-agents.md) can evaluate any query on the agents' own samples. On 150 hosts that took the median of 17 incident

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
@@ -62,26 +61,10 @@ type Leaf struct {
 	Timing
 	// Sums are those in the part of the query that the leaf helps to stand for.
 	Sums dialect.Sums
-	// site is that part. So is part, if the leaf alone stands for it, and input is then the need's.
-	site, part parser.Expr
-	input      *Input
+	// site is that part.
+	site parser.Expr
 	// Ranks is set if the leaf only chooses, at one time, which series a graph shows.
 	Ranks bool
-}
-
-// Only returns the part of the query that the leaf stands for, narrowed to the groups that pass a matcher. It returns nil if it cannot.
-func (l Leaf) Only(m *labels.Matcher) parser.Expr {
-	if l.part == nil || !l.Keeps(m.Name) || !l.input.Lifts(m.Name) {
-		return nil
-	}
-	part := dialect.Clone(l.part)
-	parser.Inspect(part, func(node parser.Node, _ []parser.Node) error {
-		if e, ok := node.(*parser.VectorSelector); ok {
-			e.LabelMatchers = append(e.LabelMatchers, m)
-		}
-		return nil
-	})
-	return part
 }
 
 // Index finds the summaries of one plan. It is safe for concurrent use.
@@ -176,7 +159,7 @@ func Forms(q plan.Query) []plan.Form {
 func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
 	b := x.bind(expr, steps)
 	if b.Raw && x.isAsked(cmp.Or(steps.Written, expr)) && !Narrow(b.Expr) && !x.ReadsRecorded(b.Expr) && x.Finders(b.Expr) != nil {
-		_, err := Splitter{Sources: x.sources}.Split(b, steps)
+		_, err := Splitter{Sources: x.sources}.Split(b.Expr, steps)
 		b.Agents = err == nil
 	}
 	return b
@@ -239,9 +222,6 @@ func (b *binder) finalTarget() float64 {
 
 // bind returns what stands for expr, and why some of it is raw.
 func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
-	if b.split.has(expr) {
-		return expr, nil
-	}
 	found, reason := b.ways(expr)
 	if found != nil {
 		// A way with a flaw is taken only if no other is better.
@@ -293,7 +273,7 @@ func (b *binder) bindOperands(expr parser.Expr) (parser.Expr, error) {
 		return bound
 	})
 	if b.under.finishedBy(expr, b.leaves[first:]) {
-		bound, b.leaves[first].part = dialect.Leaf(first, expr.PositionRange()), nil
+		bound = dialect.Leaf(first, expr.PositionRange())
 	}
 	b.timing, b.under, b.exact = outer, under, exact
 	return bound, cmp.Or(err, inner)
@@ -311,9 +291,6 @@ func (b *binder) take(w Way, expr parser.Expr) (parser.Expr, *missing) {
 		}
 		selectors[i], leaf.Sums = dialect.Leaf(len(b.leaves), expr.PositionRange()), dialect.StandsFor(expr, b.index.sources)
 		leaf.site = expr
-		if w.above == nil {
-			leaf.part, leaf.input = expr, w.Fragments[i].Input
-		}
 		b.leaves = append(b.leaves, leaf)
 	}
 	if w.above == nil {

@@ -29,30 +29,25 @@ type Splitter struct {
 
 // Split is a query with leaves in place of all its selectors.
 type Split struct {
-	// Binding has the leaves that the query had before, and then the new ones.
 	Binding
-	// Plan has the summaries of the new leaves. They are one bundle, of generation 0.
+	// Plan has the summaries of the leaves. They are one bundle, of generation 0.
 	Plan *plan.Plan
 }
 
-// Split replaces the selectors that are left in a binding, for exactly the given steps. If it cannot replace all, it says why.
-func (s Splitter) Split(bound Binding, steps Steps) (Split, error) {
-	if err := screen(bound.Expr); err != nil && !errors.Is(err, errNoAggregation) {
+// Split replaces the selectors of a query, for exactly the given steps. If it cannot replace all, it says why.
+func (s Splitter) Split(query parser.Expr, steps Steps) (Split, error) {
+	if err := screen(query); err != nil && !errors.Is(err, errNoAggregation) {
 		return Split{}, err
 	}
-	if bound.Expr.Type() == parser.ValueTypeMatrix {
+	if query.Type() == parser.ValueTypeMatrix {
 		return Split{}, errMatrix
 	}
-	split := &splitter{Splitter: s, known: len(bound.Leaves), plan: &plan.Plan{SourceLabels: s.Sources}}
-	b := binder{index: &Index{sources: s.Sources}, steps: steps, leaves: slices.Clone(bound.Leaves), split: split}
-	expr, err := b.bind(bound.Expr)
+	split := &splitter{Splitter: s, plan: &plan.Plan{SourceLabels: s.Sources}}
+	b := binder{index: &Index{sources: s.Sources}, steps: steps, split: split}
+	expr, err := b.bind(query)
 	if err != nil {
 		return Split{}, err
 	}
-	bound.Expr = expr
-	bound.Leaves = b.leaves
-	bound.Raw = false
-	bound.Agents = false
 	split.plan.SetGeneration(0)
 	bundle := plan.Bundle{Number: 1}
 	size := 0
@@ -65,22 +60,14 @@ func (s Splitter) Split(bound Binding, steps Steps) (Split, error) {
 	for _, made := range split.plan.Summaries {
 		made.Bundle = bundle
 	}
-	return Split{bound, split.plan}, nil
+	return Split{Binding{Expr: expr, Leaves: b.leaves}, split.plan}, nil
 }
 
 type splitter struct {
 	Splitter
-	// known is the number of leaves that the query had before.
-	known int
-	plan  *plan.Plan
+	plan *plan.Plan
 	// names tell the plan's summaries apart. Leaves share one only if they read it at the same times.
 	names []string
-}
-
-// has reports whether expr is a leaf that the query had before. A nil splitter has none.
-func (s *splitter) has(expr parser.Expr) bool {
-	i, ok := dialect.AsLeaf(expr)
-	return ok && s != nil && i < s.known
 }
 
 // ways returns the planner's ways for expr, or for a split the one way to take.

@@ -29,17 +29,21 @@ func asSelectors(matchers [][]*labels.Matcher) []pane.Selector {
 	return selectors
 }
 
-// countSourcesBehind completes an answer from summaries.
-func (r *request) countSourcesBehind(ctx context.Context, selectors []pane.Selector) {
-	if sources, ok := r.summaries.(Census); ok {
-		r.answer.setAbsentSources(sources.Absent(ctx, r.views, selectors, r.answer.EvaluatedAt, r.answer.AsOf))
+// countSourcesBehind completes an answer from the panes of some views.
+func (e *Answerer) countSourcesBehind(ctx context.Context, a *Answer, views []View, selectors []pane.Selector) {
+	if sources, ok := e.summaries.(Census); ok {
+		a.setAbsentSources(sources.Absent(ctx, views, selectors, a.EvaluatedAt, a.AsOf))
 	}
 }
 
-// countSourcesBehindInStore begins an answer from raw.
-func (r *request) countSourcesBehindInStore(ctx context.Context, expr parser.Expr) {
-	if sources, ok := r.summaries.(Census); ok {
-		r.answer.setAbsentSources(sources.AbsentFromStore(ctx, selectorsOf(expr), r.answer.EvaluatedAt))
+// absentFromStore returns the raw.Query.CountAbsent of an expression.
+func (e *Answerer) absentFromStore(expr parser.Expr) func(context.Context, int64) census.Count {
+	sources, ok := e.summaries.(Census)
+	if !ok {
+		return nil
+	}
+	return func(ctx context.Context, at int64) census.Count {
+		return sources.AbsentFromStore(ctx, selectorsOf(expr), at)
 	}
 }
 

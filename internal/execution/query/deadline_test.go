@@ -34,8 +34,8 @@ func TestADrawnRequestEndsWithin25SecondsUnlessItGivesATimeout(t *testing.T) {
 func TestAQueryWithNoTimeoutIsRefusedOnceItHasWaitedTenSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := New(nil, newSlowStore(t), Limits{}, nil)
-		e.Scheduler = schedule.New(schedule.Config{Store: schedule.Resource{Backlog: 8, Lanes: []schedule.Lane{{Slots: 1}}}})
-		other, err := e.Scheduler.Store.Enter(t.Context(), schedule.Work{})
+		e.Raw.Scheduler = schedule.New(schedule.Config{Store: schedule.Resource{Backlog: 8, Lanes: []schedule.Lane{{Slots: 1}}}})
+		other, err := e.Raw.Scheduler.Store.Enter(t.Context(), schedule.Work{})
 		require.NoError(t, err)
 		defer other.Leave()
 		began := time.Now()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/fragment"
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -24,7 +25,8 @@ type drawn struct {
 	byQuery map[string]plan.Drawn
 }
 
-func (r *request) noteDrawn(took time.Duration) {
+// note lists a request that has ended, if it is such a one.
+func (d *drawn) note(r *request, took time.Duration) {
 	if !r.Draw || r.prepared == nil || len(r.Request.Query) > maxDrawnBytes {
 		return
 	}
@@ -34,39 +36,39 @@ func (r *request) noteDrawn(took time.Duration) {
 	if !automatic && !unplanned && !tooOld {
 		return
 	}
-	if !automatic && r.awaitsStagedPlan() {
+	if !automatic && r.awaitsStagedPlan(r.Request.Query, r.asked, r.arrival) {
 		return
 	}
 	needs := NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start)
-	r.drawn.mu.Lock()
-	defer r.drawn.mu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	most := maxDrawn
 	if automatic { // A flood of others must not make it look unused.
 		most *= 2
 	}
-	if !needs.Servable || len(r.drawn.byQuery) >= most {
+	if !needs.Servable || len(d.byQuery) >= most {
 		return
 	}
-	if r.drawn.byQuery == nil {
-		r.drawn.byQuery = map[string]plan.Drawn{}
+	if d.byQuery == nil {
+		d.byQuery = map[string]plan.Drawn{}
 	}
-	r.drawn.byQuery[r.Request.Query] = plan.Drawn{Expr: r.Request.Query, Time: r.arrival, Seconds: took.Seconds(), Steps: needs.Steps, History: needs.History}
+	d.byQuery[r.Request.Query] = plan.Drawn{Expr: r.Request.Query, Time: r.arrival, Seconds: took.Seconds(), Steps: needs.Steps, History: needs.History}
 }
 
 // awaitsStagedPlan reports whether a plan that is being built has summaries for the whole request.
 // Planning it for auto too would build them twice.
-func (r *request) awaitsStagedPlan() bool {
-	tracked, ok := r.summaries.(Tracked)
+func (e *Answerer) awaitsStagedPlan(text string, s eval.Steps, arrival int64) bool {
+	tracked, ok := e.summaries.(Tracked)
 	if !ok {
 		return false
 	}
 	return slices.ContainsFunc(tracked.Staged(), func(p *plan.Plan) bool {
-		expr, err := parseFor(r.Request.Query, r.asked)
+		expr, err := parseFor(text, s)
 		if err != nil {
 			return false
 		}
-		asked := fragment.Steps{Start: r.asked.start, End: r.asked.end, Step: r.asked.step, Now: max(r.arrival, r.asked.end), Written: expr}
-		bound := r.indexes.of(p).Bind(expr, asked)
+		asked := fragment.Steps{Start: s.Start, End: s.End, Step: s.Step, Now: max(arrival, s.End), Written: expr}
+		bound := e.indexes.of(p).Bind(expr, asked)
 		return !bound.Raw && !bound.Short
 	})
 }

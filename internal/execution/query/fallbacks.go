@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
@@ -31,7 +32,7 @@ type Fallback struct {
 	Samples int64   `json:"samples"`
 
 	// asked are the latest request's steps, and generation the one that it was bound to, or 0.
-	asked      steps
+	asked      eval.Steps
 	generation uint64
 }
 

@@ -5,12 +5,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/fragment"
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
@@ -87,64 +87,83 @@ func (r *request) panel(generation uint64) panel {
 	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, generation, r.Punctual}
 }
 
-// loadFloor sets the floor from all the answers that the request's panel has had.
-func (r *request) loadFloor() { r.floor = r.findFloor("") }
+// floor is the time before which one request must not be evaluated.
+type floor struct {
+	at int64
+	// withoutPanes is the same if answers from summaries do not count. It takes the place of at once hasLostCopy holds.
+	withoutPanes int64
+	hasLostCopy  func() bool
+	step         int64
+}
 
-// findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
-func (r *request) findFloor(ignored Origin) int64 {
-	asked, lag := r.asked.last(), r.MaxLag.Milliseconds()
+// of returns a request's floor, from all the answers that its panel has had.
+func (f *floors) of(r *request) floor {
+	asked, lag := r.asked.Last(), r.MaxLag.Milliseconds()
+	lowest := min(r.Start, asked-lag)
 	if r.Punctual {
-		return asked
+		lowest = asked
 	}
-	floor := min(r.Start, asked-lag)
-	if r.peer != nil { // The asker has the floor.
-		return floor
+	found := floor{at: lowest, withoutPanes: lowest, step: r.Step, hasLostCopy: r.hasLostCopy}
+	if r.Punctual || r.peer != nil { // The asker of a peer has the floor.
+		return found
 	}
-	served := r.floors.servedTimes(r.panel(cmp.Or(r.track.first[0], r.active.plan).Generation))
+	served := f.servedTimes(r.panel(cmp.Or(r.track.first[0], r.active.plan).Generation))
 	if outgoing := r.track.first[1]; outgoing != nil {
-		earlier := r.floors.servedTimes(r.panel(outgoing.Generation))
-		served = slices.Concat(earlier, served)
+		served = slices.Concat(f.servedTimes(r.panel(outgoing.Generation)), served)
 	}
 	for _, s := range served {
-		if s.from == ignored || s.evaluated-s.at > aheadBy && asked-r.arrival <= aheadBy {
+		ofClockAhead := s.evaluated-s.at > aheadBy && asked-r.arrival <= aheadBy
+		// To ask again for one time in the past is no refresh.
+		isRefreshed := r.arrival-s.evaluated <= lag || (r.arrival-s.at <= lag && s.evaluated < asked)
+		if ofClockAhead || s.evaluated > asked || !isRefreshed {
 			continue
 		}
-		// To ask again for one time in the past is no refresh.
-		if s.evaluated <= asked && (r.arrival-s.evaluated <= lag || r.arrival-s.at <= lag && s.evaluated < asked) {
-			floor = max(floor, s.evaluated)
+		found.at = max(found.at, s.evaluated)
+		if s.from != FromSummary {
+			found.withoutPanes = max(found.withoutPanes, s.evaluated)
 		}
 	}
-	return floor
+	return found
 }
 
-// isBelowFloor reports whether an answer that is evaluated at t, or ends with that step, is below the floor.
-func (r *request) isBelowFloor(t int64) bool {
-	next := t + max(r.Step, 1)
-	if copied, ok := r.summaries.(Copied); ok && next <= r.floor &&
-		slices.ContainsFunc(r.prepared.Leaves, func(l fragment.Leaf) bool { return copied.LostCopy(l.Summary) }) {
-		r.floor = r.findFloor(FromSummary)
+// hasLostCopy is Copied.LostCopy for any summary of the bound query.
+func (r *request) hasLostCopy() bool {
+	copied, ok := r.summaries.(Copied)
+	return ok && slices.ContainsFunc(r.prepared.Leaves, func(l fragment.Leaf) bool { return copied.LostCopy(l.Summary) })
+}
+
+// isAbove reports whether an answer that is evaluated at t, or ends with that step, is below the floor.
+func (f *floor) isAbove(t int64) bool {
+	next := t + max(f.step, 1)
+	if next <= f.at && f.hasLostCopy() {
+		f.at = f.withoutPanes
 	}
-	return next <= r.floor
+	return next <= f.at
 }
 
-// raiseFloor notes an answer, before the client sees it.
-func (r *request) raiseFloor() {
+// whyAbove says why summaries that reach only t will not do.
+func (f *floor) whyAbove(t int64) string {
+	return fmt.Sprintf("its summaries reach %s, and this query was already answered for %s; they take over again with a later pane", eval.FormatTime(t), eval.FormatTime(f.at))
+}
+
+// raise notes an answer, before the client sees it.
+func (f *floors) raise(r *request) {
 	if r.prepared == nil || r.track.first[0] == nil || r.alwaysRaw() && !r.prepared.Agents {
 		return
 	}
 	r.prepared.latePanes.answered(r)
-	r.floors.mu.Lock()
-	defer r.floors.mu.Unlock()
-	if r.answer.Origin != FromSummary && !r.Punctual && r.onlySources == nil {
-		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.answer.Origin != FromSummary && !r.Punctual && r.few == nil {
+		f.pastPanes = max(f.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
 	}
 	// A holder may have answered from a generation that this engine has yet to hear of.
 	active := r.track.first[0].Generation
 	for _, generation := range slices.Compact([]uint64{active, max(active, r.answer.Generation)}) {
-		served := r.floors.servedTimes(r.panel(generation))
+		served := f.servedTimes(r.panel(generation))
 		served = withServed(served, servedTime{r.answer.EvaluatedAt, r.arrival, r.answer.Origin})
-		r.floors.byPanel.Put(r.panel(generation), served, 256+32*cap(served))
-		r.floors.marks.raise(r.panel(generation), min(r.answer.EvaluatedAt, r.arrival))
+		f.byPanel.Put(r.panel(generation), served, 256+32*cap(served))
+		f.marks.raise(r.panel(generation), min(r.answer.EvaluatedAt, r.arrival))
 	}
 }
 
@@ -160,97 +179,4 @@ func withServed(served []servedTime, s servedTime) []servedTime {
 		s.from = served[i].from
 	}
 	return slices.Concat(served[:i], served[i+1:], []servedTime{s})
-}
-
-// unservedBelowFloor says why an answer that summaries could give at t will not do.
-func (r *request) unservedBelowFloor(t int64) unserved {
-	why := r.whyBelowFloor(t)
-	if r.Punctual {
-		why = fmt.Sprintf("an instant query with a step, as a ruler sends, is evaluated at the very time asked for, and its summaries reach %s; "+
-			"give the rule an interval that is on the grid", formatTime(t))
-	}
-	if _, fills := r.summaries.(Filling); fills && r.Step == 0 && !r.Punctual && !r.retry.waitExpired && r.prepared.latePanes.needsLongWait(r, t) {
-		if next := r.boundaryAfter(r.floor - 1); next <= min(r.End, r.arrival) {
-			r.retry.allowLongWait()
-			return unserved{reason: why, soon: true}
-		}
-	}
-	// The wait is for a pane that is near. While summaries are further behind, it would only delay every answer.
-	next := t
-	for range 2 {
-		next = r.boundaryAfter(next)
-		if next >= r.floor {
-			return unserved{reason: why, soon: next <= r.asked.last() && (r.mayAwait(next) || r.isTorn(next) && r.awaitsRound())}
-		}
-	}
-	return unserved{reason: why}
-}
-
-func (r *request) whyBelowFloor(t int64) string {
-	return fmt.Sprintf("its summaries reach %s, and this query was already answered for %s; they take over again with a later pane", formatTime(t), formatTime(r.floor))
-}
-
-// latePanes follows the panes of a query while they are below its floor.
-type latePanes struct {
-	mu sync.Mutex
-	// floor is the one that they were first below, and seen is when they last were.
-	floor, seen int64
-	// began is when requests last began to wait for late panes.
-	began int64
-	// late is about how long after its time a pane comes, and no less.
-	late int64
-}
-
-// needsLongWait notes that the panes reach only t, and reports whether they advance and yet gain nothing on the floor.
-func (c *latePanes) needsLongWait(r *request, t int64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if r.arrival-c.seen > r.MaxLag.Milliseconds() {
-		c.floor, c.late = r.floor, math.MaxInt64
-	}
-	c.seen = max(c.seen, r.arrival)
-	now := r.Now().UnixMilli()
-	c.late = min(max(c.late, now-r.boundaryAfter(t)), now-t)
-	if !r.retry.longWait && !r.waitCanCatchUp(c.late) {
-		return false
-	}
-	if t >= c.floor && r.arrival-c.began >= longWaitsEvery.Milliseconds() {
-		c.began = r.arrival
-	}
-	return r.retry.longWait || t >= c.floor && r.arrival-c.began < longWaitsFor.Milliseconds()
-}
-
-// waitCanCatchUp reports whether a wait leads back to panes that are so late: in this request, or else in the refresh that follows it.
-func (r *request) waitCanCatchUp(late int64) bool {
-	wait := latePaneWait.Milliseconds()
-	return r.boundaryAfter(r.floor-1)+late <= r.arrival+wait || r.boundaryAfter(r.End-1)+late <= r.arrival+2*wait
-}
-
-func (c *latePanes) answered(r *request) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if r.answer.Origin == FromSummary {
-		c.seen = 0
-	}
-}
-
-// boundaryAfter returns the first time after t that could be evaluated from panes, or one after the time asked for.
-func (r *request) boundaryAfter(t int64) int64 {
-	if r.Step > 0 {
-		return t + r.Step
-	}
-	first := &r.leaves[0]
-	for t <= r.End {
-		t = first.Summary.Grid.Next(t-first.Offset) + first.Offset
-		if !slices.ContainsFunc(r.leaves, func(l leaf) bool { return !l.onGrid(t) }) {
-			break
-		}
-	}
-	return t
-}
-
-// mayAwait reports whether the pane at t is worth a wait: its time has come, and it may still be on its way.
-func (r *request) mayAwait(t int64) bool {
-	_, fills := r.summaries.(Filling)
-	return fills && !r.retry.waitExpired && t <= r.arrival && r.arrival-t < paneWait.Milliseconds()
 }

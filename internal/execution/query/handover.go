@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/execution/fragment"
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
@@ -44,7 +45,7 @@ func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error
 		first, second = second, first
 	}
 	// Raw fills in steps only if neither generation has them all, and neither is about to.
-	var why, soon unserved
+	var why, soon eval.Unserved
 	var partly *plan.Plan
 	for _, p := range []*plan.Plan{first, second} {
 		r.resetAnswer()
@@ -54,15 +55,15 @@ func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error
 		if !errors.As(err, &why) {
 			return err
 		}
-		if why.soon {
+		if why.Soon {
 			soon = why
 		}
-		if why.partly && partly == nil {
+		if why.Partly && partly == nil {
 			partly = p
 		}
 	}
 	switch {
-	case soon.soon:
+	case soon.Soon:
 		return soon
 	case partly == nil || r.Origin == FromSummary:
 		return why

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -27,7 +28,7 @@ func (largestSums) Read(_ context.Context, _ plan.Read, times []int64) (*table.T
 	for i := range 200 {
 		sums = append(sums, promql.Sample{Metric: labels.FromStrings("group", fmt.Sprint(i/2), "which", fmt.Sprint(i%2)), T: times[0], H: largest(i % 2)})
 	}
-	return tableOf(kernel.NewRun(nil, times, 1<<20), sums, steps{times[0], times[0], 0})
+	return eval.TableOf(kernel.NewRun(nil, times, 1<<20), sums, eval.Steps{Start: times[0], End: times[0], Step: 0})
 }
 
 func TestOneStepAboveSummariesStopsAtItsTimeout(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
@@ -17,8 +18,8 @@ const maxQueryBytes = 2 << 20
 const parsedBytes = 64
 
 var (
-	errTooLong       = failf(Invalid, "the query is longer than %d bytes: use a shorter pattern in place of a list of values", maxQueryBytes)
-	errTooManyTokens = failf(Invalid, "the query has more than %d tokens: split it into several", dialect.MaxTokens)
+	errTooLong       = eval.Failf(Invalid, "the query is longer than %d bytes: use a shorter pattern in place of a list of values", maxQueryBytes)
+	errTooManyTokens = eval.Failf(Invalid, "the query has more than %d tokens: split it into several", dialect.MaxTokens)
 )
 
 // Parse parses a query that a user sent, and refuses one that is too large.
@@ -31,7 +32,7 @@ func Parse(text string) (parser.Expr, error) {
 	}
 	expr, err := dialect.Parse(text)
 	if err != nil {
-		return nil, failure{Invalid, err}
+		return nil, eval.Fail(Invalid, err)
 	}
 	return expr, nil
 }
@@ -47,16 +48,16 @@ func ChargeParsing(ctx context.Context, texts ...string) (release func(), err er
 	}
 	share := &memory.Share{Hold: memory.HoldOf(ctx)}
 	if err := share.Grow(parsedBytes * bytes); err != nil {
-		return nil, noRoom(err)
+		return nil, eval.NoRoom(err)
 	}
 	patterns, err := dialect.PatternsOf(texts...)
 	if err != nil {
 		share.Release()
-		return nil, failure{Invalid, err}
+		return nil, eval.Fail(Invalid, err)
 	}
 	if err := share.Grow(patterns.Bytes()); err != nil {
 		share.Release()
-		return nil, noRoom(err)
+		return nil, eval.NoRoom(err)
 	}
 	return share.Release, nil
 }
@@ -75,7 +76,7 @@ func ParseSelectors(ctx context.Context, texts []string) ([][]*labels.Matcher, e
 	}
 	selectors, err := dialect.Parser().ParseMetricSelectors(texts)
 	if err != nil {
-		return nil, failure{Invalid, err}
+		return nil, eval.Fail(Invalid, err)
 	}
 	return selectors, nil
 }
@@ -95,7 +96,7 @@ func Format(ctx context.Context, text string) (string, error) {
 		return "", err
 	}
 	if depth := depthOf(expr); depth*depth*len(text) > maxFormatting {
-		return "", failf(Invalid, "the query is nested %d deep, which at its length is too deep to format; it can still be evaluated", depth)
+		return "", eval.Failf(Invalid, "the query is nested %d deep, which at its length is too deep to format; it can still be evaluated", depth)
 	}
 	return expr.Pretty(0), nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
@@ -39,6 +40,8 @@ func (w *wideWorld) Active() *plan.Plan                                { return 
 func (w *wideWorld) Now() time.Time                                    { return time.UnixMilli(wideEnd) }
 func (w *wideWorld) Open(context.Context, *plan.Summary) (View, error) { return w, nil }
 func (w *wideWorld) Revision(pane.Key, pane.Span) uint64               { return 1 }
+
+func (*wideWorld) Gaps() []Gap { return nil }
 
 func (w *wideWorld) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Spans{{From: 0, To: wideEnd}}, AsOf: wideEnd}}}
@@ -98,7 +101,7 @@ func TestOnlyAnswersOfOverAHundredThousandPointsAreRounded(t *testing.T) {
 			e, req := New(w, nil, Limits{}, nil), lastSteps(rates, c.steps)
 			req.Limited = c.limited
 			if c.target > 0 {
-				bound, err := e.generationOf(w.plan).bind(rates, steps{req.Start, req.End, req.Step}, wideEnd)
+				bound, err := e.generationOf(w.plan).bind(rates, eval.Steps{Start: req.Start, End: req.End, Step: req.Step}, wideEnd)
 				require.NoError(t, err)
 				bound.Target = c.target
 			}
@@ -109,7 +112,7 @@ func TestOnlyAnswersOfOverAHundredThousandPointsAreRounded(t *testing.T) {
 				require.NoError(t, err)
 				require.True(t, i != 1 || w.stepsRead.Load() == 0, "a refresh is recalled")
 				require.Equal(t, i < 2 && c.maxError > 0, a.RelativeError > 0)
-				require.LessOrEqual(t, a.RelativeError, roundUp(c.maxError))
+				require.LessOrEqual(t, a.RelativeError, (&eval.Query{Target: 1}).StatedError(c.maxError))
 				for row, s := range Plain(a.Value).(promql.Matrix) {
 					for _, p := range s.Floats {
 						if want := w.value(row, (wideEnd-p.T)/wideStep); p.F != want && (row == 7 || math.Abs(p.F-want) > a.RelativeError*want) {
@@ -136,7 +139,7 @@ func TestPartsKeepTheirNotices(t *testing.T) {
 	for _, c := range []struct {
 		steps, mostRead int64
 		mended          string
-	}{{1000, 2001, "over 3 samples"}, {1000, 0, "over 3 samples"}, {1000, 0, "over 3 samples"}, {800, partSteps + 1, "over 2 samples"}, {400, partSteps + 1, ""}} {
+	}{{1000, 2001, "over 3 samples"}, {1000, 0, "over 3 samples"}, {1000, 0, "over 3 samples"}, {800, eval.PartSteps + 1, "over 2 samples"}, {400, eval.PartSteps + 1, ""}} {
 		w.stepsRead.Store(0)
 		a, err := e.Query(t.Context(), lastSteps(query, c.steps))
 		require.NoError(t, err)

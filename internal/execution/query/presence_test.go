@@ -50,6 +50,8 @@ func (b *blips) Now() time.Time     { return time.UnixMilli(now) }
 
 func (b *blips) Open(_ context.Context, s *plan.Summary) (View, error) { return blipView{b, s}, nil }
 
+func (blipView) Gaps() []Gap { return nil }
+
 func (v blipView) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(v.held[v.summary]), AsOf: now - 5000}}}
 }

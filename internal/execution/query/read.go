@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -44,7 +45,7 @@ func (e *Answerer) Read(ctx context.Context, selections []Selection) (found [][]
 		}
 		for i, set := range sets {
 			for set.Next() {
-				found[i] = append(found[i], withoutTurn(set.At()))
+				found[i] = append(found[i], raw.WithoutTurn(set.At()))
 			}
 			if set.Err() != nil {
 				return set.Err()
@@ -54,12 +55,4 @@ func (e *Answerer) Read(ctx context.Context, selections []Selection) (found [][]
 		return nil
 	})
 	return found, notes, err
-}
-
-func withoutTurn(s storage.Series) storage.Series {
-	yielding, ok := s.(yieldingSeries)
-	if ok {
-		return yielding.normalSeries
-	}
-	return s
 }

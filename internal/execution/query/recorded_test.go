@@ -2,9 +2,10 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
-	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/test/support/outcome"
 )
 
 // lagging has a summary of lane:sum that has heard of no write since the metric was 1.
@@ -55,7 +57,7 @@ load 5s
 		a, err := e.Query(t.Context(), c.request)
 		require.NoError(t, err, name)
 		require.Equal(t, c.origin, a.Origin, name)
-		require.Equal(t, []promql.FPoint{{T: c.request.End, F: c.want}}, matrixOf(Plain(a.Value))[0].Floats, name)
+		require.Equal(t, map[string]float64{fmt.Sprint(labels.EmptyLabels(), c.request.End): c.want}, outcome.Of(Plain(a.Value), nil, nil).Points, name)
 		a.Close()
 	}
 	for _, f := range e.Fallbacks() {

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
 
 // A dashboard asks the same again and again, and only its newest steps change. So a result is cut into parts
@@ -30,8 +31,6 @@ type Revised interface {
 }
 
 const (
-	// partSteps trades the steps that a refresh renders again against the pieces that an answer joins.
-	partSteps = 60
 	// roundAbove is the most points that an answer may have and not be rounded.
 	roundAbove = 100_000
 	// plainFor is how long, in milliseconds, a query goes without parts after a result that had no such form.
@@ -54,7 +53,7 @@ type partKey struct {
 }
 
 type part struct {
-	steps steps
+	steps eval.Steps
 	// revisions has one for each leaf.
 	revisions []uint64
 	chunk     *render.Chunk
@@ -67,78 +66,114 @@ type part struct {
 	fetched *render.Text
 }
 
-// mayRender reports whether the answer is likely to be a *render.Text, if summaries hold all its steps.
-func (r *request) mayRender() bool {
-	b := r.prepared
-	return !b.pinned && r.arrival >= b.plainUntil.Load() && (r.Step > 0 || b.Expr.Type() == parser.ValueTypeVector)
+// mayRender reports whether the answer to a request is likely to be a *render.Text, if summaries hold all its steps.
+func (p *prepared) mayRender(step, arrival int64) bool {
+	return !p.pinned && arrival >= p.plainUntil.Load() && (step > 0 || p.Expr.Type() == parser.ValueTypeVector)
 }
 
-// answerFromCache answers steps that every leaf holds, from parts. It reports false if the result has no such form.
-func (r *request) answerFromCache(ctx context.Context, s steps) (bool, error) {
-	if !r.mayRender() || slices.ContainsFunc(r.leaves, func(l leaf) bool { _, ok := l.view.(Revised); return !ok }) {
+// slotOf returns the key of a result's only part if it is an instant, and otherwise what the keys of its parts share.
+func (p *prepared) slotOf(s eval.Steps, arrival int64) partKey {
+	return partKey{query: p.digest, step: s.Step, slot: (arrival - s.Start) / minute}
+}
+
+// answerWithText answers steps that every leaf holds, from parts. It reports false if the result has no such form.
+func (r *request) answerWithText(ctx context.Context, q *eval.Query, s eval.Steps) (bool, error) {
+	unrevised := func(l eval.Leaf) bool { _, ok := l.Reader.(Revised); return !ok }
+	if !r.prepared.mayRender(r.Step, r.arrival) || slices.ContainsFunc(q.Leaves, unrevised) {
 		return false, nil
 	}
-	// Whether parts are rounded depends on how many points they turn out to have. After a wrong guess they are made again.
-	wide := r.expectedPoints(ctx, s) > roundAbove
-	parts, points, err := r.partsOf(ctx, s, wide)
-	if err == nil && wide != (points > roundAbove) {
-		parts, points, err = r.partsOf(ctx, s, !wide)
+	maker := &textMaker{
+		Answerer: r.Answerer, session: r.session, cache: r.active.parts, prepared: r.prepared, query: q,
+		arrival: r.arrival, length: r.End - r.Start, mayRound: r.Draw && !r.Limited,
 	}
-	if errors.Is(err, errNoText) {
-		r.prepared.plainUntil.Store(r.arrival + plainFor)
-		return false, nil
-	} else if isTooLarge(err) && s.count() > 1 {
-		return false, nil // It may fit in shorter slices.
-	} else if err != nil {
+	if r.peer != nil {
+		maker.offer = r.peer.offer
+	}
+	text, promise, err := maker.text(ctx, s)
+	if text == nil {
 		return false, err
 	}
-	if points > r.limits.Points {
-		return false, promql.ErrTooManySamples("query execution")
+	r.answer.includePanes(promise, r.panes.asOf(s))
+	r.answer.Value = text
+	return true, nil
+}
+
+// textMaker makes the text of one result, from the parts that are cached and those that it renders.
+type textMaker struct {
+	*Answerer
+	session  *eval.Session
+	cache    *lru.Cache[partKey, part]
+	prepared *prepared
+	query    *eval.Query
+	// length is that of the request's range.
+	arrival, length int64
+	mayRound        bool
+	// offer, unless nil, gets each chunk as soon as it is rendered.
+	offer func(*render.Chunk)
+}
+
+// text returns the result at some steps, or nil if it has no such form.
+func (m *textMaker) text(ctx context.Context, s eval.Steps) (_ *render.Text, promise eval.Promise, _ error) {
+	// Whether parts are rounded depends on how many points they turn out to have. After a wrong guess they are made again.
+	wide := m.expectedPoints(ctx, s) > roundAbove
+	parts, points, err := m.partsOf(ctx, s, wide)
+	if err == nil && wide != (points > roundAbove) {
+		parts, points, err = m.partsOf(ctx, s, !wide)
 	}
-	r.prepared.points.Store(&points)
+	if errors.Is(err, errNoText) {
+		m.prepared.plainUntil.Store(m.arrival + plainFor)
+		return nil, promise, nil
+	} else if eval.IsTooLarge(err) && s.Count() > 1 {
+		return nil, promise, nil // It may fit in shorter slices.
+	} else if err != nil {
+		return nil, promise, err
+	}
+	if points > m.limits.Points {
+		return nil, promise, eval.ErrTooManyPoints
+	}
+	m.prepared.points.Store(&points)
 
 	chunks, worst := make([]*render.Chunk, len(parts)), 0.0
 	for i, p := range parts {
 		chunks[i], worst = p.chunk, max(worst, p.worst)
 		if len(p.notices) > 0 {
-			r.answer.Annotations.Merge(copyOf(p.notices))
+			promise.Notices.Merge(copyOf(p.notices))
 		}
 	}
-	r.widenBounds(s, worst)
-	r.answer.Value = render.Join(chunks, s.step == 0)
-	return true, nil
+	promise.RelativeError = m.query.StatedError(worst)
+	return render.Join(chunks, s.Step == 0), promise, nil
 }
 
 // expectedPoints guesses the size of a result from the one before, or else from its last step.
-func (r *request) expectedPoints(ctx context.Context, s steps) int {
-	if points := r.prepared.points.Load(); points != nil {
+func (m *textMaker) expectedPoints(ctx context.Context, s eval.Steps) int {
+	if points := m.prepared.points.Load(); points != nil {
 		return *points
 	}
-	if s.count() <= partSteps {
+	if s.Count() <= eval.PartSteps {
 		return 0
 	}
-	probe := r.withScratchAnswer()
-	defer probe.answer.Close()
-	p, err := probe.evaluate(ctx, s.slice(s.count()-1, s.count()))
+	probe := m.session.Fork()
+	defer probe.Close()
+	p, err := probe.Evaluate(ctx, m.query, s.Slice(s.Count()-1, s.Count()))
 	if err != nil {
 		return 0 // The whole evaluation will say why.
 	}
-	return len(p.run.Rows(p.table, false)) * s.count()
+	return len(p.Rows()) * s.Count()
 }
 
 // partsOf returns the parts of s with their text, and how many points they have.
-func (r *request) partsOf(ctx context.Context, s steps, wide bool) (parts []part, points int, err error) {
-	keys, parts := r.splitIntoParts(s)
+func (m *textMaker) partsOf(ctx context.Context, s eval.Steps, wide bool) (parts []part, points int, err error) {
+	keys, parts := m.splitIntoParts(s)
 	for i, want := range parts {
-		keys[i].rounded = wide && r.Draw && !r.Limited
-		if held, ok := r.active.parts.Get(keys[i]); ok && held.steps == want.steps && slices.Equal(held.revisions, want.revisions) {
+		keys[i].rounded = wide && m.mayRound
+		if held, ok := m.cache.Get(keys[i]); ok && held.steps == want.steps && slices.Equal(held.revisions, want.revisions) {
 			parts[i] = held
-			r.recalled.Inc()
+			m.recalled.Inc()
 		} else {
-			r.rendered.Inc()
+			m.rendered.Inc()
 		}
 	}
-	if err := r.renderMissing(ctx, keys, parts, wide); err != nil {
+	if err := m.renderMissing(ctx, keys, parts, wide); err != nil {
 		return nil, 0, err
 	}
 	for _, p := range parts {
@@ -147,35 +182,29 @@ func (r *request) partsOf(ctx context.Context, s steps, wide bool) (parts []part
 	return parts, points, nil
 }
 
-// slotOf returns the key of a result's only part if it is an instant, and otherwise what the keys of its parts share.
-func (r *request) slotOf(s steps) partKey {
-	return partKey{query: r.prepared.digest, step: s.step, slot: (r.arrival - s.start) / minute}
-}
-
 // splitIntoParts returns the parts of s, with their revisions and no text.
-func (r *request) splitIntoParts(s steps) (keys []partKey, parts []part) {
-	n := s.count()/partSteps + 2
+func (m *textMaker) splitIntoParts(s eval.Steps) (keys []partKey, parts []part) {
+	n := s.Count()/eval.PartSteps + 2
 	keys, parts = make([]partKey, 0, n), make([]part, 0, n)
-	revisions := make([]uint64, 0, n*len(r.leaves))
-	for from, count := 0, s.count(); from < count; {
-		key, to := r.slotOf(s), count
-		if s.step > 0 {
+	revisions := make([]uint64, 0, n*len(m.query.Leaves))
+	for from, count := 0, s.Count(); from < count; {
+		key, to := m.prepared.slotOf(s, m.arrival), count
+		if s.Step > 0 {
 			// Parts end on round times, as the store's tiles do.
-			number := pane.Grid{s.step}.Next(s.at(from)-1) / s.step
-			key.slot = pane.Grid{partSteps}.Next(number - 1)
+			number := pane.Grid{s.Step}.Next(s.At(from)-1) / s.Step
+			key.slot = pane.Grid{eval.PartSteps}.Next(number - 1)
 			to = min(count, from+int(key.slot-number)+1)
 			key.tail = to == count
 			if from == 0 {
-				key.head = r.End - r.Start
+				key.head = m.length
 			}
 		}
-		p := part{steps: s.slice(from, to)}
-		for i := range r.leaves {
-			l := &r.leaves[i]
-			needed := pane.Span{From: l.needs(p.steps.start).From, To: l.needs(p.steps.end).To}
-			revisions = append(revisions, l.view.(Revised).Revision(l.Summary.Key, needed))
+		p := part{steps: s.Slice(from, to)}
+		for i := range m.query.Leaves {
+			l := &m.query.Leaves[i]
+			revisions = append(revisions, l.Reader.(Revised).Revision(l.Summary.Key, l.NeedsFor(p.steps)))
 		}
-		p.revisions = revisions[len(revisions)-len(r.leaves):]
+		p.revisions = revisions[len(revisions)-len(m.query.Leaves):]
 		keys = append(keys, key)
 		parts = append(parts, p)
 		from = to

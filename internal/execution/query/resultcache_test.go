@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -35,6 +36,8 @@ var shiftingSeries = []labels.Labels{
 func (s *shifting) Active() *plan.Plan                                { return s.plan }
 func (s *shifting) Now() time.Time                                    { return time.UnixMilli(s.now) }
 func (s *shifting) Open(context.Context, *plan.Summary) (View, error) { return s, nil }
+
+func (*shifting) Gaps() []Gap { return nil }
 
 func (s *shifting) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Spans{{From: 0, To: s.now}}, AsOf: s.now - 7}}}
@@ -138,10 +141,10 @@ func TestARefreshReadsOnlyWhatChanged(t *testing.T) {
 	_, read := ask()
 	require.Equal(t, 1441+1, read, "every step, after one that shows how wide the graph is")
 	_, read = ask()
-	require.Equal(t, partSteps, read)
+	require.Equal(t, eval.PartSteps, read)
 	_, read = ask()
 	require.Zero(t, read)
 	s.now += 15_000
 	_, read = ask()
-	require.LessOrEqual(t, read, 2*partSteps)
+	require.LessOrEqual(t, read, 2*eval.PartSteps)
 }

@@ -3,7 +3,10 @@ package query
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 )
 
 // maxRestarts bounds how often one request starts again because its panes or its generation were replaced.
@@ -14,12 +17,12 @@ type retryState struct {
 	// waitBegan is when the request began to wait for panes, and waitLimit the longest that it may, by its deadline.
 	waitBegan time.Time
 	waitLimit time.Duration
-	// waitExpired is set once that wait is over. No try may then end as unserved with soon set.
+	// waitExpired is set once that wait is over. No try may then end as eval.Unserved with Soon set.
 	waitExpired bool
 	// longWait lets the wait go on past paneWait, for panes that are steadily late.
 	longWait bool
-	// replaced is set if the last read that failed did so with ErrReplaced.
-	replaced bool
+	// replaced is set if a read has failed with ErrReplaced since the last restart.
+	replaced atomic.Bool
 	restarts int
 }
 
@@ -29,7 +32,7 @@ func (r *request) trySummariesWithRetries(ctx context.Context) error {
 	r.retry.beginWait(ctx)
 	for {
 		err := r.trySummaries(ctx)
-		why, isUnserved := errors.AsType[unserved](err)
+		why, isUnserved := errors.AsType[eval.Unserved](err)
 		if !isUnserved || !r.awaitRetry(ctx, why) {
 			return err
 		}
@@ -38,15 +41,15 @@ func (r *request) trySummariesWithRetries(ctx context.Context) error {
 }
 
 // awaitRetry reports whether to try the summaries again. If a pane is about to come, it first waits for that.
-func (r *request) awaitRetry(ctx context.Context, why unserved) bool {
-	if why.soon && r.summaries.(Filling).AwaitPanes(ctx) {
+func (r *request) awaitRetry(ctx context.Context, why eval.Unserved) bool {
+	if why.Soon && r.summaries.(Filling).AwaitPanes(ctx) {
 		r.retry.updateWait()
 		return true
 	}
 	generationsChanged := r.active != nil && r.rollouts() != r.track.seen
-	if r.retry.restarts < maxRestarts && (r.retry.replaced || generationsChanged) {
+	if r.retry.restarts < maxRestarts && (r.retry.replaced.Load() || generationsChanged) {
 		r.retry.restarts++
-		r.retry.replaced = false
+		r.retry.replaced.Store(false)
 		r.retry.beginWait(ctx)
 		return true
 	}
@@ -69,4 +72,9 @@ func (s *retryState) updateWait() {
 
 func (s *retryState) allowLongWait() { s.longWait = true }
 
-func (s *retryState) noteFailedRead(err error) { s.replaced = errors.Is(err, ErrReplaced) }
+// noteFailedRead is an eval.Query.OnFailedRead.
+func (s *retryState) noteFailedRead(err error) {
+	if errors.Is(err, ErrReplaced) {
+		s.replaced.Store(true)
+	}
+}

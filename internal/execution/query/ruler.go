@@ -1,6 +1,10 @@
 package query
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
+)
 
 // A ruler stores its answers for good, and reads no as_of. So its answer must reflect every write that was acknowledged
 // before the request arrived, whatever max_lag allows. The request waits for a round that begins after its arrival.
@@ -26,12 +30,12 @@ func (r *request) lastWriteForRuler() int64 {
 }
 
 // awaitRoundForRuler says why panes as of some moment will not do, and asks for the round that would.
-func (r *request) awaitRoundForRuler(asOf int64) unserved {
+func (r *request) awaitRoundForRuler(asOf int64) eval.Unserved {
 	_, fills := r.summaries.(Filling)
 	soon := fills && !r.retry.waitExpired && r.arrival-asOf < roundsStalledAfter
 	if soon {
-		r.askForRound(r.lastWriteForRuler())
+		r.panes.demandRound(r.lastWriteForRuler())
 	}
-	return unserved{soon: soon, reason: fmt.Sprintf("an instant query with a step, as a ruler sends, reflects every write before it, "+
-		"and its summaries only those before %s; see `terrace status`", formatTime(asOf))}
+	return eval.Unserved{Soon: soon, Reason: fmt.Sprintf("an instant query with a step, as a ruler sends, reflects every write before it, "+
+		"and its summaries only those before %s; see `terrace status`", eval.FormatTime(asOf))}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/execution/fragment"
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -85,8 +86,8 @@ func (r *request) tryTracks(ctx context.Context) error {
 	}
 	r.track.first = choices[0].plans
 	first := r.tryGenerations(ctx, r.track.first)
-	why, failed := errors.AsType[unserved](first)
-	if !failed || why.soon || r.onlySources != nil || len(choices) == 1 || choices[1].reach() == reachesNothing {
+	why, failed := errors.AsType[eval.Unserved](first)
+	if !failed || why.Soon || r.few != nil || len(choices) == 1 || choices[1].reach() == reachesNothing {
 		return first
 	}
 	r.resetAnswer()

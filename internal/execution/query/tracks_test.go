@@ -3,6 +3,7 @@ package query
 import (
 	"testing"
 
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -29,11 +30,10 @@ func (w staging) Staged() []*plan.Plan { return []*plan.Plan{w.staged} }
 
 func TestAutoIsNotToldOfWhatAStagedPlanWillServe(t *testing.T) {
 	staged := planner.Plan([]plan.Query{{Expr: "sum(a)"}}, planner.DefaultTopology(), planner.Measured{}, nil).Plan
-	answerer := New(staging{threeTracks{world: &world{t: t}}, staged}, nil, Limits{}, nil)
+	answerer := New(staging{threeTracks{world: &world{t: t}}, staged}, &storage.MockQueryable{MockQuerier: storage.NoopQuerier()}, Limits{}, nil)
 	for _, query := range []string{"2 * sum(a)", "sum(b)"} {
-		r := answerer.newRequest(Request{Query: query, Start: 50 * minute, End: 60 * minute, Step: minute, Draw: true}, nil)
-		require.Error(t, r.tryTracks(t.Context()))
-		r.noteDrawn(0)
+		_, err := answerer.Query(t.Context(), Request{Query: query, Start: 50 * minute, End: 60 * minute, Step: minute, MaxLag: DefaultMaxLag, Draw: true})
+		require.NoError(t, err)
 	}
 	drawn := answerer.Drawn()
 	require.Len(t, drawn, 1)
@@ -66,7 +66,8 @@ func TestWhatOnePlanSaysOfAQueryHoldsInTheOthers(t *testing.T) {
 			return p
 		}
 		w := threeTracks{&world{t: t, plan: planOf(1, c.large)}, map[plan.Track]*plan.Plan{plan.Small: planOf(2, c.small), plan.Auto: planOf(3, c.auto)}}
-		r := New(w, nil, Limits{}, nil).newRequest(Request{Query: c.asked, Start: 3*day - c.back, End: 3 * day, Step: min(c.back, minute)}, nil)
+		req := Request{Query: c.asked, Start: 3*day - c.back, End: 3 * day, Step: min(c.back, minute)}
+		r := &request{Answerer: New(w, nil, Limits{}, nil), Request: req, asked: req.steps(), arrival: now}
 		r.track.seen = r.rollouts()
 		choices, err := r.choices()
 		require.NoError(t, err)

@@ -7,19 +7,20 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 // RawNodes implements query.Pushdown.
-func (e *Engine) RawNodes(ctx context.Context, selectors [][]*labels.Matcher) (query.Fleet, error) {
+func (e *Engine) RawNodes(ctx context.Context, selectors [][]*labels.Matcher) (raw.Fleet, error) {
 	layout, err := e.raw.Layout(ctx)
 	if err != nil {
-		return query.Fleet{}, err
+		return raw.Fleet{}, err
 	}
 	options := e.readOptions()
 	nodes := &pull.RawNodes{Store: e.raw, Room: e.room, Logs: layout.LogsOf(selectors), Shown: options.Shown, Observe: options.Observe}
-	fleet := query.Fleet{RawNodes: nodes, SourceLabels: layout.SourceLabels, Notice: e.pastRetention, Agents: e.countAgents(), TakeAgentTime: e.takeAgentTime}
+	fleet := raw.Fleet{RawNodes: nodes, SourceLabels: layout.SourceLabels, Notice: e.pastRetention, Agents: e.countAgents(), TakeAgentTime: e.takeAgentTime}
 	fleet.OpenGaps = func(context.Context) (gaps []query.Gap, _ error) {
 		for _, gap := range nodes.Gaps() {
 			gaps = append(gaps, query.Gap{Gap: gap})
@@ -43,7 +44,7 @@ func (c *collector) countAgents() (agents int) {
 // It is under half of what an agent allows by default. The rest is for the requests that the plan gives it.
 const agentsShare = 0.02
 
-// takeAgentTime implements query.Fleet.TakeAgentTime. An engine may use a minute of its share at once.
+// takeAgentTime implements raw.Fleet.TakeAgentTime. An engine may use a minute of its share at once.
 func (c *collector) takeAgentTime(each time.Duration) bool {
 	engines := 0
 	for _, n := range c.follower.Catalog().Nodes {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/test/support/querytest"
 )
 
 func TestAPaneLosesTheSamplesOfABlockThatWasGivenUp(t *testing.T) {
@@ -70,7 +71,7 @@ func TestAQueryOnAgentsWarnsOfABlockThatIsGivenUpMeanwhile(t *testing.T) {
 		r := newRig(t)
 		time.Sleep(2 * time.Hour)
 		c := r.start("c", t.TempDir()) // It holds no summary, so only the query asks for panes.
-		c.Queries.AskAllAgents = true
+		c.Queries.Raw.Routes = querytest.AgentsFirst
 		twoRounds()
 		r.before(pull.ShardPanes.Name, r.store.GiveUpBlocks)
 		answer, err := c.Queries.Query(t.Context(), query.Request{Query: total, Start: r.old, End: r.old, Origin: query.FromRaw, Draw: true})

@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -267,7 +268,7 @@ func TestNumbersAreWrittenAsPrometheusWritesThem(t *testing.T) {
 func TestColumnsAreWrittenLikeAnyResult(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for _, steps := range []int{1, 3, 500} {
-		c := &query.Columns{Table: &table.Table{}, Instant: steps == 1}
+		c := &eval.Columns{Table: &table.Table{}, Instant: steps == 1}
 		for row := range 100 {
 			c.Table.Series, c.Rows = append(c.Table.Series, labels.FromStrings("row", strconv.Itoa(row))), append(c.Rows, int32(99-row))
 		}

@@ -38,6 +38,8 @@ func (h *held) Active() *plan.Plan                                      { return
 func (h *held) Now() time.Time                                          { return time.Unix(benchNow, 0) }
 func (h *held) Open(context.Context, *plan.Summary) (query.View, error) { return h, nil }
 
+func (*held) Gaps() []query.Gap { return nil }
+
 func (h *held) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Spans{{From: 0, To: benchNow * 1000}}, AsOf: benchNow * 1000}}}
 }

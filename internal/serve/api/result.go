@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 )
 
@@ -18,7 +18,7 @@ func (e *encoder) result(value parser.Value) {
 	switch v := value.(type) {
 	case *render.Text:
 		e.text(v)
-	case *query.Columns:
+	case *eval.Columns:
 		e.columns(v)
 	case promql.Matrix:
 		list(e, v, (*encoder).series)
@@ -117,7 +117,7 @@ func boundaryRule(b histogram.Bucket[float64]) string {
 	return `[2`
 }
 
-func (e *encoder) columns(c *query.Columns) {
+func (e *encoder) columns(c *eval.Columns) {
 	e.points.Reset(c.Table.Times, c.Table.Values)
 	opening, middle, closing := render.Frame(c.Instant)
 	list(e, c.Rows, func(e *encoder, row int32) {

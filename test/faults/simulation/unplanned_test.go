@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/test/support/querytest"
 )
 
 // unplanned are in no plan.
@@ -32,7 +33,7 @@ func (w *world) asksAllAgents() bool { return w.allAgents || w.net.seed%3 == 0 }
 func (w *world) askAllAgents() {
 	w.allAgents = true
 	for _, m := range w.all("engine") {
-		m.engine.Queries.AskAllAgents = true
+		m.engine.Queries.Raw.Routes = querytest.AgentsFirst
 	}
 }
 
@@ -231,7 +232,7 @@ func TestARequestForOneServiceAsksOnlyItsAgents(t *testing.T) {
 	})
 }
 
-func TestAGroupNearItsThresholdIsResolvedAlone(t *testing.T) {
+func TestAGroupNearItsThresholdIsDecidedOnRawSamples(t *testing.T) {
 	tell(t, func(s *story) {
 		s.askAllAgents()
 		const p99, services = `quantile_over_time_by(0.99, latency[1m], "service")`, 20
@@ -254,9 +255,8 @@ func TestAGroupNearItsThresholdIsResolvedAlone(t *testing.T) {
 		require.NoError(s.t, err)
 		require.Len(s.t, points(a), 13+12)
 		require.InDelta(s.t, 7.3001, points(a)[point{"7", at}], 1e-12)
-		require.Equal(s.t, query.FromBoth, a.Origin)
+		require.Equal(s.t, query.FromRaw, a.Origin)
 		require.Equal(s.t, query.ViaAgents, a.Via)
-		require.EqualValues(s.t, 2, a.Stats.Samples, "only those of service 7")
 
 		for _, join := range []string{"scalar(%s)", "absent(%s)", "bottomk(1, %s)"} {
 			joined := r
@@ -265,7 +265,6 @@ func TestAGroupNearItsThresholdIsResolvedAlone(t *testing.T) {
 			require.NoError(s.t, err)
 			require.Equal(s.t, query.FromRaw, a.Origin, join)
 		}
-		// A count would join that group's raw samples with the others' summaries, and so could show half of a write.
 		r.Query = "count(" + r.Query + ")"
 		a, err = s.all("engine")[0].engine.Queries.Query(s.ctx, r)
 		require.NoError(s.t, err)

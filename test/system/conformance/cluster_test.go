@@ -228,6 +228,8 @@ type view struct {
 	summary *plan.Summary
 }
 
+func (view) Gaps() []query.Gap { return nil }
+
 func (v view) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: v.held[v.summary.Key], AsOf: v.now}}}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -21,6 +22,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/test/support/querytest"
 )
 
 // fleet is agents that run the plan of a query, and an engine with no plan, without the network.
@@ -54,13 +56,13 @@ func newFleet(t *testing.T, names plan.SourceLabels, series []series.Series, now
 
 func (f *fleet) answerer(store storage.Queryable, limits query.Limits) *query.Answerer {
 	e := query.New(f, store, limits, nil)
-	e.Agents = f.fleet
-	e.AskAllAgents = true
+	e.Raw.Agents = f.fleet
+	e.Raw.Routes = querytest.AgentsFirst
 	return e
 }
 
-func (f *fleet) fleet(context.Context) (query.Fleet, error) {
-	return query.Fleet{Asker: f, SourceLabels: f.names, ForgottenBefore: f.forgottenBefore, Agents: len(f.agents)}, nil
+func (f *fleet) fleet(context.Context) (raw.Fleet, error) {
+	return raw.Fleet{Asker: f, SourceLabels: f.names, ForgottenBefore: f.forgottenBefore, Agents: len(f.agents)}, nil
 }
 
 func (f *fleet) Active() *plan.Plan { return nil }

@@ -146,6 +146,8 @@ type splitView struct {
 	coverage pane.Coverage
 }
 
+func (splitView) Gaps() []query.Gap { return nil }
+
 func (v splitView) Coverage() pane.Coverage { return v.coverage }
 
 func (v splitView) Read(_ context.Context, read plan.Read, times []int64) (*table.Table, error) {

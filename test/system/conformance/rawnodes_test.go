@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -49,10 +50,10 @@ func newRawNodes(t *testing.T) *rawNodes {
 	return n
 }
 
-func (n *rawNodes) RawNodes(ctx context.Context, selectors [][]*labels.Matcher) (query.Fleet, error) {
+func (n *rawNodes) RawNodes(ctx context.Context, selectors [][]*labels.Matcher) (raw.Fleet, error) {
 	layout, err := n.client.Layout(ctx)
 	nodes := &pull.RawNodes{Store: n.client, Room: n.room, Logs: layout.LogsOf(selectors), Observe: func(int, storeapi.View) {}}
-	return query.Fleet{RawNodes: nodes, SourceLabels: layout.SourceLabels, Notice: func(int64) error { return nil }}, err
+	return raw.Fleet{RawNodes: nodes, SourceLabels: layout.SourceLabels, Notice: func(int64) error { return nil }}, err
 }
 
 // write mends, so that samples of any age are taken.
@@ -163,12 +164,12 @@ type slowRawNodes struct {
 	spare time.Duration
 }
 
-func (n *slowRawNodes) RawNodes(context.Context, [][]*labels.Matcher) (query.Fleet, error) {
+func (n *slowRawNodes) RawNodes(context.Context, [][]*labels.Matcher) (raw.Fleet, error) {
 	take := func(each time.Duration) bool {
 		n.spare -= each
 		return n.spare >= 0
 	}
-	return query.Fleet{RawNodes: n, SourceLabels: n.names, Agents: 40_000, TakeAgentTime: take, Notice: func(int64) error { return nil }}, nil
+	return raw.Fleet{RawNodes: n, SourceLabels: n.names, Agents: 40_000, TakeAgentTime: take, Notice: func(int64) error { return nil }}, nil
 }
 
 func (n *slowRawNodes) Evaluate(ctx context.Context, request pull.LogPanesRequest) ([]pull.Result, pull.Stats, error) {
@@ -187,7 +188,7 @@ func TestAQueryRunsWhereItCostsLeastAndOverloadStaysWhereItIs(t *testing.T) {
 	all := generator{rand.New(rand.NewPCG(17, 18))}.untidy(t)
 	n := &slowRawNodes{fleet: newFleet(t, plan.DefaultSourceLabels(), all, untidyEnd), spare: 20 * time.Millisecond}
 	e := query.New(n, inStore(t, all), query.Limits{}, nil)
-	e.Agents = n.fleet.fleet
+	e.Raw.Agents = n.fleet.fleet
 	wide, narrow := query.Request{Query: "sum(g)", Start: 900_000, End: 900_000}, query.Request{Query: `g{pod="0-0"}`, Start: 900_000, End: 900_000}
 	via := func(req query.Request) query.Via {
 		answer := askBoth(t, e, req)
@@ -230,7 +231,7 @@ func TestAPlannedQueryThatLeavesItsSummariesSparesTheAgents(t *testing.T) {
 	p := &plan.Plan{SourceLabels: n.names, Summaries: []*plan.Summary{{Kind: plan.Sum, Input: "g", Grid: pane.DefaultGrid(), Reach: 300_000, History: untidyEnd}}}
 	p.SetGeneration(1)
 	e := query.New(unbuilt{n, p}, inStore(t, all), query.Limits{}, nil)
-	e.Agents = n.fleet.fleet
+	e.Raw.Agents = n.fleet.fleet
 	for text, via := range map[string]query.Via{"sum(g)": query.ViaStore, "max(g)": query.ViaAgents} {
 		answer, err := e.Query(t.Context(), query.Request{Query: text, Start: 900_000, End: 900_000, MaxLag: query.DefaultMaxLag})
 		require.NoError(t, err)

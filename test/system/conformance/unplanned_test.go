@@ -184,7 +184,7 @@ func TestRefreshEvaluatesWhatIsNewOrChanged(t *testing.T) {
 	require.Equal(t, 2*6, refresh())
 }
 
-func TestAgentsAndStoreCoverForEachOther(t *testing.T) {
+func TestTheStoreCoversForTheAgents(t *testing.T) {
 	t.Parallel()
 	series := generator{rand.New(rand.NewPCG(9, 10))}.untidy(t)
 	f := newFleet(t, plan.DefaultSourceLabels(), series, untidyEnd)
@@ -192,16 +192,13 @@ func TestAgentsAndStoreCoverForEachOther(t *testing.T) {
 	oneHost, all := query.Request{Query: `g{host="a"}`, Start: 900_000, End: 900_000}, query.Request{Query: "sum(g)", Start: 900_000, End: 900_000}
 
 	require.Equal(t, query.ViaStore, askBoth(t, up, oneHost).Via)
-	answer, err := down.Query(t.Context(), oneHost)
-	require.NoError(t, err)
-	require.Equal(t, query.ViaAgents, answer.Via)
 
 	f.now += plan.AgentsKeep
 	require.Equal(t, query.ViaStore, askBoth(t, up, all).Via, "the agents no longer have those samples")
 
 	f.now, f.failure = untidyEnd, wire.Errorf(wire.Unavailable, "shard 3 is away")
 	require.Equal(t, query.ViaStore, askBoth(t, up, all).Via)
-	_, err = down.Query(t.Context(), all)
+	_, err := down.Query(t.Context(), all)
 	require.Equal(t, query.Unavailable, query.FailureOf(err))
 	require.ErrorContains(t, err, "shard 3 is away")
 }

@@ -64,7 +64,7 @@ var bugs = []bug{
 		"internal/protocol/pull/cache.go", "return merged.Stamp.Revision >= asked.Since }", "return true }",
 	}}},
 	{"a refresh keeps panes that a late sample has changed", []edit{{
-		"internal/execution/query/refresh.go", "		touched <- times\n", "		touched <- times[:0]\n",
+		"internal/execution/query/raw/refresh.go", "		touched <- times\n", "		touched <- times[:0]\n",
 	}}},
 	{"an agent passes over records that others wrote", inAgent("holding.go", "h.markIncomplete(next.Written.Times())", "")},
 	{"an answer from summaries does not warn of a gap", inEngine("heads.go", "gaps = append(gaps, query.Gap{Gap: gap})", "_ = gap")},
@@ -77,7 +77,7 @@ var rareBugs = []bug{
 	{"TestPartitionsOnFourEnginesSurviveFaults", missingPartition},
 	{"TestALostPartitionTakesOnlyItsOwnServices", missingPartition},
 	{"TestAValueFromSeveralEnginesHasNoHalfOfAWrite", []edit{{
-		"internal/execution/query/leaf.go", "l.exclude(pane.Torn(l.coverage, l.coverage))", "",
+		"internal/execution/query/opened.go", "l.exclude(pane.Torn(l.coverage, l.coverage))", "",
 	}}},
 	{"TestACopyWaitsForItsSourceToHearOfARepair", copyFromBehind},
 	{"TestARepairOvertakesACopy", []edit{{
@@ -139,13 +139,13 @@ var rareBugs = []bug{
 		"internal/execution/query/render/chunk.go", "sha256.Sum256(c.text)", "sha256.Sum256(c.text[:min(len(c.text), 20)])",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/planned_apart", []edit{{
-		"internal/execution/query/leaf.go", "	excludeTorn(r.leaves)\n", "",
+		"internal/execution/query/opened.go", "	excludeTorn(leaves)\n", "",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_an_offset", []edit{{
-		"internal/execution/query/torn.go", "if shiftedApart(a.Leaf, b.Leaf) {", "if false {",
+		"internal/execution/query/torn.go", "if eval.ShiftedApart(a.Leaf.Leaf, b.Leaf.Leaf) {", "if false {",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_parts", []edit{{
-		"internal/execution/query/torn.go", "return r.prepared != nil && r.prepared.JoinsParts", "return false",
+		"internal/execution/query/torn.go", "return p != nil && p.JoinsParts", "return false",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/buckets_in_parts", []edit{{
 		"internal/model/summary/partition.go", "	switch {\n	case s.SplitBy != \"\":", "	switch {\n	case true:\n		return s.PartitionOf([]byte(k))\n	case s.SplitBy != \"\":",
@@ -157,7 +157,7 @@ var rareBugs = []bug{
 		"internal/planning/planner/demand.go", "o.drawback = lateRaw", "o.drawback = none",
 	}}},
 	{"TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries", []edit{{
-		"internal/execution/query/torn.go", "a.Ranks == b.Ranks && ", "",
+		"internal/execution/query/eval/query.go", "a.Ranks == b.Ranks && ", "",
 	}}},
 	{"TestALateHostLeavesOffsetsOnSummaries", []edit{{
 		"internal/role/engine/confirm.go", "if v.held.confirmed == nil {", "if true {",
