@@ -8,6 +8,6 @@
 
 **Fix.** None. The first fix of 17.4 took one stalled log for a store that is down, which stopped the pages of all hosts. Holding only that log's hosts was not tried.
 
-**Test.** `stalled-log-pages-for-its-hosts.py`, in test/faults/open/testdata/rules, showed it in 2 of 2 runs. Its control had no page.
+**Test.** `stalled-log-pages-for-its-hosts.py`, now in test/faults/paging/testdata, showed it in 2 of 2 runs. Its control had no page.
 
 **A lead.** In the simulation, the writes of 1 log in 3 hung, and did not fail. The alert then fired. In 2 of 3 runs it was resolved while they still hung. That was not traced.

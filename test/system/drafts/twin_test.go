@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const minute = int64(time.Minute / time.Millisecond)
@@ -53,7 +53,7 @@ type slot struct {
 }
 
 func eachSeed(t *testing.T, quick int, test func(*testing.T, *twin)) {
-	if os.Getenv("TERRACE_TEST_LONG") != "" {
+	if longtest.Wanted() {
 		quick *= 4
 	}
 	for seed := range uint64(quick) {
