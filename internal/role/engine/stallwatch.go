@@ -9,45 +9,35 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// stallWatch tells a store that takes no writes from one in which only some logs take none.
+// stallWatch follows how long the store's logs have had writes and stored none.
 type stallWatch struct {
 	mu sync.Mutex
 	// ends are those of the logs, and advanced is when one was last seen to change.
 	ends     []objectlog.RecordID
 	advanced time.Time
-	// stalls are those of the logs, and slowed is when one last advanced after a long one.
-	stalls []time.Duration
-	slowed time.Time
+	// began has when each log's stall did, or the zero time.
+	began []time.Time
 }
 
-// slowFor is how long a store counts as slow after a write that took longer than rules allow for.
-const slowFor = 30 * time.Second
-
-func (w *stallWatch) isSlow(now time.Time) bool {
+// observe returns how long the store has had writes and no log has stored any, and how long each log has.
+// A log's owner forgets a stall when it gives its queue up or is replaced. So a stall ends only when the log stores a record.
+func (w *stallWatch) observe(now time.Time, heads []header.Head) (whole time.Duration, byLog []time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return now.Sub(w.slowed) < slowFor
-}
-
-// observe returns how long the store has had writes and no log has stored any.
-func (w *stallWatch) observe(now time.Time, heads []header.Head) (stalled time.Duration) {
-	ends := make([]objectlog.RecordID, len(heads))
-	stalls := make([]time.Duration, len(heads))
+	ends, began, byLog := make([]objectlog.RecordID, len(heads)), make([]time.Time, len(heads)), make([]time.Duration, len(heads))
 	for log, head := range heads {
-		ends[log] = head.Position.RecordID
-		stalls[log] = time.Duration(head.Stalled) * time.Millisecond
-		stalled = max(stalled, stalls[log])
+		ends[log], byLog[log] = head.Position.RecordID, time.Duration(head.Stalled)*time.Millisecond
+		if log < len(w.ends) && ends[log] == w.ends[log] && !w.began[log].IsZero() {
+			byLog[log] = max(byLog[log], now.Sub(w.began[log]))
+		}
+		if byLog[log] > 0 {
+			began[log] = now.Add(-byLog[log])
+		}
+		whole = max(whole, byLog[log])
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	if w.ends != nil && !slices.Equal(ends, w.ends) {
 		w.advanced = now
 	}
-	for log := range min(len(ends), len(w.ends)) {
-		if ends[log] != w.ends[log] && 2*w.stalls[log] >= sealDelay { // A write may also wait for the one before it.
-			w.slowed = now
-		}
-	}
-	w.ends, w.stalls = ends, stalls
-	return min(stalled, now.Sub(w.advanced))
+	w.ends, w.began = ends, began
+	return min(whole, now.Sub(w.advanced)), byLog
 }

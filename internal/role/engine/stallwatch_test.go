@@ -14,7 +14,8 @@ func TestAStoreIsStalledOnlyWhileNoLogAdvances(t *testing.T) {
 	began, heads := time.Now(), make([]header.Head, 3)
 	after := func(d time.Duration) time.Duration {
 		heads[0].Stalled = d.Milliseconds()
-		return w.observe(began.Add(d), heads)
+		whole, _ := w.observe(began.Add(d), heads)
+		return whole
 	}
 	require.Equal(t, time.Minute, after(time.Minute))
 	heads[1].Position.Seq++
@@ -22,15 +23,16 @@ func TestAStoreIsStalledOnlyWhileNoLogAdvances(t *testing.T) {
 	require.Equal(t, time.Minute, after(3*time.Minute))
 }
 
-func TestAStoreIsSlowOnlyOnceALongWriteEnds(t *testing.T) {
+func TestALogIsStalledUntilItStoresARecord(t *testing.T) {
 	var w stallWatch
-	now, heads := time.Now(), []header.Head{{Stalled: 7000}, {}}
-	w.observe(now, heads)
-	heads[1].Position.Seq++
-	w.observe(now, heads)
-	require.False(t, w.isSlow(now))
+	began, heads := time.Now(), []header.Head{{Stalled: 7000}, {}}
+	after := func(d time.Duration) []time.Duration {
+		_, byLog := w.observe(began.Add(d), heads)
+		return byLog
+	}
+	require.Equal(t, []time.Duration{7 * time.Second, 0}, after(0))
+	heads[0].Stalled = 0
+	require.Equal(t, []time.Duration{67 * time.Second, 0}, after(time.Minute))
 	heads[0].Position.Seq++
-	w.observe(now, heads)
-	require.True(t, w.isSlow(now))
-	require.False(t, w.isSlow(now.Add(slowFor)))
+	require.Equal(t, []time.Duration{0, 0}, after(2*time.Minute))
 }

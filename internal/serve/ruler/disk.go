@@ -3,6 +3,8 @@ package ruler
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,14 +20,17 @@ const (
 // Disk is what an engine keeps of its rules across a restart, for when neither the store nor another engine can tell it.
 type Disk struct {
 	Alerts statefile.Keeper[[]SentAlert]
-	// RanUntil is that of its health.
+	// RanUntil and Breaks are those of its health.
 	RanUntil statefile.Keeper[int64]
+	Breaks   statefile.Keeper[Breaks]
 }
 
 // load takes a file that is missing or damaged as empty.
 func (r *Ruler) load(disk *Disk) {
 	alerts, _ := disk.Alerts.Load()
 	_, _ = r.mirror.hear(context.Background(), alerts)
+	breaks, _ := disk.Breaks.Load()
+	r.breaks.add(breaks, r.env.Now())
 	ranUntil, _ := disk.RanUntil.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -35,6 +40,7 @@ func (r *Ruler) load(disk *Disk) {
 // keepSaving saves what has changed from time to time, when it is asked to, and once more when ctx ends.
 func (r *Ruler) keepSaving(ctx context.Context, disk *Disk) {
 	var saved int64
+	var savedBreaks Breaks
 	period := time.NewTicker(saveEvery)
 	defer period.Stop()
 	for more, failed := true, false; more; {
@@ -46,6 +52,10 @@ func (r *Ruler) keepSaving(ctx context.Context, disk *Disk) {
 		}
 		for _, done := range waiting {
 			close(done)
+		}
+		if breaks := r.breaks.current(); !maps.EqualFunc(breaks, savedBreaks, slices.Equal) {
+			savedBreaks = breaks
+			err = errors.Join(err, disk.Breaks.Save(breaks))
 		}
 		if ranUntil := r.ownHealth().RanUntil; ranUntil != saved {
 			saved = ranUntil

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -29,6 +30,8 @@ type SentAlert struct {
 	// These are in Unix nanoseconds. The alert is resolved unless Ends is after Sent.
 	Sent, Active, Starts, Ends int64
 	Value                      float64
+	// LateBy and Ended are those of its lateness, in nanoseconds. Ended is 0 unless the alert has truly ended.
+	LateBy, Ended int64 `cbor:",omitempty"`
 }
 
 func flatten(set labels.Labels) []string {
@@ -41,6 +44,7 @@ func flatten(set labels.Labels) []string {
 type mirrored struct {
 	rule string
 	rules.Alert
+	lateness
 }
 
 func (m *mirrored) bytes() int64 {
@@ -59,10 +63,15 @@ func (m *mirrored) supersedes(own *alert) bool {
 }
 
 func (m *mirrored) encode() SentAlert {
-	return SentAlert{
+	s := SentAlert{
 		Rule: m.rule, Value: m.Value, Labels: flatten(m.Labels), Annotations: flatten(m.Annotations),
 		Sent: m.LastSentAt.UnixNano(), Active: m.ActiveAt.UnixNano(), Starts: m.FiredAt.UnixNano(), Ends: m.ValidUntil.UnixNano(),
+		LateBy: int64(m.lateBy),
 	}
+	if !m.ended.IsZero() {
+		s.Ended = m.ended.UnixNano()
+	}
+	return s
 }
 
 func (s SentAlert) decode() *mirrored {
@@ -71,7 +80,10 @@ func (s SentAlert) decode() *mirrored {
 	m := &mirrored{s.Rule, rules.Alert{
 		State: rules.StateFiring, Value: s.Value, Labels: set(s.Labels), Annotations: set(s.Annotations),
 		LastSentAt: at(s.Sent), ActiveAt: at(s.Active), FiredAt: at(s.Starts), ValidUntil: at(s.Ends),
-	}}
+	}, lateness{lateBy: time.Duration(s.LateBy)}}
+	if s.Ended != 0 {
+		m.ended = at(s.Ended)
+	}
 	if s.Ends <= s.Sent {
 		m.State, m.ResolvedAt = rules.StateInactive, m.ValidUntil
 	}
@@ -131,10 +143,10 @@ func (m *mirror) sentAt(key uint64) time.Time {
 	return m.lastSent[key]
 }
 
-func (m *mirror) noteSent(rule string, alert rules.Alert) {
+func (m *mirror) noteSent(rule string, alert rules.Alert, late lateness) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	sent := &mirrored{rule, alert}
+	sent := &mirrored{rule, alert, late}
 	if m.add(sent) {
 		m.untold[sent] = true
 	}
@@ -204,6 +216,9 @@ func (m *mirror) setBack(now time.Time) {
 		mended := *sent
 		mended.LastSentAt, mended.ValidUntil = now, sent.ValidUntil.Add(-ahead)
 		mended.ActiveAt, mended.FiredAt = earlier(sent.ActiveAt, now.Add(-validFor)), earlier(sent.FiredAt, now.Add(-validFor))
+		if !sent.ended.IsZero() {
+			mended.lateness = lateness{ended: earlier(sent.ended, now)}
+		}
 		if sent.State == rules.StateInactive {
 			mended.ResolvedAt, mended.ValidUntil = now, now
 		}
@@ -293,9 +308,14 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 	if a.evaluated && !a.isBuiltIn {
 		return expires
 	}
-	needed := a.alerts.bytes()
+	needed := a.alerts.bytes() + a.echoes.bytes()
 	for key, sent := range a.ruler.mirror.of(a.id) {
-		own, taken := a.alerts[key], &alert{Alert: sent.Alert}
+		// An alert that was last sent firing is an echo if it has truly ended.
+		set := a.alerts
+		if sent.State == rules.StateFiring && !sent.ended.IsZero() {
+			set = a.echoes
+		}
+		own, taken := cmp.Or(a.echoes[key], set[key]), &alert{Alert: sent.Alert, lateness: sent.lateness}
 		if !sent.supersedes(own) || now.Sub(sent.LastSentAt) >= validFor || a.ruler.mirror.sentSince(sent.LastSentAt, key) {
 			continue
 		}
@@ -308,7 +328,11 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 		}
 		// It may not have arrived, so the first evaluation sends it again.
 		taken.LastSentAt = time.Time{}
-		a.alerts[key] = taken
+		delete(a.echoes, key)
+		if sent.supersedes(a.alerts[key]) {
+			delete(a.alerts, key)
+		}
+		set[key] = taken
 		if sent.State == rules.StateFiring && sent.ValidUntil.Before(expires) {
 			expires = sent.ValidUntil
 		}

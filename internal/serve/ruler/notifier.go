@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 )
 
@@ -27,17 +28,20 @@ const queueCapacity = 100_000
 
 // Config is an engine's flags for rules.
 type Config struct {
-	Alertmanager   []string `placeholder:"URL" help:"Addresses of the Alertmanagers. Each gets every alert."`
-	AlertingConfig string   `default:"" type:"path" placeholder:"FILE" help:"A Prometheus configuration, of which alerting, external_labels, evaluation_interval and rule_query_offset are used."`
-	ExternalURL    string   `name:"external-url" placeholder:"URL" help:"Where people reach the console, for the links in alerts."`
+	Alertmanager   []string      `placeholder:"URL" help:"Addresses of the Alertmanagers. Each gets every alert."`
+	AlertingConfig string        `default:"" type:"path" placeholder:"FILE" help:"A Prometheus configuration, of which alerting, external_labels, evaluation_interval and rule_query_offset are used."`
+	ExternalURL    string        `name:"external-url" placeholder:"URL" help:"Where people reach the console, for the links in alerts."`
+	AlertPatience  time.Duration `default:"2m" help:"How long an alert waits for samples that are overdue before it begins or ends without them. 0s gives Prometheus's timing. A rule's annotation terrace_patience overrides it."`
 }
 
 // Settings are what all groups share.
 type Settings struct {
 	// Interval and QueryOffset are those of a group which states none.
 	Interval, QueryOffset time.Duration
-	ExternalLabels        labels.Labels
-	ExternalURL           url.URL
+	// Patience is that of an alerting rule which states none.
+	Patience       time.Duration
+	ExternalLabels labels.Labels
+	ExternalURL    url.URL
 }
 
 // Notifier sends alerts to the Alertmanagers.
@@ -59,6 +63,9 @@ func (c Config) Check() error {
 }
 
 func (c Config) load(log *slog.Logger) (*config.Config, Settings, error) {
+	if c.AlertPatience < 0 || c.AlertPatience > rulegroup.MaxPatience {
+		return nil, Settings{}, fmt.Errorf("--alert-patience is %v, and must be from 0s to %v", c.AlertPatience, rulegroup.MaxPatience)
+	}
 	loaded, err := config.Load("", log)
 	if c.AlertingConfig != "" {
 		loaded, err = config.LoadFile(c.AlertingConfig, false, log)
@@ -82,7 +89,10 @@ func (c Config) load(log *slog.Logger) (*config.Config, Settings, error) {
 		loaded.AlertingConfig.AlertmanagerConfigs = append(loaded.AlertingConfig.AlertmanagerConfigs, &target)
 	}
 	global := loaded.GlobalConfig
-	settings := Settings{Interval: time.Duration(global.EvaluationInterval), QueryOffset: time.Duration(global.RuleQueryOffset), ExternalLabels: global.ExternalLabels}
+	settings := Settings{
+		Interval: time.Duration(global.EvaluationInterval), QueryOffset: time.Duration(global.RuleQueryOffset),
+		Patience: c.AlertPatience, ExternalLabels: global.ExternalLabels,
+	}
 	if c.ExternalURL != "" {
 		settings.ExternalURL, err = parseURL("--external-url", c.ExternalURL)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
@@ -27,7 +28,11 @@ func partOf(account *memory.Account, share int64) int64 {
 
 // bytes is the most that an alert takes. That is during an evaluation, which expands it again and writes its two series.
 func (a *alert) bytes() int64 {
-	return 1200 + 8*int64(a.Labels.ByteSize()) + 2*int64(a.Annotations.ByteSize())
+	return alertBytes(a.Labels, a.Annotations)
+}
+
+func alertBytes(own, annotations labels.Labels) int64 {
+	return leastAlertBytes + 8*int64(own.ByteSize()) + 2*int64(annotations.ByteSize())
 }
 
 func (s alertSet) bytes() (total int64) {

@@ -136,7 +136,9 @@ func (r *Ruler) mirroredStatus(d *definition) GroupStatus {
 	all := r.newRules(d)
 	for _, a := range alertingOf(all) {
 		for key, sent := range r.mirror.of(a.id) {
-			a.alerts[key] = &alert{Alert: sent.Alert}
+			if sent.ended.IsZero() {
+				a.alerts[key] = &alert{Alert: sent.Alert}
+			}
 		}
 	}
 	return d.status(all)

@@ -13,7 +13,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // install replaces the groups, and lets some time pass.
@@ -31,7 +30,6 @@ type loggedStore struct {
 	mu      sync.Mutex
 	times   []int64
 	headers []pane.Changes
-	wrote   map[string]int64
 }
 
 func (s *loggedStore) Write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
@@ -41,9 +39,6 @@ func (s *loggedStore) Write(ctx context.Context, all []series.Series) ([]series.
 	for _, one := range all {
 		name := one.Labels.Get(model.MetricNameLabel)
 		spans[name] = append(spans[name], pane.Span{From: one.Samples[0].T, To: one.Samples[len(one.Samples)-1].T})
-		if !replica.IsDraft(one.Labels) {
-			s.wrote[one.Labels.Get("host")] = time.Now().UnixMilli()
-		}
 	}
 	var header pane.Changes
 	for name, some := range spans {
@@ -51,12 +46,6 @@ func (s *loggedStore) Write(ctx context.Context, all []series.Series) ([]series.
 	}
 	s.times, s.headers = append(s.times, time.Now().UnixMilli()), append(s.headers, header)
 	return s.Store.Write(ctx, all)
-}
-
-func (s *loggedStore) lastWrite(host string) int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.wrote[host]
 }
 
 func (s *loggedStore) changes(asOf int64) (changed pane.Changes, _ int64) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
@@ -129,7 +130,7 @@ func (s *ruled) keepScraping(m *machine) {
 func (s *ruled) startRuler(m *machine) {
 	s.start(m)
 	life, _, engine := s.process(m)
-	r := engine.NewRuler(&node.Node{Peers: life, Log: s.log, Metrics: prometheus.NewRegistry()}, ruler.Settings{Interval: time.Minute}, &s.alertmanager)
+	r := engine.NewRuler(&node.Node{Peers: life, Log: s.log, Metrics: prometheus.NewRegistry()}, ruler.Settings{Interval: time.Minute, Patience: rulegroup.DefaultPatience}, &s.alertmanager)
 	r.Install("default", []plan.RuleGroup{{File: "story.yaml", Text: storyRules}}, s.rulesInstalled)
 	s.rulers[m] = r
 	s.running.Go(func() { r.Run(life.ctx, nil) })

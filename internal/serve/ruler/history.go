@@ -1,0 +1,138 @@
+package ruler
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+// An evaluation stores the state of alerts for its own time. A change that is made late belongs to an earlier time,
+// so the stored state is then written again from there. That follows the pages, and never delays one.
+
+// history is what the stored state of a rule's alerts may lack. Only jobs use it.
+type history struct {
+	// moves has those of each alert since the first that may not be stored, by the alert's key.
+	moves map[uint64][]move
+	// hasHoles is set if the last evaluation's state was not stored.
+	hasHoles bool
+}
+
+func (h *history) bytes() (total int64) {
+	const moveBytes = 400
+	for _, moves := range h.moves {
+		total += moveBytes * int64(len(moves))
+	}
+	return total
+}
+
+// add takes in paths that begin at some time. If times since then were not evaluated, no active alert is stored at those.
+func (h *history) add(paths map[uint64]*path, from time.Time, hasHoles bool) {
+	if h.moves == nil {
+		h.moves = map[uint64][]move{}
+	}
+	for key, way := range paths {
+		if (hasHoles || h.hasHoles) && way.from != nil && h.moves[key] == nil {
+			h.moves[key] = []move{{later(way.moved, from), way.from}}
+		}
+		if len(way.moves) > 0 {
+			h.moves[key] = append(h.moves[key], way.moves...)
+		}
+	}
+	h.hasHoles = false
+}
+
+// noteStored takes in the outcome of an evaluation's own write.
+func (h *history) noteStored(at time.Time, err error) {
+	h.hasHoles = h.hasHoles || err != nil
+	maps.DeleteFunc(h.moves, func(_ uint64, moves []move) bool {
+		return err == nil && !moves[0].at.Before(at) || at.Sub(moves[len(moves)-1].at) > restoreWithin
+	})
+}
+
+// storeHistories follows the evaluation for a time. Once the next is due, it leaves the other rules for later.
+func (g *group) storeHistories(ctx context.Context, at time.Time) {
+	for _, r := range g.rules {
+		if r.alerting == nil || len(r.alerting.history.moves) == 0 {
+			continue
+		}
+		err := guard.Run(func() error { return g.storeHistory(ctx, r) })
+		if err != nil && ctx.Err() == nil {
+			g.ruler.env.Log.Warn("the stored state of some alerts is yet to be mended", "group", g.key, "alert", r.Name(), "err", err)
+		}
+		if g.isBehind(at) {
+			return
+		}
+	}
+}
+
+func (g *group) storeHistory(ctx context.Context, r *rule) error {
+	ctx, release := g.ruler.charged(ctx)
+	defer release()
+	a := r.alerting
+	span := pane.Span{From: a.tracked.UnixMilli(), To: a.tracked.UnixMilli()}
+	since := map[string]int64{} // It has the first time to write, by the bytes of a series' labels.
+	for _, moves := range a.history.moves {
+		first := later(moves[0].at, a.tracked.Add(-restoreWithin)).UnixMilli()
+		span.From = min(span.From, first)
+		for _, state := range []rules.AlertState{rules.StatePending, rules.StateFiring} {
+			for _, s := range a.samplesOf(&alert{Alert: rules.Alert{Labels: moves[0].Labels, State: state}}) {
+				since[string(s.Metric.Bytes(nil))] = first
+			}
+		}
+	}
+	wanted, err := a.statesAt(ctx, g.times(span))
+	if err != nil {
+		return err
+	}
+	inScope := func(key string, t int64) bool {
+		first, isListed := since[key]
+		return isListed && t >= first
+	}
+	m, err := g.ruler.beginMend(ctx, g.definition, r.spec, span)
+	if err == nil {
+		err = m.store(ctx, wanted, inScope)
+	}
+	if err != nil {
+		return err
+	}
+	clear(a.history.moves)
+	maps.DeleteFunc(r.written, func(key string, _ labels.Labels) bool { return inScope(key, span.To) })
+	for _, s := range a.samples() {
+		r.written.add(s.Metric)
+	}
+	return nil
+}
+
+// statesAt returns the samples that the history has at each of some times, and charges them to the hold of ctx.
+func (a *alerting) statesAt(ctx context.Context, times []time.Time) (map[int64]promql.Vector, error) {
+	const sharedSampleBytes = 100 // The samples of one move share their labels.
+	states := make(map[int64]promql.Vector, len(times))
+	for _, at := range times {
+		states[at.UnixMilli()] = nil
+	}
+	for _, moves := range a.history.moves {
+		err := memory.HoldOf(ctx).Add(2 * sharedSampleBytes * int64(len(times)))
+		if err != nil {
+			return nil, err
+		}
+		var samples promql.Vector
+		for _, at := range times {
+			for ; len(moves) > 0 && !moves[0].at.After(at); moves = moves[1:] {
+				samples = nil
+				if moves[0].State != rules.StateInactive {
+					samples = a.samplesOf(moves[0].alert)
+				}
+			}
+			states[at.UnixMilli()] = append(states[at.UnixMilli()], samples...)
+		}
+	}
+	return states, nil
+}
