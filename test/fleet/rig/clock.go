@@ -22,6 +22,7 @@ var OffsetSeconds atomic.Int64
 	signalSource = `package signal
 
 import (
+	"os"
 	"syscall"
 	"time"
 )
