@@ -1,5 +1,7 @@
 # One series' "too old" made an export give up other hosts (18.3)
 
+How an export judges a refusal has since been replaced: see [what an export may give up](what-an-export-may-give-up.md).
+
 A model testing the clients found it, with export-drops-other-hosts-for-one-old-series.py: 60 to 140 of 6,120 samples were never sent.
 
 **Cause.** After a refusal for age, the export gives up all samples that old without trying them. It believed that of any sample over an hour old

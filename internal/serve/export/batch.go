@@ -37,6 +37,27 @@ func (b *batch) add(name labels.Labels, sample series.Sample) {
 	b.bytes += sample.Bytes()
 }
 
+// addRun adds a series' first samples, as far as they fit and keep the order of types that a sequence explains. It returns their number.
+func (b *batch) addRun(name labels.Labels, samples []series.Sample) int {
+	for i, sample := range samples {
+		if b.full() || i > 0 && remotewrite.TypeOf(sample) < remotewrite.TypeOf(samples[i-1]) {
+			return i
+		}
+		b.add(name, sample)
+	}
+	return len(samples)
+}
+
+// apart returns each sample as an entry of its own. Cortex drops a whole entry for one bad sample, and keeps the other entries.
+func (b *batch) apart() (entries []series.Series) {
+	for _, one := range b.series {
+		for sample := range slices.Chunk(one.Samples, 1) {
+			entries = append(entries, series.Series{Labels: one.Labels, Samples: sample})
+		}
+	}
+	return entries
+}
+
 func (b *batch) full() bool { return b.samples >= batchSamples || b.bytes >= batchBytes }
 
 // sequence is batches that are sent in order. Cortex appends a request's samples in the order of their types, and silently
@@ -86,13 +107,13 @@ func originOf(name labels.Labels) origin {
 type batcher struct {
 	feed *feed
 	sent *ledger
-	to   *sender
+	to   *outbox
 	open map[origin]*sequence
-	// answered has, by time, the series that the receiver has taken or refused for good.
+	// answered has, by time, the series that the receiver has taken, or that the outbox holds.
 	answered map[int64][]seriesHash
 }
 
-func newBatcher(f *feed, sent *ledger, to *sender) *batcher {
+func newBatcher(f *feed, sent *ledger, to *outbox) *batcher {
 	return &batcher{feed: f, sent: sent, to: to, open: map[origin]*sequence{}, answered: map[int64][]seriesHash{}}
 }
 
@@ -132,10 +153,11 @@ func (b *batcher) send(ctx context.Context, from origin) error {
 	batches := b.open[from].batches
 	delete(b.open, from)
 	for _, one := range batches {
-		err := b.to.deliver(ctx, one.series, b)
+		err := b.to.deliver(ctx, one.series)
 		if err != nil {
 			return err
 		}
+		b.noteAnswered(one.series)
 	}
 	return nil
 }

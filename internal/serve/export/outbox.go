@@ -1,0 +1,307 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+const (
+	// heldBytes is about the most that the outbox holds. All of it is written to disk whenever it has changed.
+	heldBytes = 16 << 20
+	// suspectBytes is about what a held series takes apart from its labels and samples.
+	suspectBytes = 128
+	// receiverWindow is how far Prometheus and its kin let a sample lie behind their newest.
+	receiverWindow = time.Hour
+	// maxLead is how far the export goes ahead of a held sample that the receiver may yet take.
+	maxLead = receiverWindow / 2
+	// patience is how long the export waits for a sign that the receiver takes any samples, before it blames the age of old ones.
+	patience = 5 * time.Minute
+)
+
+// outbox sends batches, and holds the samples of those that are refused until a search has found which are to blame.
+// Other series go on meanwhile. It is safe for concurrent use.
+type outbox struct {
+	to       *receiver
+	file     statefile.Keeper[[]byte]
+	maxBytes int64
+	// allowance counts the refusals of single samples. While it lasts, no streak is used.
+	allowance *rate.Limiter
+
+	// gate is held throughout a search. Its workers have different suspects, and share only the atomic fields and the streaks.
+	gate     await.Gate
+	suspects map[seriesHash]*suspect
+	// parts has each suspect once, in the order in which they are searched.
+	parts   []part
+	streaks streaks
+	// stuck is when the export began to wait for a sign that the receiver takes samples, and stuckAt the ticket of that moment.
+	stuck   time.Time
+	stuckAt ticket
+
+	// blamesAge says that this wait is for samples that were old when they were first refused, and did not just grow old in it.
+	blamesAge atomic.Bool
+
+	bytes atomic.Int64
+	// changes counts the samples that have come, been refused alone, and gone, and saved is its value at the last save.
+	changes atomic.Int64
+	saved   int64
+	givenUp atomic.Int64
+}
+
+// suspect is the held samples of one series. Newer ones queue behind them, since a receiver may insist on their order.
+type suspect struct {
+	series.Series
+	hash  seriesHash
+	since time.Time
+	// refused counts the first samples, which the receiver has each refused alone. The last of those answers came at refusedAt.
+	refused   int
+	refusedAt ticket
+	// passed counts those of them after which the receiver has taken a sample of this series.
+	passed int
+}
+
+// part is suspects of one origin that the search has not yet told apart.
+type part []*suspect
+
+func newOutbox(to *receiver, file statefile.Keeper[[]byte]) *outbox {
+	return &outbox{
+		to: to, file: file, maxBytes: heldBytes, allowance: rate.NewLimiter(allowancePerSecond, allowanceBurst),
+		gate: await.NewGate(1), suspects: map[seriesHash]*suspect{},
+	}
+}
+
+// deliver returns nil once each sample of a batch is taken or held.
+func (o *outbox) deliver(ctx context.Context, all []series.Series) error {
+	free, err := o.holdKnown(ctx, all)
+	if err != nil || len(free) == 0 {
+		return err
+	}
+	taken, err := o.to.offer(ctx, free)
+	if err != nil || taken {
+		return err
+	}
+	o.gate.MustEnter()
+	defer o.gate.Leave()
+	err = o.searchWhile(ctx, o.full)
+	if err != nil {
+		return err
+	}
+	o.hold(free...)
+	return nil
+}
+
+// holdKnown holds the series that have held samples or a streak, and returns the others.
+func (o *outbox) holdKnown(ctx context.Context, all []series.Series) (free []series.Series, err error) {
+	o.gate.MustEnter()
+	defer o.gate.Leave()
+	if len(o.suspects) == 0 && o.streaks.empty() {
+		return all, nil
+	}
+	var known []series.Series
+	for _, one := range all {
+		hash := labels.StableHash(one.Labels)
+		if o.suspects[hash] != nil || o.streaks.has(hash) {
+			known = append(known, one)
+		} else {
+			free = append(free, one)
+		}
+	}
+	if len(known) == 0 {
+		return all, nil
+	}
+	err = o.searchWhile(ctx, o.full)
+	if err != nil {
+		return nil, err
+	}
+	for _, one := range known {
+		o.hold(one)
+	}
+	return free, nil
+}
+
+func (o *outbox) full() bool { return o.bytes.Load() > o.maxBytes }
+
+// hold adds samples of one origin. The series that are new to the outbox make one part.
+func (o *outbox) hold(all ...series.Series) {
+	var added part
+	for _, one := range all {
+		hash := labels.StableHash(one.Labels)
+		s := o.suspects[hash]
+		if s == nil {
+			s = &suspect{Series: series.Series{Labels: one.Labels}, hash: hash, since: time.Now()}
+			o.suspects[hash] = s
+			o.bytes.Add(s.overhead())
+			added = append(added, s)
+		}
+		for _, sample := range one.Samples {
+			o.insert(s, sample)
+		}
+	}
+	if len(added) > 0 {
+		o.parts = append(o.parts, added)
+	}
+}
+
+func (s *suspect) overhead() int64 { return suspectBytes + int64(s.Labels.ByteSize()) }
+
+func (o *outbox) insert(s *suspect, sample series.Sample) {
+	at, found := series.Find(s.Samples, sample.T)
+	if found {
+		return
+	}
+	s.Samples = slices.Insert(s.Samples, at, sample)
+	s.refused = min(s.refused, at)
+	s.passed = min(s.passed, at)
+	o.bytes.Add(int64(sample.Bytes()))
+	o.changes.Add(1)
+}
+
+// remove drops some samples of a suspect, beginning at an index.
+func (o *outbox) remove(s *suspect, at, count int) {
+	for _, sample := range s.Samples[at : at+count] {
+		o.bytes.Add(-int64(sample.Bytes()))
+	}
+	// The refused samples are moved, and not the others, since a search goes through a series from its beginning.
+	copy(s.Samples[count:], s.Samples[:at])
+	s.Samples = s.Samples[count:]
+	if at == 0 {
+		s.refused = max(0, s.refused-count)
+		s.passed = max(0, s.passed-count)
+	}
+	o.changes.Add(int64(count))
+}
+
+// withoutSettled forgets the suspects that have no samples left.
+func (o *outbox) withoutSettled(p part) part {
+	return slices.DeleteFunc(p, func(s *suspect) bool {
+		if len(s.Samples) > 0 {
+			return false
+		}
+		delete(o.suspects, s.hash)
+		o.bytes.Add(-s.overhead())
+		return true
+	})
+}
+
+// searchUntil uses the pause between two backlogs. It leaves out what was refused since the last pause, which a receiver
+// that was only briefly wrong will then take whole.
+func (o *outbox) searchUntil(ctx context.Context, deadline time.Time) error {
+	o.gate.MustEnter()
+	defer o.gate.Leave()
+	return o.search(ctx, bounds{heldBy: time.Now().Add(-pause), deadline: deadline})
+}
+
+// catchUp returns nil once samples of some time cannot make a held one too old, unless the receiver has refused that one alone.
+func (o *outbox) catchUp(ctx context.Context, t int64) error {
+	o.gate.MustEnter()
+	defer o.gate.Leave()
+	return o.searchWhile(ctx, func() bool {
+		for _, s := range o.suspects {
+			if s.refused < len(s.Samples) && s.Samples[s.refused].T+maxLead.Milliseconds() < t {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// searchWhile searches while the export has to wait for that. It fails if the search can get no further.
+func (o *outbox) searchWhile(ctx context.Context, waiting func() bool) error {
+	for waiting() {
+		before := o.changes.Load()
+		err := o.search(ctx, bounds{heldBy: time.Now()})
+		if err != nil || !waiting() {
+			return err
+		}
+		if o.changes.Load() != before {
+			continue
+		}
+		// No new sample can show that the receiver takes any, since all of them wait too.
+		taken, err := o.to.repeatKnown(ctx)
+		if err != nil {
+			return err
+		}
+		if taken {
+			continue
+		}
+		if o.stuck.IsZero() || o.to.tookSince(o.stuckAt) {
+			o.stuck, o.stuckAt = time.Now(), o.to.now()
+			o.blamesAge.Store(false)
+		}
+		last := o.to.latestRefusal()
+		return fmt.Errorf("the receiver refuses every sample: %d %q", last.status, last.reason)
+	}
+	return nil
+}
+
+// witnessed reports whether the receiver has shown, since it refused a suspect's samples, that it does not refuse all.
+//
+// A receiver that others have fed while the export was away finds hours of a backlog too old. Only a jump ahead could show that,
+// and would make those hours too old for any other receiver. So after a long wait, the age of such samples stands for a witness.
+func (o *outbox) witnessed(s *suspect) bool {
+	if o.to.tookSince(s.refusedAt) {
+		return true
+	}
+	outOfPatience := !o.stuck.IsZero() && time.Since(o.stuck) >= patience && !o.to.tookSince(o.stuckAt)
+	if outOfPatience && s.Samples[0].T < s.since.Add(-receiverWindow).UnixMilli() {
+		o.blamesAge.Store(true)
+	}
+	return outOfPatience && o.blamesAge.Load() && s.Samples[0].T < time.Now().Add(-receiverWindow).UnixMilli()
+}
+
+// save writes the held samples as the body of a Remote Write request. What the search has learned of them is not kept.
+func (o *outbox) save() error {
+	o.gate.MustEnter()
+	defer o.gate.Leave()
+	if o.changes.Load() == o.saved {
+		return nil
+	}
+	var all []series.Series
+	for _, s := range slices.Concat(o.parts...) {
+		all = append(all, s.Series)
+	}
+	err := o.file.Save(remotewrite.Encode(all))
+	if err != nil {
+		return err
+	}
+	o.saved = o.changes.Load()
+	return nil
+}
+
+// load must not run beside other methods.
+func (o *outbox) load() error {
+	body, err := o.file.Load()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	all, err := remotewrite.Decode(body)
+	if err != nil {
+		return err
+	}
+	byOrigin := map[origin][]series.Series{}
+	for _, one := range all {
+		byOrigin[originOf(one.Labels)] = append(byOrigin[originOf(one.Labels)], one)
+	}
+	for _, some := range byOrigin {
+		for chunk := range slices.Chunk(some, batchSamples) {
+			o.hold(chunk...)
+		}
+	}
+	o.saved = o.changes.Load()
+	return nil
+}

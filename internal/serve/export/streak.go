@@ -1,0 +1,173 @@
+package export
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// To refuse a sample alone costs three requests. A receiver that refuses thousands of series for good would so hold the export
+// back until it lost everything. Past an allowance, the samples of a series that keeps being refused are therefore offered only
+// together with others of their kind, and given up if that request is refused. Ever fewer of them are still offered alone.
+const (
+	// The allowance is so many refusals at once, and so many more each second.
+	allowanceBurst, allowancePerSecond = 10_000, 1
+	// streakGrowth is how many times a streak's length may be skipped. With 8, the samples alone are number 1, 2, 11, 92, 821 and so on.
+	streakGrowth = 8
+	// maxStreaks bounds their memory. To forget a streak costs only requests.
+	maxStreaks = 2 << 20
+)
+
+// streak is the samples of one series that were given up since the receiver last took one.
+type streak struct {
+	length int
+	// skips is how many more need not be offered alone.
+	skips int
+}
+
+// streaks is safe for concurrent use. Its zero value is empty.
+type streaks struct {
+	mu sync.Mutex
+	of map[seriesHash]streak
+}
+
+func (s *streaks) empty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.of) == 0
+}
+
+func (s *streaks) get(hash seriesHash) streak {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.of[hash]
+}
+
+// has reports whether a series is likely to spoil any batch that it is in.
+func (s *streaks) has(hash seriesHash) bool { return s.get(hash).length > 0 }
+
+// extend counts a sample that was refused alone.
+func (s *streaks) extend(hash seriesHash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.of == nil || len(s.of) >= maxStreaks {
+		s.of = map[seriesHash]streak{}
+	}
+	length := s.of[hash].length
+	s.of[hash] = streak{length: length + 1, skips: streakGrowth * length}
+}
+
+// skip counts samples that were refused together with others.
+func (s *streaks) skip(hash seriesHash, count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.of[hash] = streak{length: s.of[hash].length + count, skips: s.of[hash].skips - count}
+}
+
+func (s *streaks) end(hash seriesHash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.of, hash)
+}
+
+// mayWalk reports whether a suspect has a sample that is to be offered alone now.
+func (o *outbox) mayWalk(s *suspect) bool {
+	if s.refused == len(s.Samples) {
+		return false
+	}
+	if o.allowance.Tokens() >= 1 {
+		return true
+	}
+	return o.streaks.get(s.hash).skips == 0 && s.refused == s.passed
+}
+
+// skipStreaks offers together the samples that may be skipped, once the allowance is used up.
+func (o *outbox) skipStreaks(ctx context.Context, walked []*suspect) error {
+	byOrigin := map[origin]part{}
+	for _, s := range walked {
+		if len(s.Samples) > 0 && s.refused == 0 && !o.mayWalk(s) {
+			byOrigin[originOf(s.Labels)] = append(byOrigin[originOf(s.Labels)], s)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(searchesAtOnce)
+	for _, p := range byOrigin {
+		for chunk := range slices.Chunk(p, batchSamples) {
+			group.Go(func() error { return o.offerTogether(ctx, chunk) })
+		}
+	}
+	return group.Wait()
+}
+
+// offerTogether goes forward in time, a stretch at once.
+func (o *outbox) offerTogether(ctx context.Context, p part) error {
+	for {
+		request, counts := o.packStreaks(p)
+		if request.samples == 0 {
+			return nil
+		}
+		taken, err := o.to.offer(ctx, request.apart())
+		if err != nil {
+			return err
+		}
+		if !taken {
+			err = o.settleRefused(ctx, counts)
+			if err != nil {
+				return err
+			}
+			continue
+		}
+		for s, count := range counts {
+			o.remove(s, 0, count)
+			o.streaks.end(s.hash)
+		}
+	}
+}
+
+// settleRefused gives up the first samples of some series, unless the receiver takes the newest of them in a random series.
+// Then most may be sound, as at the end of a time that was too old, and all go back to being offered alone.
+func (o *outbox) settleRefused(ctx context.Context, counts map[*suspect]int) error {
+	tested := anyOf(slices.Collect(maps.Keys(counts)))
+	taken, err := o.offerRun(ctx, tested, counts[tested]-1, 1)
+	if err == nil && !taken {
+		err = o.to.checkOpen(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for s, count := range counts {
+		if taken {
+			o.streaks.end(s.hash)
+		} else {
+			o.giveUp(s, count)
+			o.streaks.skip(s.hash, count)
+		}
+	}
+	return nil
+}
+
+// packStreaks fills a batch from the oldest stretch of the samples that may be skipped, and counts those of each suspect.
+func (o *outbox) packStreaks(p part) (request batch, counts map[*suspect]int) {
+	skippable := make([]series.Series, len(p))
+	for i, s := range p {
+		skippable[i].Samples = s.oldest(o.streaks.get(s.hash).skips)
+	}
+	from := series.Hull(skippable).From
+	counts = map[*suspect]int{}
+	for i, s := range p {
+		if len(skippable[i].Samples) == 0 {
+			continue
+		}
+		end, _ := series.Find(skippable[i].Samples, from+stretchLength.Milliseconds())
+		count := request.addRun(s.Labels, s.oldest(end))
+		if count > 0 {
+			counts[s] = count
+		}
+	}
+	return request, counts
+}

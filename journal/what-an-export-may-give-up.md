@@ -1,0 +1,80 @@
+# What an export may give up (18.3, 23.1 to 23.4)
+
+**Found by** a model testing the export against Cortex 1.21.1 and VictoriaMetrics 1.151.0.
+
+| How it showed | Cause |
+|---|---|
+| A mistyped path lost 1,000 of 1,000 samples. | VictoriaMetrics answers an unknown path with 400, and every 400 was taken for a verdict on samples. |
+| The words "out of bounds" in one label cost 30 other hosts 440 to 775 of 5,400 samples. | Cortex quotes the label. The export matched the words, and dropped old batches unsent. |
+| One histogram that was too large cost its series the other 19. | The words said "the rest was kept", but Cortex drops a series' whole entry. |
+| 2,000 samples with a dotted name took 4,000 requests, while all hosts waited. | Those words were not on the list. |
+| After a crash, one series' "too old" cost late series of its host (18.3). | The export guessed from its ledger what the receiver had. |
+
+Three rounds of fixes had each added phrases, or rules about them. All of those are now deleted.
+
+## What cannot be had
+
+A receiver that drops a whole request for one bad sample tells one bit for each request. A batch of n bad samples, and the same batch with one
+sound sample in it, look alike until that sample is sent alone. So never losing a sound sample costs a request for each bad one.
+A binary search within a series does not help: a sample that is taken early makes those before it out of order.
+
+Nor can an answer show that a receiver kept the rest of a request. A repeat of a kept sample is taken just as a first offer is. So a receiver that keeps
+part of a refused request, and counts repeats twice, gets repeats from any search. None of the three real ones does both.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More phrases, matched outside quotes | Covers only known receivers, and it was the cause of all five bugs. |
+| Test 32 random samples of a refused batch, and drop it if all are refused | Few requests, but 100 series with a hole and one sound series is 18.3 again. |
+| Search each refusal at once, to the last sample | A receiver that refuses 375 series for good, at 20 ms a request, stops the export from ever catching up. |
+| Note refused times, and read them from the store later | By then newer samples of the series have made them out of order, and the ledger may have forgotten what was sent. |
+| A made-up series as a test of the receiver | It pollutes the receiver, moves its clock, and a limit on series refuses it. |
+| **Hold refused series, and search beside the export** | Chosen. |
+
+## The design
+
+- A refused batch goes to the outbox, which is saved before cursors move. Newer samples of its series queue behind it, and other series go on.
+  The export goes at most 30 minutes of sample time ahead of a held sample that may yet be taken.
+- The search halves by series, and then walks each series from its oldest sample.
+- A sample is given up after two refusals alone, with another sample taken between them. One outage cannot cover both, wherever it begins or ends.
+  The order counts from when requests began, since an answer may be older than it looks.
+- The walk passes a refused sample only if an empty request was taken just before and after. Otherwise an outage that ended in mid-series would make
+  the series' beginning out of order. An empty request alone is not enough to give a sample up: a tenant's limit takes those, and refuses every sample.
+- Past 10,000 lone refusals, a series that keeps being refused is tested alone at ever longer intervals, and sent with others of its kind between.
+  There each sample is an entry of its own, so Cortex loses nothing.
+- If the outbox is full and nothing new can be sent, the export repeats one sample that was taken, to see whether any is.
+
+## Numbers
+
+In simulated time, from the package's tests:
+
+| Case | Requests before | Now |
+|---|---|---|
+| 1,000 samples that are too old | under 100, and sound samples among them were lost | about 2,350, in two minutes |
+| 6,000 samples that are too old | under 2,000 | about 19,500 |
+| 54,000 samples that are too old | not measured | about 41,000 |
+| 1,000 series that are refused for good, in their second ten minutes | 80,000 by arithmetic, if the words were unknown | about 7,100, and fewer later |
+
+So a small refusal costs more than before, about three requests a sample, and a lasting one less. The script for 23.4 passes because
+other hosts no longer wait for the search. Its 2,000 samples still cost some thousands of requests afterwards.
+
+## Wrong guesses
+
+- I first let any sample that was over an hour old count as too old once the export was stuck. A test with an outage of 20 minutes showed that fresh
+  samples grow old in the wait. Now they must have been old when first refused.
+- A refused group of streaks was first tested by its oldest sample. At the end of a time that is too old, that is the one most likely to be bad, and five sound minutes
+  went with it. It is now tested by a newest one.
+- One seed in 1,500 lost a sample to an outage of 30 ms. The walk had counted on a success from two requests before.
+
+## Left
+
+The manual states both exceptions. Beyond those:
+
+- A receiver that insists on order, refuses all samples while it takes empty requests, and is mended in the middle of a walk, loses the beginning of the
+  series that are being walked. That looks just like a series whose beginning is too old.
+- A receiver that refuses empty requests looks like a wrong address until it has taken a sample. If all that is held is bad, the export waits and warns.
+- Cortex without a window for samples out of order refuses the search's repeats. Nothing is lost, but the logged count includes them.
+
+**Tests.** `TestOnlyASampleThatWasRefusedAloneAmongTakenOnesIsGivenUp` draws receivers by what they keep, their order, their bad samples and an outage
+at a random request. 1,500 seeds were run once. Two older tests demanded that old samples be dropped in few requests, which is the guess that lost data, and now allow four a sample.
