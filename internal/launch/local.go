@@ -36,8 +36,8 @@ type Local struct {
 	AgentQueryCores string
 	EngineDisk      string
 	// These are the engines' flags of the same names.
-	Alertmanagers  []string
-	AlertingConfig string
+	Alertmanagers                 []string
+	AlertingConfig, AlertPatience string
 	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for those that take writes or queries.
 	Certs, WebConfig string
 	// RetentionHasCounted says that the last run was an earlier release's, and had the same Retention.
@@ -208,6 +208,7 @@ func (c *localCluster) add(role wire.Role, id string, port int) (p *Process, pee
 		p.flag("disk", c.EngineDisk)
 		p.flag("alertmanager", strings.Join(c.Alertmanagers, ","))
 		p.flag("alerting-config", c.AlertingConfig)
+		p.flag("alert-patience", c.AlertPatience)
 	case wire.Agent:
 		p.flag("query-cores", c.AgentQueryCores)
 	}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
 // readRules reads the expressions of recording and alerting rules.
@@ -77,11 +79,19 @@ func (r *reader) keepGroups(groups []value) error {
 	return nil
 }
 
-// CheckGroup returns the first reason for which Prometheus would refuse a group.
+// CheckGroup returns the first reason for which Prometheus or the engines would refuse a group.
 func CheckGroup(group plan.RuleGroup) error {
-	_, errs := rulefmt.Parse([]byte(group.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
+	parsed, errs := rulefmt.Parse([]byte(group.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
 	if len(errs) > 0 {
 		return errs[0]
+	}
+	for _, group := range parsed.Groups {
+		for _, rule := range group.Rules {
+			_, err := rulegroup.PatienceOf(rule.Annotations, rulegroup.DefaultPatience)
+			if err != nil {
+				return fmt.Errorf("alert %q: %w", rule.Alert, err)
+			}
+		}
 	}
 	return nil
 }

@@ -33,12 +33,13 @@ spec:
 
 func TestRulesThatPrometheusRefusesAreNotEvaluated(t *testing.T) {
 	for text, want := range map[string]string{
-		`groups: [{name: a, rules: [{alert: A, expr: "up =="}]}]`:                       `rules.yaml: line 1: rule "A" cannot be evaluated`,
-		`groups: [{name: a, rules: [{alert: A, expr: up, fro: 1m}]}]`:                   "field fro not found",
-		`groups: [{name: a, rules: [{alert: A, expr: up, labels: {a: "{{ $value "}}]}]`: `label "a": template`,
-		`groups: [{name: a, rules: [{alert: A}]}]`:                                      "field 'expr' must be set",
-		`groups: [{name: a, rules: []}, {name: a, rules: []}]`:                          "repeated",
-		`groups: {name: a, rules: [{alert: A, expr: up}]}`:                              "must be a list",
+		`groups: [{name: a, rules: [{alert: A, expr: "up =="}]}]`:                                   `rules.yaml: line 1: rule "A" cannot be evaluated`,
+		`groups: [{name: a, rules: [{alert: A, expr: up, fro: 1m}]}]`:                               "field fro not found",
+		`groups: [{name: a, rules: [{alert: A, expr: up, labels: {a: "{{ $value "}}]}]`:             `label "a": template`,
+		`groups: [{name: a, rules: [{alert: A, expr: up, annotations: {terrace_patience: soon}}]}]`: "must be a duration",
+		`groups: [{name: a, rules: [{alert: A}]}]`:                                                  "field 'expr' must be set",
+		`groups: [{name: a, rules: []}, {name: a, rules: []}]`:                                      "repeated",
+		`groups: {name: a, rules: [{alert: A, expr: up}]}`:                                          "must be a list",
 	} {
 		_, err := readToEvaluate(t, text)
 		require.ErrorContains(t, err, want)
