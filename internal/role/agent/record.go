@@ -16,8 +16,8 @@ import (
 const (
 	magic = "TRAG"
 	// The header names the oldest version whose reader can use a file, since any other deletes the copy.
-	// Version 4 only adds keys to the holdings, which state their own version.
-	version, holdingsVersion = 3, 4
+	// Versions 4 and 5 only add keys to the holdings, which state their own version.
+	version, holdingsVersion = 3, 5
 	fileHeader               = magic + string(rune(version))
 	frameHeader              = 8
 )
