@@ -14,9 +14,9 @@ import (
 const (
 	// takeoverAfter is how long an owner must be silent before it loses its log. Each recent takeover doubles that,
 	// up to mostDoublings times, so that a log which kills its owners goes through the nodes more slowly.
-	// The longest wait stays under the 45 s or so after which engines refuse instant queries.
+	// The longest wait leaves a replay over half of the 45 s or so after which engines refuse instant queries.
 	takeoverAfter = 10 * time.Second
-	mostDoublings = 2
+	mostDoublings = 1
 	// watchEvery is how often a watcher writes to the bucket and reads the owner's beat.
 	watchEvery = 500 * time.Millisecond
 	// mostPerRound is the most that one round of watching adds to an owner's silence. So a stall of the bucket or of the
