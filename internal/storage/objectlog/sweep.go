@@ -42,14 +42,25 @@ func (s *firstSeen) update(keys []string, age time.Duration) (old []string) {
 	return old
 }
 
+// Stagger returns how much sooner than after a whole period the log should first do a regular task. A store's logs are
+// mostly opened together, and would otherwise send the bucket their requests in one burst each period.
+func (l *Log) Stagger(period time.Duration) time.Duration {
+	return period * time.Duration(max(l.number, 0)) / time.Duration(l.store.descriptor.Settings.Logs)
+}
+
 func (l *Log) sweepLoop() {
 	interval := min(sweepInterval, max(l.options.DeleteAfter, time.Second))
+	firstDue := time.Now().Add(interval - l.Stagger(interval))
 	for {
 		err := l.Sweep(l.ctx)
 		if err != nil && l.Err() == nil {
 			l.options.Logger.Warn("Could not delete old objects. Trying again later.", "err", err)
 		}
-		if !await.SleepUnless(l.ctx, interval, l.sweepWanted) {
+		pause := time.Until(firstDue)
+		if pause <= 0 {
+			pause = interval
+		}
+		if !await.SleepUnless(l.ctx, pause, l.sweepWanted) {
 			return
 		}
 	}

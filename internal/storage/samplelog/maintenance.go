@@ -32,7 +32,7 @@ func (l *Log) repeat(ctx context.Context, pause time.Duration, step func() error
 }
 
 func (l *Log) rollUpLoop(ctx context.Context) {
-	last := time.Now()
+	last := time.Now().Add(-l.objects.Stagger(l.config.RollUpEvery)) // A sweep follows each roll-up.
 	l.repeat(ctx, min(time.Second, l.config.RollUpEvery), func() error {
 		err := l.mergeDueSegments(ctx)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -54,7 +55,7 @@ func NewClient(c Config) *s3.Client {
 		}),
 		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
 			o.MaxAttempts = 4
-			o.MaxBackoff = 200 * time.Millisecond // Acknowledgements wait for these.
+			o.Backoff = retry.BackoffDelayerFunc(pauseAfter)
 			o.RateLimiter = ratelimit.None
 			racing := retry.RetryableErrorCode{Codes: map[string]struct{}{"ConditionalRequestConflict": {}}}
 			o.Retryables = append(o.Retryables, racing)
@@ -69,6 +70,23 @@ func NewClient(c Config) *s3.Client {
 		options.UsePathStyle = true
 	}
 	return s3.New(options)
+}
+
+const (
+	// longestPause bounds the pause before a failed request is repeated, since acknowledgements wait for it.
+	longestPause = 200 * time.Millisecond
+	// throttledPause is the least pause after a bucket has asked for fewer requests. It doubles with each attempt.
+	throttledPause = 250 * time.Millisecond
+)
+
+// pauseAfter returns how long to wait after an attempt at a request, counted from 1. Its jitter keeps logs from coming back together.
+func pauseAfter(attempt int, err error) (time.Duration, error) {
+	isThrottled := retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
+	if !isThrottled {
+		return retry.NewExponentialJitterBackoff(longestPause).BackoffDelay(attempt, err)
+	}
+	least := throttledPause << max(attempt-1, 0)
+	return least + rand.N(least), nil
 }
 
 // translate gives an error the meaning that bucket.Bucket promises. It goes by S3's code and never by the HTTP status:

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/stretchr/testify/assert"
@@ -99,6 +100,20 @@ func TestCreateAsksAgainAfterAConflict(t *testing.T) {
 		}
 	})
 	assert.ErrorIs(t, b.Create(t.Context(), "key", []byte("abc")), bucket.ErrExists)
+}
+
+func TestABucketThatSaysSlowDownIsAskedLessOften(t *testing.T) {
+	var calls atomic.Int32
+	b := mock(t, func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) <= 2 {
+			refusal(http.StatusServiceUnavailable, "SlowDown")(w, r)
+			return
+		}
+		w.Header().Set("ETag", "1")
+	})
+	began := time.Now()
+	require.NoError(t, b.Create(t.Context(), "key", nil))
+	assert.GreaterOrEqual(t, time.Since(began), 750*time.Millisecond)
 }
 
 func TestAQuotaIsAFullBucket(t *testing.T) {
