@@ -267,6 +267,10 @@ func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim object
 	if err != nil {
 		n.env.Logger.Warn("Cannot set the retention", "log", claim.Log, "err", err)
 	}
+	err = samples.DateLimits(ctx)
+	if err != nil {
+		n.env.Logger.Warn("Cannot date the limits", "log", claim.Log, "err", err)
+	}
 	return &ownedLog{
 		objects: samples.Objects(), samples: samples, releasing: await.NewGate(1),
 		neededAtFirst: samples.Stats().NeededBytes, takenAt: time.Now(),

@@ -50,6 +50,20 @@ func (l *Log) NotePastOffer(ctx context.Context, retention time.Duration) error 
 	return l.changeArchive(ctx, func(a *archive) { a.RetentionOffered = retention.Milliseconds() })
 }
 
+// DateLimits notes that the limits are in force now, if nothing says since when. Release 0.4.0 recorded no time, and a
+// restore could otherwise bring back an earlier quota, which would refuse series for good.
+//
+// A log that a later release has restored is left alone. Its limits may be its backup's, which a later backup must beat.
+func (l *Log) DateLimits(ctx context.Context) error {
+	s := l.current()
+	isByLaterRelease := func(gap objectlog.Gap) bool { return gap.Cause == objectlog.Restored && gap.BackedUp != 0 }
+	if s.LimitsSet != 0 || s.LimitsHeld != 0 || slices.ContainsFunc(l.objects.AllGaps(), isByLaterRelease) {
+		return nil
+	}
+	now := time.Now().UnixMilli()
+	return l.changeArchive(ctx, func(a *archive) { a.LimitsHeld = now })
+}
+
 // coveredTime returns how much time the blocks cover. A retention of that length deletes none of them.
 func (a *archive) coveredTime() (covered int64) {
 	for _, span := range coveredBy(a.Blocks) {

@@ -44,7 +44,8 @@ type archive struct {
 	// Limits are as an admin set them, without defaults. LimitsSet is when, in Unix milliseconds, or 0 if that is not known.
 	Limits    cardinality.Limits `cbor:"limits,omitzero"`
 	LimitsSet int64              `cbor:"limits_set,omitzero"`
-	// LimitsHeld is a time at which limits with no LimitsSet were in force, if a restore has carried them over.
+	// LimitsHeld is a time at which limits with no LimitsSet were in force: when the log was first opened by this release, or when
+	// a restore carried them over.
 	LimitsHeld int64     `cbor:"limits_held,omitzero"`
 	TeamSizes  teamSizes `cbor:"team_sizes,omitzero"`
 }
