@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/pellucid-freight/terrace/internal/serve/export"
 	"github.com/prometheus/common/model"
 
 	_ "github.com/pellucid-freight/terrace/cmd/terrace/early"
@@ -83,7 +85,7 @@ func withHelp(args []string) []string {
 }
 
 func newParser(into *cli) (*kong.Kong, error) {
-	return kong.New(into, kong.Name("terrace"), kong.Vars{"version": version()},
+	return kong.New(into, kong.Name("terrace"), kong.Vars{"version": version(), "hold_recorded": export.DefaultHoldRecorded.String()},
 		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), clearable(kong.MapperFunc(decodeDuration))),

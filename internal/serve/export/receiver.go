@@ -11,11 +11,13 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -43,6 +45,10 @@ type receiver struct {
 	url    string
 	client *http.Client
 	log    *slog.Logger
+	// key is the replica.ExportKey of the store. It goes only with drafts.
+	key string
+	// offersDrafts is what the latest answer that could tell has said, or nil.
+	offersDrafts atomic.Pointer[bool]
 
 	mu sync.Mutex
 	// newest is the ticket of the latest request, and taken that of the latest one whose samples were taken.
@@ -134,9 +140,10 @@ func (r *receiver) latestRefusal() refusal {
 // send repeats a batch that fails. The refusal is zero if the receiver took it.
 func (r *receiver) send(ctx context.Context, all []series.Series) (refusal, error) {
 	body, deadline := remotewrite.Encode(all), time.Now().Add(retryFor)
+	hasDrafts := slices.ContainsFunc(all, func(s series.Series) bool { return replica.IsDraft(s.Labels) })
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, pause) {
 		last := time.Now().After(deadline)
-		refused, err := r.post(ctx, body)
+		refused, err := r.post(ctx, body, hasDrafts)
 		if err == nil || last {
 			return refused, err
 		}
@@ -148,7 +155,7 @@ func (r *receiver) send(ctx context.Context, all []series.Series) (refusal, erro
 	return refusal{}, ctx.Err()
 }
 
-func (r *receiver) post(ctx context.Context, body []byte) (refusal, error) {
+func (r *receiver) post(ctx context.Context, body []byte, hasDrafts bool) (refusal, error) {
 	requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sendTimeout)
 	defer cancel()
 	forget := context.AfterFunc(ctx, func() {
@@ -163,12 +170,19 @@ func (r *receiver) post(ctx context.Context, body []byte) (refusal, error) {
 	request.Header.Set("Content-Type", "application/x-protobuf")
 	request.Header.Set("Content-Encoding", "snappy")
 	request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+	if hasDrafts {
+		request.Header.Set(remotewrite.KeyHeader, r.key)
+	}
 	response, err := r.client.Do(request)
 	if err != nil {
 		return refusal{}, withoutURL(err)
 	}
 	defer response.Body.Close()
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // The status is the verdict.
+	// A failure may be that of a proxy, which says nothing of the receiver.
+	if offers := remotewrite.TakesDrafts(response.Header); offers || response.StatusCode/100 == 2 {
+		r.offersDrafts.Store(&offers)
+	}
 	switch {
 	case slices.Contains(refusalStatuses, response.StatusCode):
 		return refusal{response.StatusCode, string(reason)}, nil
