@@ -260,6 +260,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 		status.Mending = log.samples.Mending()
 		status.ImportRoomBytes = n.resources.ImportRoom()
 		status.Offenders = log.samples.Offenders()
+		status.Splits = log.samples.Splits()
 	}
 	status.HasCatalog = log.catalog != nil && !log.catalog.isEmpty()
 	return status, nil

@@ -39,6 +39,7 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 	}
 	defer n.Close()
 	n.Register(process.Public, process.Metrics)
+	n.running.Go(func() { n.client.FollowSplits(n.ctx) })
 	process.BeforeStop(n.Leave)
 	process.SetReady(n.Ready)
 	return n.Wait(ctx)

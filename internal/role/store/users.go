@@ -29,6 +29,7 @@ func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
 	answerer := query.New(nil, shown, n.config.Query, registry)
 	answerer.SetSecondClock(n.clocks.now)
 	answerer.SetStoreSlack(n.client.Slack)
+	answerer.Splits = n.client.KnownSplits
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, n.metadataUnlessEmptied)
 	api.RegisterCardinality(queries, n.client.Cardinality)

@@ -37,6 +37,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -82,6 +83,7 @@ type Log struct {
 	offenders    offenders
 	rosters      rosters
 	surveys      cardinality.History
+	splits       atomic.Pointer[[]replica.Split]
 	// id tells this Log's entries in a shared cache from others'.
 	id uint64
 
@@ -165,6 +167,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
 	l.workers.Go(func() { l.surveyLoop(background) })
+	l.workers.Go(func() { l.splitsLoop(background) })
 	l.workers.Go(func() { l.countQuietLoop(background) })
 	l.workers.Go(func() { l.saveTeamSizesLoop(background) })
 	l.workers.Go(func() { l.mendingLoop(background) })

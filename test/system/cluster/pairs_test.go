@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -140,4 +141,39 @@ func readRemotely(t *testing.T, base, metric string, at time.Time, hints *prompb
 	var response prompb.ReadResponse
 	require.NoError(t, response.Unmarshal(message))
 	return response.Results[0].Timeseries[0].Samples[0].Value
+}
+
+func TestStatusAndAnswersNameTheTargetThatTwoPairsShare(t *testing.T) {
+	t.Parallel()
+	const shared, other = `sum(recorded)`, `sum(scraped)`
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, shared, other)}, Agents: 2}), pastMinute()
+	for agent, region := range []string{"east", "west"} {
+		for _, name := range []string{region + "-0", region + "-1"} {
+			external := []string{"cluster", "eu", "region", region, "__replica__", name}
+			c.Write(agent,
+				Steady(at.Add(-20*time.Minute), at, append(external, "__name__", "recorded")...),
+				Steady(at.Add(-20*time.Minute), at, append(external, "__name__", "scraped", "instance", region)...))
+		}
+	}
+	c.Wait()
+	const warning = `two HA pairs seem to share the target \{cluster="eu"\}(?s:.*)Add the label "region" to --replica-group-labels`
+	ask := func(base, expr, source string) []string {
+		r := load.Instant(expr, at)
+		r.Source = source
+		status, answer := c.Try(base, r)
+		require.Equal(t, http.StatusOK, status)
+		return answer.Warnings
+	}
+	for _, way := range [][2]string{{c.Query[0], "summary"}, {c.Query[0], "store"}, {c.RawQuery, ""}} {
+		require.NoError(t, Await("the warning", func() error {
+			if len(ask(way[0], shared, way[1])) == 0 {
+				return errors.New("there is none")
+			}
+			return nil
+		}))
+		require.Regexp(t, warning, ask(way[0], shared, way[1])[0])
+		require.Empty(t, ask(way[0], other, way[1]))
+	}
+	status, _ := c.Terrace("status")
+	require.Regexp(t, warning, string(status))
 }
