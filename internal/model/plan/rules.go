@@ -22,3 +22,12 @@ type RuleGroupID struct {
 	// Number counts from 1.
 	Number int `json:"number"`
 }
+
+// RuleVersion is a group as it stood between two installs. Each time of a recorded series is mended by its own version.
+type RuleVersion struct {
+	RuleGroup
+	// Since is the time of the install that brought it. Until is that of the one that edited or removed it, or 0.
+	Since, Until int64
+	// Undrafted is set if a release up to 0.4 installed it, and so may have recorded points that are not drafts.
+	Undrafted bool `cbor:",omitempty"`
+}

@@ -16,7 +16,12 @@ const snapshotRecords, snapshotBytes = 512, 16 << 20
 // change commits an edit, and returns once the copy shows it. The edit may run several times, each time on a newer
 // state, and its last run counts. After an error that it did not return, it may or may not be committed.
 func (c *controller) change(ctx context.Context, edit func(*rules.Change) error) error {
-	return c.commit(ctx, func(s *rules.State) ([]byte, error) { return s.Propose(now(), c.self.Run, edit) })
+	return c.commit(ctx, func(s *rules.State) ([]byte, error) {
+		return s.Propose(now(), c.self.Run, func(ch *rules.Change) error {
+			ch.EnginesAhead = c.reports.enginesAhead().Milliseconds()
+			return edit(ch)
+		})
+	})
 }
 
 // changeAsLeader is change for a duty. It commits nothing once another controller leads, whatever this one has heard.

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,23 @@ func (r *reports) add(report *controlapi.NodeReport) {
 		r.last = map[string]receivedReport{}
 	}
 	r.last[report.Node.ID] = receivedReport{report, time.Now()}
+}
+
+// enginesAhead returns how far the engines' time is ahead of this controller's clock, or 0 if the delay of reports could explain that.
+func (r *reports) enginesAhead() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var offsets []time.Duration
+	for _, h := range r.last {
+		if h.report.Clock != 0 && time.Since(h.at) <= rules.DownAfter {
+			offsets = append(offsets, time.Until(time.UnixMilli(h.report.Clock))+time.Since(h.at))
+		}
+	}
+	slices.Sort(offsets)
+	if len(offsets) == 0 || offsets[len(offsets)/2].Abs() < time.Second {
+		return 0
+	}
+	return offsets[len(offsets)/2]
 }
 
 // within returns the reports that are at most so old.

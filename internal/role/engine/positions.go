@@ -83,6 +83,7 @@ func (c *collector) dropPanes(cause error) {
 	c.log.Warn("rebuilding all summaries, since the raw store lacks writes that they may reflect", "err", cause)
 	c.update(func() {
 		c.era++
+		c.recentChanges = recentChanges{}
 		c.eraBegan, c.completed = time.Now(), 0
 	})
 	for _, number := range slices.Sorted(maps.Keys(c.generations)) {

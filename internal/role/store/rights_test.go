@@ -155,6 +155,8 @@ func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
 			storeapi.SnapshotCatalog.Name: {wire.Controller},
 			pull.LogPanes.Name:            {wire.Engine},
 			pull.LogChanges.Name:          {wire.Engine},
+			storeapi.RecentChanges.Name:   {wire.Engine},
+			storeapi.Losses.Name:          {wire.Engine},
 			storeapi.Share.Name:           {wire.Raw},
 			storeapi.Weigh.Name:           {wire.Raw},
 			storeapi.ClearGap.Name:        {wire.Admin},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
 const totalRule = `{record: total, expr: "round(sum(rate(work[1m]))) or vector(0)"}`
@@ -33,6 +34,7 @@ func TestRulesWaitForBacklogsThoughTheirInstallIsInTheFuture(t *testing.T) {
 		w.work(4)
 		w.install(time.Minute, groupOf("g", totalRule, busyAlert))
 		w.installed = w.installed.Add(24 * time.Hour)
+		w.groups[0].Since = w.installed.UnixMilli()
 		w.set(faults{stalled: true})
 		w.restartAfter("0", time.Minute)
 		time.Sleep(40 * time.Second)
@@ -47,7 +49,8 @@ func TestANewGroupDoesNotPageForThePastThoughItsInstallIsThere(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		ended := groupOf("new, interval: 1d", fmt.Sprintf(`{alert: Ended, expr: vector(time()) < %d}`, time.Now().Unix()))
 		w.install(time.Minute, groupOf("g", watchdog))
-		w.engines["0"].Install("other", []plan.RuleGroup{ended}, time.Now().Add(-48*time.Hour))
+		past := time.Now().Add(-48 * time.Hour)
+		w.engines["0"].Install("other", rulegroup.Revise(nil, []plan.RuleGroup{ended}, past.UnixMilli()), past)
 		time.Sleep(time.Minute)
 		w.requirePages("Watchdog")
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
 func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
@@ -33,7 +34,7 @@ func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 	} {
 		group := groupOf("g", `{record: by_host, expr: sum by (host) (a)}`, `{record: relabelled, expr: b, labels: {job: j}}`,
 			`{record: cyclic, expr: c or sum by (job) (cyclic)}`, `{alert: Other, expr: c}`, fmt.Sprintf(`{alert: A, expr: %q}`, expr))
-		defined, err := define("default", []plan.RuleGroup{group}, time.Time{}, Settings{Interval: time.Minute}, 0)
+		defined, err := define("default", rulegroup.Revise(nil, []plan.RuleGroup{group}, 0), time.Time{}, Settings{Interval: time.Minute}, 0)
 		require.NoError(t, err)
 		d := link(defined)[0]
 		var got []string

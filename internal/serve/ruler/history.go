@@ -96,10 +96,7 @@ func (g *group) storeHistory(ctx context.Context, r *rule) error {
 		first, isListed := since[key]
 		return isListed && t >= first
 	}
-	m, err := g.ruler.beginMend(ctx, g.definition, r.spec, span)
-	if err == nil {
-		err = m.store(ctx, wanted, inScope)
-	}
+	err = g.ruler.rewrite(ctx, g.definition, r.spec, span, wanted, inScope)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 // SlowedAlerts returns the sorted names of the alerts in some groups that can page later than in Prometheus though
 // no host that they are about is late, or whose subject is that samples are missing. The patience is the engines'.
 func SlowedAlerts(groups []plan.RuleGroup, patience time.Duration, sourceLabels plan.SourceLabels) (names []string) {
-	defined, _ := define(plan.DefaultOwner, groups, time.Time{}, Settings{Interval: time.Minute}, 0) // An install reports bad groups.
+	defined, _ := define(plan.DefaultOwner, rulegroup.Revise(nil, groups, 0), time.Time{}, Settings{Interval: time.Minute}, 0) // An install reports bad groups.
 	for _, d := range link(defined) {
 		for _, s := range d.specs {
 			own, _ := rulegroup.PatienceOf(s.Annotations, patience)

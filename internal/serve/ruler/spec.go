@@ -9,13 +9,14 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
-// spec is an installed rule. It is immutable.
+// spec is one version of an installed rule. It is immutable.
 type spec struct {
 	rulefmt.Rule
 	// id is the same on every engine, and across edits that keep the rule's name and labels.
@@ -26,8 +27,10 @@ type spec struct {
 	labels labels.Labels
 	// chained is set if it may read what an earlier rule of its group writes.
 	chained bool
-	// It counts as it now stands for the times after since.
-	since time.Time
+	// reach is how many milliseconds before its time it reads.
+	reach int64
+	// tenure is set by date.
+	tenure
 	// interval is that of its group.
 	interval model.Duration
 }
@@ -39,6 +42,9 @@ func specsOf(key string, group rulefmt.RuleGroup, numbers []int) (all []*spec) {
 		s := &spec{Rule: text, interval: group.Interval, labels: rules.FromMaps(group.Labels, text.Labels)}
 		s.expr, _ = dialect.Parser().ParseExpr(text.Expr)
 		s.selectors = parser.ExtractSelectors(s.expr)
+		epoch := time.UnixMilli(0)
+		oldest, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: s.expr, Start: epoch, End: epoch, LookbackDelta: dialect.Lookback})
+		s.reach = max(0, -oldest)
 		s.chained = slices.ContainsFunc(all, s.mayRead)
 		name := fmt.Sprintf("%s %q %q %v", key, text.Record, text.Alert, s.labels)
 		seen[name]++
@@ -52,24 +58,8 @@ func specsOf(key string, group rulefmt.RuleGroup, numbers []int) (all []*spec) {
 	return all
 }
 
-// noteEdits dates the rules of an install.
-func noteEdits(at time.Time, before []*spec, after []*definition) {
-	byID := map[string]*spec{}
-	for _, s := range before {
-		byID[s.id] = s
-	}
-	for _, d := range after {
-		for _, s := range d.specs {
-			s.since = at.Add(-d.delay)
-			if len(before) > 0 { // By then every engine has heard of the install.
-				s.since = at.Add(2*tick - d.settle)
-			}
-			if old := byID[s.id]; old != nil && old.Expr == s.Expr && old.For == s.For && old.interval == s.interval {
-				s.since = old.since
-			}
-		}
-	}
-}
+// name returns that of its metric or of its alert, which no rule of the other kind has.
+func (s *spec) name() string { return s.Record + "\xff" + s.Alert }
 
 // metrics returns those that the rule writes.
 func (s *spec) metrics() []string {

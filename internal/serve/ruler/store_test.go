@@ -17,7 +17,12 @@ import (
 
 // install replaces the groups, and lets some time pass.
 func (w *world) install(wait time.Duration, groups ...plan.RuleGroup) {
-	w.groups, w.installed = rulegroup.Identify(groups, w.groups), time.Now()
+	var running []plan.RuleGroup
+	for _, version := range rulegroup.Current(w.groups) {
+		running = append(running, version.RuleGroup)
+	}
+	w.installed = time.Now()
+	w.groups = rulegroup.Revise(w.groups, rulegroup.Identify(groups, running), w.installed.UnixMilli())
 	for _, e := range w.engines {
 		e.Install("default", w.groups, w.installed)
 	}
@@ -30,6 +35,7 @@ type loggedStore struct {
 	mu      sync.Mutex
 	times   []int64
 	headers []pane.Changes
+	losses  Losses
 }
 
 func (s *loggedStore) Write(ctx context.Context, all []series.Series) ([]series.Refusal, error) {
@@ -48,12 +54,29 @@ func (s *loggedStore) Write(ctx context.Context, all []series.Series) ([]series.
 	return s.Store.Write(ctx, all)
 }
 
-func (s *loggedStore) changes(asOf int64) (changed pane.Changes, _ int64) {
+// storeHistory implements StoreHistory.
+type storeHistory struct{ *world }
+
+func (storeHistory) AsOf() int64 { return time.Now().UnixMilli() }
+
+func (h storeHistory) PanesLate() bool { return h.wrong().panesLate }
+
+func (h storeHistory) ChangesSince(_ context.Context, since int64) (changed pane.Changes, _ int64, _ error) {
+	s := h.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	first, _ := slices.BinarySearch(s.times, asOf)
+	first, _ := slices.BinarySearch(s.times, since)
 	for _, header := range s.headers[first:] {
 		changed = changed.Merge(header...)
 	}
-	return changed, time.Now().UnixMilli()
+	return changed, time.Now().UnixMilli(), nil
+}
+
+func (h storeHistory) Losses(context.Context) (Losses, error) {
+	if h.wrong().storeDown {
+		return Losses{}, errDown
+	}
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	return h.store.losses, nil
 }

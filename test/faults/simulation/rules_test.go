@@ -131,9 +131,13 @@ func (s *ruled) startRuler(m *machine) {
 	s.start(m)
 	life, _, engine := s.process(m)
 	r := engine.NewRuler(&node.Node{Peers: life, Log: s.log, Metrics: prometheus.NewRegistry()}, ruler.Settings{Interval: time.Minute, Patience: rulegroup.DefaultPatience}, &s.alertmanager)
-	r.Install("default", []plan.RuleGroup{{File: "story.yaml", Text: storyRules}}, s.rulesInstalled)
+	installRules(r, "default", []plan.RuleGroup{{File: "story.yaml", Text: storyRules}}, s.rulesInstalled)
 	s.rulers[m] = r
 	s.running.Go(func() { r.Run(life.ctx, nil) })
+}
+
+func installRules(r *ruler.Ruler, owner string, groups []plan.RuleGroup, at time.Time) {
+	r.Install(owner, rulegroup.Revise(nil, groups, at.UnixMilli()), at)
 }
 
 // runner returns the engine that runs the first group.
@@ -307,7 +311,7 @@ func TestAnAlertOfARuleThatWasJustPutBackIsResolvedByTheNextEngine(t *testing.T)
 		quick := []plan.RuleGroup{{Text: `groups: [{name: g, interval: 1s, rules: [{alert: Warm, expr: heat > 0, for: 1s}]}]`}}
 		install := func(groups []plan.RuleGroup, wait time.Duration) {
 			for _, r := range s.rulers {
-				r.Install("a", groups, time.Now())
+				installRules(r, "a", groups, time.Now())
 			}
 			time.Sleep(wait)
 		}
@@ -332,7 +336,7 @@ func TestARuleWithAnOffsetMakesNoHostMissing(t *testing.T) {
 	longtest.Skip(t)
 	withRules(t, func(s *ruled) {
 		for _, r := range s.rulers {
-			r.Install("late", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, query_offset: 2m, rules: [{record: "host:up", expr: up}]}]`}}, time.Now())
+			installRules(r, "late", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, query_offset: 2m, rules: [{record: "host:up", expr: up}]}]`}}, time.Now())
 		}
 		time.Sleep(4 * time.Minute)
 		require.Len(s.t, s.stored("host:up"), 4*hostsPerAgent)
@@ -345,7 +349,7 @@ func TestRulesNeedNoRoundsOfTheirOwn(t *testing.T) {
 	withRules(t, func(s *ruled) {
 		calls := func(rules string) (rounds, reads int64) {
 			for _, r := range s.rulers {
-				r.Install("default", []plan.RuleGroup{{Text: "groups: [{name: g, interval: 15s, rules: [" + rules + "]}]"}}, time.Now())
+				installRules(r, "default", []plan.RuleGroup{{Text: "groups: [{name: g, interval: 15s, rules: [" + rules + "]}]"}}, time.Now())
 			}
 			time.Sleep(time.Minute)
 			wait := func() { time.Sleep(2 * time.Minute) }
@@ -357,7 +361,7 @@ func TestRulesNeedNoRoundsOfTheirOwn(t *testing.T) {
 		with, reads := calls(strings.Repeat(`{record: "fleet:up", expr: sum(up)},`, 20))
 		require.Positive(s.t, without)
 		require.InEpsilon(s.t, without, with, 0.1)
-		require.Zero(s.t, reads)
+		require.LessOrEqual(s.t, reads, int64(2), "the mend of each minute reads the stored points of the whole group at once")
 		require.Equal(s.t, map[string]float64{"": 12}, s.stored("count_over_time(fleet:up[3m])"))
 	})
 }

@@ -86,7 +86,9 @@ type Edit struct {
 func (c *Change) Install(e Edit) error {
 	owner := c.Catalog().Owner(e.Owner)
 	last, w := c.Wanted(owner.Install.ID), e.Wanted
-	if !e.Folds && owner.Install.ID != 0 && encodeAlike(last.Owned, w.Owned) {
+	// The engines have been running the groups of a lost install, so a return from those is an edit.
+	returns := owner.Lost.ID != 0 && !encodeAlike(c.Wanted(owner.Lost.ID).evaluatedGroups(), w.evaluatedGroups())
+	if !e.Folds && !returns && owner.Install.ID != 0 && encodeAlike(last.Owned, w.Owned) {
 		owner.Lost, owner.Rejected = plan.Install{}, ""
 		return c.setOwner(owner)
 	}
@@ -148,15 +150,36 @@ func (c *Change) record(name string, id uint64, w Wanted) error {
 	for i := range w.Needs {
 		w.Needs[i].Since = cmp.Or(since[w.Needs[i].Digest], install.Number)
 	}
-	_, err := c.installs.put(id, &w)
+	w.RuleVersions = rulegroup.Revise(c.ruleVersions(name), w.Groups, c.now+c.EnginesAhead)
+	err := c.keepInstall(name, install, c.Wanted(last.ID), w)
+	if wire.Is(err, wire.TooLarge) { // Earlier versions must not keep an install out. Their points then stay as they are.
+		w.RuleVersions = rulegroup.Current(w.RuleVersions)
+		err = c.keepInstall(name, install, c.Wanted(last.ID), w)
+	}
+	return err
+}
+
+func (c *Change) keepInstall(owner string, install plan.Install, last *Wanted, w Wanted) error {
+	_, err := c.installs.put(install.ID, &w)
 	if err != nil {
 		return err
 	}
-	err = c.setOwner(plan.Owner{Name: name, Install: install})
+	err = c.setOwner(plan.Owner{Name: owner, Install: install})
 	if err != nil {
 		return err
 	}
-	return c.checkTotals(c.Wanted(last.ID), &w)
+	return c.checkTotals(last, &w)
+}
+
+// ruleVersions returns those of an owner that the engines have.
+func (s *State) ruleVersions(name string) []plan.RuleVersion {
+	owner := s.Catalog().Owner(name)
+	install := cmp.Or(owner.Lost, owner.Install)
+	w := s.Wanted(install.ID)
+	if w.RuleVersions == nil {
+		return rulegroup.Undrafted(w.Groups, install.Time)
+	}
+	return w.RuleVersions
 }
 
 // checkTotals lets an owner shrink whatever the others have.

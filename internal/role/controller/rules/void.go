@@ -103,11 +103,17 @@ func (s *State) Kept(ids []uint64) (all []controlapi.Kept, _ error) {
 			if install.ID == 0 || !slices.Contains(ids, install.ID) {
 				continue
 			}
-			owned, err := controlapi.Encode(s.Wanted(install.ID).Owned)
+			kept := controlapi.Kept{Owner: o.Name, Install: install, Generation: cmp.Or(s.generationWith(o.Name, install.ID), newest)}
+			w := s.Wanted(install.ID)
+			var err error
+			kept.Owned, err = controlapi.Encode(w.Owned)
+			if err == nil && w.RuleVersions != nil {
+				kept.RuleVersions, err = controlapi.Encode(w.RuleVersions)
+			}
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, controlapi.Kept{Owner: o.Name, Install: install, Generation: cmp.Or(s.generationWith(o.Name, install.ID), newest), Owned: owned})
+			all = append(all, kept)
 		}
 	}
 	return all, nil
@@ -119,13 +125,15 @@ func (c *Change) TakeBack(offered []controlapi.Kept) error {
 	installs := map[string]uint64{}
 	for _, kept := range offered {
 		owned, err := controlapi.Decode[controlapi.Owned](kept.Owned)
-		if err != nil || kept.Generation.Number > maxGeneration || kept.Install.ID == 0 || plan.CheckOwner(kept.Owner) != nil {
+		versions, versionsErr := kept.Versions()
+		if err != nil || versionsErr != nil || kept.Generation.Number > maxGeneration || kept.Install.ID == 0 || plan.CheckOwner(kept.Owner) != nil {
 			return wire.Errorf(wire.Invalid, "the queries of generation %d cannot be read", kept.Generation.Number)
 		}
 		owner, w := c.Catalog().Owner(kept.Owner), NewWanted(*owned)
 		if !c.misses(owner, kept.Install, &w) {
 			continue
 		}
+		w.RuleVersions = versions
 		owner.Lost, installs[owner.Name] = kept.Install, kept.Install.ID
 		_, err = c.installs.put(kept.Install.ID, &w)
 		err = cmp.Or(err, c.setOwner(owner))

@@ -1,0 +1,167 @@
+package ruler
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
+)
+
+const (
+	// settledFor is how long a digest is kept. By then the header of the mend that left it has been seen.
+	settledFor = 3 * mendEvery
+	// windowGap is how many intervals may lie between stale times that one mend takes.
+	windowGap = 20
+)
+
+// mendBacklog is what one group has yet to mend. It does no I/O.
+type mendBacklog struct {
+	// It reflects the writes before asOf, the times up to horizon, the installs up to installed, and some gaps by id.
+	asOf, horizon, installed int64
+	gaps                     map[string]bool
+	// rules are by id.
+	rules map[string]*ruleBacklog
+	// steps is how many times one read may have. It shrinks while reads do not fit in memory.
+	steps int64
+}
+
+type ruleBacklog struct {
+	stale pane.Spans
+	// settled has the digests that the last mends left at times whose inputs have not changed since, and settledAt when.
+	// A mend's own write is a change of its metric, and would otherwise have those times evaluated again.
+	// A rule whose result is not the same twice, as with a tie in topk, would then make drafts for ever.
+	settled   map[int64]uint64
+	settledAt time.Time
+	// steps is how many times one query may have. It shrinks while the rule's mends fail.
+	steps int64
+}
+
+// newMendBacklog returns that of a group which had come so far.
+func newMendBacklog(from mendMark, losses Losses) *mendBacklog {
+	b := &mendBacklog{asOf: from.asOf, horizon: from.through - 1, installed: from.installed, gaps: map[string]bool{}, rules: map[string]*ruleBacklog{}, steps: mendSteps}
+	for _, gap := range losses.Gaps {
+		b.gaps[gap.ID] = gap.Found < from.through
+	}
+	return b
+}
+
+func (b *mendBacklog) of(r *recorder) *ruleBacklog {
+	if b.rules[r.id] == nil {
+		b.rules[r.id] = &ruleBacklog{settled: map[int64]uint64{}, steps: mendSteps}
+	}
+	return b.rules[r.id]
+}
+
+// touch notes times whose results may have changed.
+func (b *ruleBacklog) touch(times pane.Spans) {
+	b.stale = b.stale.Union(times)
+	maps.DeleteFunc(b.settled, func(t int64, _ uint64) bool { return times.Has(t) })
+}
+
+// collect takes in all that has happened up to a new as_of and a new horizon.
+func (b *mendBacklog) collect(l *lineage, changed pane.Changes, losses Losses, asOf, horizon int64) {
+	// An engine that heard of an install late has gone on with the earlier version. A gap may have taken points.
+	var doubted []pane.Span
+	installs := l.installs()
+	if i := slices.IndexFunc(installs, func(t int64) bool { return t > b.installed }); i >= 0 {
+		doubted = append(doubted, pane.Span{From: installs[i] - l.longestDelay().Milliseconds(), To: horizon})
+	}
+	gaps := map[string]bool{}
+	for _, gap := range losses.Gaps {
+		gaps[gap.ID] = true
+		if !b.gaps[gap.ID] {
+			doubted = append(doubted, gap.Span)
+		}
+	}
+	maps.DeleteFunc(b.rules, func(id string, _ *ruleBacklog) bool { return l.byID[id] == nil })
+	for _, r := range l.recorders {
+		own := b.of(r)
+		if time.Since(own.settledAt) > settledFor {
+			clear(own.settled)
+		}
+		own.touch(r.reading(changed).Union(r.reaching(pane.Set(doubted...))))
+		own.touch(pane.Set(pane.Span{From: b.horizon + 1, To: min(horizon, r.until())}))
+		// Another engine may have written its metric, such as one that was thought dead.
+		own.stale = own.stale.Union(changed.Of(pane.MetricsOf(r.metric)))
+		mendable := pane.Span{From: max(r.since(), horizon-rulegroup.MendedFor.Milliseconds()), To: horizon}
+		own.stale = own.stale.Intersect(pane.Set(mendable)).Subtract(r.reaching(losses.Final))
+	}
+	b.asOf, b.horizon, b.installed, b.gaps = asOf, horizon, slices.Max(installs), gaps
+}
+
+// isEmpty reports whether every time up to the horizon is right for the writes before asOf.
+func (b *mendBacklog) isEmpty() bool {
+	for _, own := range b.rules {
+		if len(own.stale) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// agendaFor returns the stale times that a turn is to take, by rule. It leaves out those that wait for a gap to be mended.
+func (b *mendBacklog) agendaFor(rules []*recorder, within pane.Span, losses Losses) map[*recorder]pane.Spans {
+	agenda := map[*recorder]pane.Spans{}
+	for _, r := range rules {
+		agenda[r] = b.of(r).stale.Intersect(pane.Set(within)).Subtract(r.reaching(losses.Unmended))
+	}
+	return agenda
+}
+
+// nextTasks takes the newest times off an agenda, as many as one read is to have. They come in the order of the group's rules.
+func (b *mendBacklog) nextTasks(l *lineage, agenda map[*recorder]pane.Spans) (tasks []*task) {
+	var all pane.Spans
+	for _, times := range agenda {
+		all = all.Union(times)
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	interval, _ := l.intervals()
+	all = all.Coarsen(windowGap*interval, math.MaxInt)
+	window := all[len(all)-1]
+	window.From = max(window.From, window.To-b.steps*interval)
+	var written pane.Changes
+	for _, r := range l.recorders {
+		times, isListed := agenda[r]
+		// A rule that reads an earlier one of its group needs no second turn.
+		passedOn := r.reading(written).Intersect(pane.Spans{window})
+		times = times.Union(passedOn).Intersect(pane.Spans{window})
+		if !isListed || len(times) == 0 {
+			continue
+		}
+		own, span := b.of(r), times.Hull()
+		own.touch(passedOn)
+		span.From = max(span.From, span.To-own.steps*interval)
+		agenda[r] = agenda[r].Subtract(pane.Spans{span})
+		tasks = append(tasks, &task{recorder: r, span: span, horizon: b.horizon, settled: own.settled})
+		if slices.ContainsFunc(r.timesIn(span), func(t int64) bool { _, isSettled := own.settled[t]; return !isSettled }) {
+			written = append(written, pane.Change{Spans: pane.Spans{span}, Metrics: pane.MetricsOf(r.metric)})
+		}
+	}
+	return tasks
+}
+
+// complete takes in a task that has succeeded, and the drafts that it has left.
+func (b *mendBacklog) complete(t *task, left *drafts) {
+	own := b.of(t.recorder)
+	own.stale = own.stale.Subtract(pane.Spans{t.span})
+	own.steps, own.settledAt = min(2*own.steps, mendSteps), time.Now()
+	for _, at := range slices.Concat(t.timesIn(t.span), left.timesIn(t.span)) {
+		own.settled[at] = left.digestAt(at)
+	}
+	// Only the digests of the last few mends are of use.
+	if len(own.settled) > 2*mendSteps {
+		maps.DeleteFunc(own.settled, func(at int64, _ uint64) bool { return !t.span.Has(at) })
+	}
+	own.touch(t.postponed)
+}
+
+// fewerSteps returns half of those that a span has.
+func fewerSteps(l *lineage, span pane.Span) int64 {
+	interval, _ := l.intervals()
+	return max(1, (span.To-span.From)/interval/2)
+}

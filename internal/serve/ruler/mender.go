@@ -1,0 +1,391 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+)
+
+// Each group has a mender, on the engine that runs it. In each turn it mends the group's new times, and those that
+// headers show changed in its inputs or its output. That also covers torn writes, missed times, two runners and chains.
+//
+// An alert can page only for what its inputs show, so the recent times of the rules that alerts read are urgent.
+// All other times wait while the engine's panes are late. Both kinds take turns at a few places, so that no backlog starts an overload.
+
+const (
+	mendEvery = time.Minute
+	// urgentFor is the age up to which the times of a rule that an alert reads are urgent.
+	urgentFor = 10 * time.Minute
+	// unheardFor is how far back the urgent times count as changed while no round says what has.
+	unheardFor = 3 * time.Minute
+	// roundPatience is more than the time between two healthy rounds.
+	roundPatience = 25 * time.Second
+	// For each kind of mend, an engine has so many queries and so many reads under way.
+	mendQueries, mendReads = 2, 4
+	// mendShare is the part of the engine's memory that one read may take, and past which no other of its kind begins.
+	mendShare = 32
+)
+
+var errPaused = errors.New("mends wait while the engine's panes are late")
+
+// mends is what an engine's menders share.
+type mends struct {
+	urgent, ordinary mendLane
+	losses           knownLosses
+	// menders are by the key of their group. Only Run changes it, under Ruler.mu.
+	menders map[string]*mender
+}
+
+// mendLane bounds one kind of mend.
+type mendLane struct {
+	queries, reads await.Gate
+	// bytes is what their reads have brought.
+	bytes atomic.Int64
+}
+
+func newMends() *mends {
+	m := &mends{losses: knownLosses{gate: await.NewGate(1)}, menders: map[string]*mender{}}
+	for _, lane := range []*mendLane{&m.urgent, &m.ordinary} {
+		lane.queries, lane.reads = await.NewGate(mendQueries), await.NewGate(mendReads)
+	}
+	return m
+}
+
+// mender mends one group.
+type mender struct {
+	ruler   *Ruler
+	lineage atomic.Pointer[lineage]
+	// edited is sent when the group has a new version.
+	edited await.Signal
+	stop   context.CancelFunc
+	// through is a time before which all were right for the writes before it, or 0.
+	through atomic.Int64
+	// clashes has errors by the id of their rule.
+	clashes sync.Map
+
+	// Only its own goroutine uses the rest. saved is the mark that the store has.
+	backlog *mendBacklog
+	saved   mendMark
+	failure error
+}
+
+// tendMenders keeps one going for each group that falls to this engine, and that has times to mend.
+func (r *Ruler) tendMenders(ctx context.Context, v view) {
+	lineages := r.lineages()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	unwanted := maps.Clone(r.mends.menders)
+	for _, l := range lineages {
+		if l.isOver(v.clock) || v.engineOf(l.key) != r.env.ID {
+			continue
+		}
+		delete(unwanted, l.key)
+		m := r.mends.menders[l.key]
+		if m == nil {
+			r.mends.menders[l.key] = r.startMender(ctx, l)
+		} else if old := m.lineage.Swap(l); old != l && !slices.Equal(old.installs(), l.installs()) {
+			m.edited.Send()
+		}
+	}
+	for key, m := range unwanted {
+		m.stop()
+		delete(r.mends.menders, key)
+	}
+}
+
+// stopMenders has the next ones go by what the store says.
+func (r *Ruler) stopMenders() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.mends.menders {
+		m.stop()
+	}
+	clear(r.mends.menders)
+}
+
+func (r *Ruler) startMender(ctx context.Context, l *lineage) *mender {
+	ctx, stop := context.WithCancel(schedule.For(ctx, schedule.Client{Origin: "mends", User: l.owner}))
+	m := &mender{ruler: r, edited: await.NewSignal(), stop: stop}
+	m.lineage.Store(l)
+	r.jobs.Go(func() { m.run(ctx) })
+	return m
+}
+
+// clashOf returns the one that the last mend of a rule has found, if any.
+func (r *Ruler) clashOf(key, id string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.mends.menders[key]; m != nil {
+		found, _ := m.clashes.Load(id)
+		clash, _ := found.(error)
+		return clash
+	}
+	return nil
+}
+
+// run takes a turn at once, at the group's own second of each minute, after an edit, and when series are due to end.
+// Half way between two, it takes one for the urgent times that late samples have changed.
+func (m *mender) run(ctx context.Context) {
+	offset := time.Duration(xxhash.Sum64String(m.lineage.Load().key) % uint64(mendEvery))
+	next := func(every time.Duration) time.Time {
+		return time.Now().Add(-offset).Truncate(every).Add(offset + every)
+	}
+	for isWhole := true; ctx.Err() == nil; {
+		l, whole, half, began := m.lineage.Load(), next(mendEvery), next(mendEvery/2), m.ruler.env.Now()
+		err := guard.Run(func() error { return m.turn(ctx, l, isWhole, half) })
+		if isWhole && ctx.Err() == nil {
+			m.report(l, err)
+		}
+		if end := l.nextEnd(began); !end.IsZero() {
+			whole = earlier(whole, time.Now().Add(end.Sub(m.ruler.env.Now())))
+		}
+		if errors.Is(err, errOutOfTime) && half.Before(whole) { // The backlog goes on after the urgent times have had their turn.
+			whole = half
+		}
+		await.SleepUnless(ctx, time.Until(earlier(whole, half)), m.edited)
+		isWhole = !time.Now().Before(whole) || m.lineage.Load() != l && time.Now().Before(half)
+	}
+}
+
+func (m *mender) report(l *lineage, err error) {
+	if errors.Is(err, errPaused) || errors.Is(err, errOutOfTime) || errors.Is(err, errOvertaken) {
+		return
+	}
+	if err != nil && m.failure == nil {
+		m.ruler.env.Log.Warn("some recorded points cannot be mended for now", "group", l.key, "err", err)
+	}
+	m.failure = err
+}
+
+var errOutOfTime = errors.New("the group's turn has ended")
+
+// turn mends what it can before a deadline, the newest times first. Unless it is whole, it takes only urgent times that were mended before.
+func (m *mender) turn(ctx context.Context, l *lineage, isWhole bool, deadline time.Time) error {
+	watched := slices.DeleteFunc(slices.Clone(l.recorders), func(r *recorder) bool { return !r.isWatched })
+	if v := m.ruler.lastView.Load(); !v.reachesStore || len(watched) == 0 && m.ruler.env.History.PanesLate() {
+		return errPaused
+	}
+	if !isWhole && (len(watched) == 0 || m.backlog == nil) {
+		return nil
+	}
+	losses, err := m.collect(ctx, l, isWhole)
+	if err != nil {
+		return err
+	}
+	b, t := m.backlog, turn{mender: m, lineage: l, losses: losses, deadline: deadline}
+	recent := pane.Span{From: b.horizon - urgentFor.Milliseconds(), To: b.horizon}
+	if !isWhole || m.ruler.env.History.PanesLate() {
+		return t.mendAll(ctx, b.agendaFor(watched, recent, losses), true)
+	}
+	older := pane.Span{To: b.horizon}
+	if len(watched) > 0 {
+		err = t.mendAll(ctx, b.agendaFor(l.recorders, recent, losses), true)
+		older.To = recent.From - 1
+	}
+	err = cmp.Or(t.mendAll(ctx, b.agendaFor(l.recorders, older, losses), false), err)
+	if b.isEmpty() {
+		mark := mendMark{through: min(b.asOf, b.horizon+1), asOf: b.asOf, installed: b.installed}
+		m.through.Store(mark.through)
+		err = cmp.Or(err, m.saveMark(ctx, l, mark))
+	}
+	return err
+}
+
+// collect brings the backlog up to date. Only a whole turn adds the new times.
+func (m *mender) collect(ctx context.Context, l *lineage, isWhole bool) (Losses, error) {
+	r := m.ruler
+	losses, err := r.lossesAfter(ctx, time.Now().Add(-goneAfter))
+	if err != nil {
+		return losses, err
+	}
+	if m.backlog == nil {
+		m.saved, err = r.loadMark(ctx, l)
+		if err != nil {
+			return losses, err
+		}
+		m.backlog = newMendBacklog(m.saved, losses)
+	}
+	horizon := m.backlog.horizon
+	if isWhole {
+		horizon = r.horizonOf(l)
+	}
+	changed, asOf, err := r.env.History.ChangesSince(ctx, m.backlog.asOf)
+	if err != nil {
+		return losses, err
+	}
+	if now := r.env.Now(); now.Sub(time.UnixMilli(asOf)) > roundPatience {
+		changed = changed.Merge(pane.OfAll(pane.Span{From: horizon - unheardFor.Milliseconds(), To: horizon})...)
+	}
+	m.backlog.collect(l, changed, losses, asOf, horizon)
+	return losses, nil
+}
+
+// horizonOf returns the last time that a group's evaluations have left to its mends.
+func (r *Ruler) horizonOf(l *lineage) int64 {
+	d := l.newest()
+	horizon := r.env.Now().Add(-d.settle).UnixMilli()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if g := r.running[l.key]; g != nil && !d.hasEnded() {
+		// An evaluation that is more than a turn late is not waited for.
+		return min(horizon, max(g.finished.Load()+g.interval.Milliseconds()-1, horizon-mendEvery.Milliseconds()))
+	}
+	return horizon
+}
+
+// turn is one of a mender's.
+type turn struct {
+	*mender
+	lineage  *lineage
+	losses   Losses
+	deadline time.Time
+}
+
+// mendAll works through an agenda. If it has recent times, those of the rules that alerts read are urgent. A rule that fails leaves it.
+func (t turn) mendAll(ctx context.Context, agenda map[*recorder]pane.Spans, isRecent bool) (failure error) {
+	for {
+		tasks := t.backlog.nextTasks(t.lineage, agenda)
+		if len(tasks) == 0 {
+			return failure
+		}
+		var urgent, ordinary []*task
+		for _, one := range tasks {
+			if isRecent && one.isWatched {
+				urgent = append(urgent, one)
+			} else {
+				ordinary = append(ordinary, one)
+			}
+		}
+		err := t.mendOnce(ctx, urgent, ordinary)
+		if err != nil {
+			return err
+		}
+		for _, one := range tasks {
+			if one.err != nil {
+				failure = cmp.Or(failure, one.err)
+				delete(agenda, one.recorder)
+			}
+		}
+	}
+}
+
+// mendOnce reads the store once for some tasks. It fails if that does, and otherwise each task has its own outcome.
+func (t turn) mendOnce(ctx context.Context, urgent, ordinary []*task) error {
+	r, tasks, lane := t.ruler, slices.Concat(urgent, ordinary), &t.ruler.mends.ordinary
+	if len(urgent) > 0 {
+		lane = &r.mends.urgent
+	}
+	ctx, release := r.charged(ctx)
+	defer release()
+	m, err := t.read(ctx, lane, tasks)
+	if err != nil {
+		return err
+	}
+	bytes := memory.HoldOf(ctx).Bytes()
+	lane.bytes.Add(bytes)
+	defer lane.bytes.Add(-bytes)
+
+	tasks = slices.DeleteFunc(tasks, func(one *task) bool { return m.unsettled(one).Empty() })
+	if len(tasks) > 0 {
+		r.awaitRound(ctx, m.read)
+	}
+	t.evaluate(schedule.With(ctx, schedule.Live), m, &r.mends.urgent, urgent)
+	t.evaluate(schedule.With(ctx, schedule.Background), m, &r.mends.ordinary, ordinary)
+	for _, one := range slices.Concat(urgent, ordinary) {
+		switch {
+		case one.err == nil:
+			t.backlog.complete(one, m.stored.of(one.id))
+		case !errors.Is(one.err, errPaused) && !errors.Is(one.err, errOutOfTime) && !errors.Is(one.err, errOvertaken):
+			t.backlog.of(one.recorder).steps = fewerSteps(t.lineage, one.span)
+		}
+		if one.err == nil && slices.Contains(tasks, one) && one.span.To == one.horizon {
+			t.clashes.Store(one.id, one.clash)
+		}
+	}
+	return nil
+}
+
+// read waits for a place and for room, and begins a mend.
+func (t turn) read(ctx context.Context, lane *mendLane, tasks []*task) (*mend, error) {
+	room := partOf(t.ruler.env.Memory, mendShare)
+	err := t.enter(ctx, lane, lane.reads)
+	if err != nil {
+		return nil, err
+	}
+	defer lane.reads.Leave()
+	for lane.bytes.Load() > room {
+		if !await.Sleep(ctx, step) || time.Now().After(t.deadline) {
+			return nil, errOutOfTime
+		}
+	}
+	if t.backlog.steps == 1 { // No smaller read would do.
+		room = 0
+	}
+	m, err := t.ruler.beginMend(ctx, tasks, t.losses, room)
+	if err != nil {
+		var all []pane.Span
+		for _, one := range tasks {
+			all = append(all, one.span)
+		}
+		t.backlog.steps = fewerSteps(t.lineage, pane.Set(all...).Hull())
+		return nil, err
+	}
+	if memory.HoldOf(ctx).Bytes() < partOf(t.ruler.env.Memory, 2*mendShare) {
+		t.backlog.steps = min(2*t.backlog.steps, mendSteps)
+	}
+	return m, nil
+}
+
+// evaluate gives up its place after each task, so that groups take turns.
+func (t turn) evaluate(ctx context.Context, m *mend, lane *mendLane, tasks []*task) {
+	for _, one := range tasks {
+		one.err = t.enter(ctx, lane, lane.queries)
+		if one.err == nil {
+			func() {
+				defer lane.queries.Leave()
+				m.evaluate(ctx, one)
+			}()
+		}
+	}
+	m.finish(ctx)
+}
+
+// enter waits for a place at one of a lane's gates.
+func (t turn) enter(ctx context.Context, lane *mendLane, gate await.Gate) error {
+	if lane == &t.ruler.mends.urgent {
+		return gate.Enter(ctx)
+	}
+	ctx, cancel := context.WithDeadline(ctx, t.deadline)
+	defer cancel()
+	if ctx.Err() != nil || gate.Enter(ctx) != nil {
+		return errOutOfTime
+	}
+	if t.ruler.env.History.PanesLate() {
+		gate.Leave()
+		return errPaused
+	}
+	return nil
+}
+
+// awaitRound waits for a regular round to begin after a moment, so that a mend's queries need none of their own.
+func (r *Ruler) awaitRound(ctx context.Context, after time.Time) {
+	for {
+		asOf := time.UnixMilli(r.env.History.AsOf())
+		if !asOf.Before(after) || r.env.Now().Sub(asOf).Abs() > roundPatience || !await.Sleep(ctx, step) {
+			return
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+const (
+	// A group's mark is stored as two notes. Each is a series of noteMetric, whose value is a time in Unix seconds.
+	noteMetric, noteLabel     = "terrace:rule:note", "terrace_note"
+	mendedNote, installedNote = "mended", "installed"
+	// markEvery is how far a mark must have moved to be stored again.
+	markEvery = 5 * time.Minute
+	// clocksWithin allows for the difference between two engines' as_of.
+	clocksWithin = 10 * time.Second
+	// upgradeWithin is how far back a group is mended that an earlier release has run until now.
+	upgradeWithin = time.Hour
+)
+
+// mendMark is how far a group's mends have come, so that the next engine mends only what has changed since.
+type mendMark struct {
+	// The times before through are right for the writes before asOf, and for the installs up to installed.
+	through, asOf, installed int64
+}
+
+// noteID stands in the place of a rule's id.
+func (l *lineage) noteID() string { return fmt.Sprintf("%016x", xxhash.Sum64String(l.key)) }
+
+// saveMark stores a mark, unless the last one is nearly as good.
+func (m *mender) saveMark(ctx context.Context, l *lineage, mark mendMark) error {
+	if mark.through-m.saved.through < markEvery.Milliseconds() && mark.installed == m.saved.installed {
+		return nil
+	}
+	var notes []series.Series
+	now := m.ruler.env.Now().UnixMilli()
+	for kind, t := range map[string]int64{mendedNote: mark.through, installedNote: mark.installed} {
+		name := labels.FromStrings(model.MetricNameLabel, noteMetric, ruleLabel, l.noteID(), noteLabel, kind)
+		notes = append(notes, series.Series{Labels: replica.Draft(name, l.noteID(), 0), Samples: []series.Sample{{T: now, F: float64(t) / 1000}}})
+	}
+	_, err := m.ruler.write(ctx, notes) // If the store refuses them, the next engine only mends more.
+	if err == nil {
+		m.saved = mark
+	}
+	return err
+}
+
+// loadMark returns the last that any engine has stored, or else one from which the whole group is mended.
+func (r *Ruler) loadMark(ctx context.Context, l *lineage) (mendMark, error) {
+	err := r.mends.urgent.reads.Enter(ctx)
+	if err != nil {
+		return mendMark{}, err
+	}
+	defer r.mends.urgent.reads.Leave()
+	now, oldest := r.env.Now().UnixMilli(), l.versions[0]
+	first := max(oldest.installed.Since-l.longestDelay().Milliseconds()-oldest.interval.Milliseconds(), now-rulegroup.MendedFor.Milliseconds())
+	for _, from := range []int64{now - 3*markEvery.Milliseconds(), first} {
+		notes, err := r.readMarks(ctx, l, pane.Span{From: from, To: now})
+		if through, found := notes[mendedNote]; found || err != nil {
+			return mendMark{through: through, asOf: through - clocksWithin.Milliseconds(), installed: notes[installedNote]}, err
+		}
+		if from <= first {
+			break
+		}
+	}
+	if oldest.installed.Undrafted {
+		return mendMark{through: now - upgradeWithin.Milliseconds(), asOf: now, installed: oldest.installed.Since}, nil
+	}
+	return mendMark{through: min(first, now), asOf: now}, nil
+}
+
+// readMarks returns the last value of each of a group's notes in a span, by kind.
+func (r *Ruler) readMarks(ctx context.Context, l *lineage, span pane.Span) (map[string]int64, error) {
+	notes, q := map[string]int64{}, draftQuery{ids: []string{l.noteID()}, metrics: []string{noteMetric}}
+	return notes, r.eachStored(ctx, span, q.matchers(), func(s storage.Series) error {
+		return eachSample(s, span, func(point series.Sample) { notes[s.Labels().Get(noteLabel)] = int64(math.Round(point.F * 1000)) })
+	})
+}

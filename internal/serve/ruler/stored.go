@@ -1,0 +1,198 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+// draftBytes is about what one float takes in drafts, and storedSeriesBytes what a series does besides two copies of its labels.
+const draftBytes, storedSeriesBytes = 120, 100
+
+var errTooManyDrafts = errors.New("the stored points are too many to be mended at once")
+
+// stored is what one read has found, by the id of the rule that wrote it. What senders wrote is under replica.Undrafted.
+type stored map[string]*drafts
+
+// of returns what a rule has stored, which may be nothing.
+func (s stored) of(id string) *drafts {
+	if s[id] == nil {
+		s[id] = &drafts{names: seriesSet{}, at: map[int64]map[string]draft{}}
+	}
+	return s[id]
+}
+
+// openBefore returns the series that any of some rules has yet to end before a time.
+func (s stored) openBefore(end int64, rules []*recorder) seriesSet {
+	open := seriesSet{}
+	for _, r := range rules {
+		maps.Copy(open, s.of(r.id).openBefore(end))
+	}
+	return open
+}
+
+// drafts has the highest of one rule's, by time and by the key of the series that reads show.
+type drafts struct {
+	names seriesSet
+	at    map[int64]map[string]draft
+}
+
+type draft struct {
+	series.Sample
+	number int
+}
+
+// isValue is false for a marker, and for a time that has been withdrawn.
+func (d draft) isValue() bool { return !d.Stale() && !replica.IsWithdrawn(d.Sample) }
+
+// put keeps a draft unless there is a higher one.
+func (d *drafts) put(key string, point draft) {
+	if d.at[point.T] == nil {
+		d.at[point.T] = map[string]draft{}
+	}
+	if old, has := d.at[point.T][key]; !has || old.number < point.number {
+		d.at[point.T][key] = point
+	}
+}
+
+// differs reports whether a series has a value at the time of a point, and another than that.
+func (d *drafts) differs(key string, point series.Sample) bool {
+	own, has := d.at[point.T][key]
+	return has && own.isValue() && !isAlike(own.Sample, point)
+}
+
+// timesIn returns those that have a draft, in order.
+func (d *drafts) timesIn(span pane.Span) []int64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.at)), func(t int64) bool { return !span.Has(t) })
+}
+
+// openBefore returns the series whose last sample before a time is a value.
+func (d *drafts) openBefore(end int64) seriesSet {
+	open := seriesSet{}
+	for _, t := range d.timesIn(pane.Span{From: math.MinInt64, To: end - 1}) {
+		for key, point := range d.at[t] {
+			d.follow(open, key, point)
+		}
+	}
+	return open
+}
+
+// follow brings a set of open series past one draft.
+func (d *drafts) follow(open seriesSet, key string, point draft) {
+	if point.isValue() {
+		open[key] = d.names[key]
+	} else if point.Stale() {
+		delete(open, key)
+	}
+}
+
+// digestAt changes whenever a draft is added at a time. No stored sample changes, so their values need not enter it.
+func (d *drafts) digestAt(t int64) (digest uint64) {
+	for key, point := range d.at[t] {
+		digest += xxhash.Sum64String(key) * uint64(2*point.number+1)
+	}
+	return digest
+}
+
+// draftQuery says whose points a read is for.
+type draftQuery struct {
+	ids, metrics []string
+	span         pane.Span
+	// mostBytes, unless it is 0, makes the read fail with errTooManyDrafts if they take more.
+	mostBytes int64
+}
+
+// add asks for a rule and its rivals.
+func (q *draftQuery) add(r *recorder, rivals []*recorder) {
+	q.ids, q.metrics = append(q.ids, r.id), append(q.metrics, r.metric)
+	for _, rival := range rivals {
+		q.ids = append(q.ids, rival.id)
+	}
+}
+
+func (q *draftQuery) matchers() []*labels.Matcher {
+	anyOf := func(values []string) string {
+		var quoted []string
+		for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+			quoted = append(quoted, regexp.QuoteMeta(value))
+		}
+		return strings.Join(quoted, "|")
+	}
+	writers := "(" + anyOf(q.ids) + "):.*"
+	if slices.Contains(q.ids, replica.Undrafted) {
+		writers += "|"
+	}
+	return []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, anyOf(q.metrics)),
+		labels.MustNewMatcher(labels.MatchRegexp, replica.Label, writers),
+	}
+}
+
+// readDrafts makes one read of the store, and charges what it keeps to the hold of ctx.
+func (r *Ruler) readDrafts(ctx context.Context, q draftQuery) (stored, error) {
+	all, total := stored{}, int64(0)
+	err := r.eachStored(ctx, q.span, q.matchers(), func(s storage.Series) error {
+		id, number := replica.DraftOf(s.Labels())
+		own, name := all.of(id), replica.Shown(s.Labels()).Copy()
+		key, bytes := own.names.add(name), int64(storedSeriesBytes+2*name.ByteSize())
+		err := eachSample(s, q.span, func(point series.Sample) {
+			own.put(key, draft{point, number})
+			bytes += draftBytes
+			if point.H != nil {
+				bytes += int64(point.H.Size())
+			}
+		})
+		total += bytes
+		if q.mostBytes > 0 && total > q.mostBytes {
+			return errTooManyDrafts
+		}
+		return cmp.Or(err, memory.HoldOf(ctx).Add(bytes))
+	})
+	return all, err
+}
+
+// eachStored visits series as they are stored, with each draft apart.
+func (r *Ruler) eachStored(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(storage.Series) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	querier, err := r.env.Store.Querier(span.From, span.To)
+	if err != nil {
+		return err
+	}
+	defer querier.Close()
+	set := querier.Select(ctx, false, nil, matchers...)
+	for err == nil && set.Next() {
+		err = visit(set.At())
+	}
+	return cmp.Or(err, set.Err())
+}
+
+func eachSample(s storage.Series, span pane.Span, visit func(series.Sample)) error {
+	samples := s.Iterator(nil)
+	for kind := samples.Seek(span.From); kind != chunkenc.ValNone && samples.AtT() <= span.To; kind = samples.Next() {
+		var point series.Sample
+		if kind == chunkenc.ValFloat {
+			point.T, point.F = samples.At()
+		} else {
+			point.T, point.H = samples.AtFloatHistogram(nil)
+		}
+		visit(point)
+	}
+	return samples.Err()
+}
