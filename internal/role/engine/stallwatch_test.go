@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -32,7 +33,13 @@ func TestALogIsStalledUntilItStoresARecord(t *testing.T) {
 	}
 	require.Equal(t, []time.Duration{7 * time.Second, 0}, after(0))
 	heads[0].Stalled = 0
-	require.Equal(t, []time.Duration{67 * time.Second, 0}, after(time.Minute))
+	heads[0].Position.RecordID = objectlog.RecordID{Seq: 2, Nonce: 1}
+	require.Equal(t, []time.Duration{37 * time.Second, 0}, after(30*time.Second), "it has only changed owners")
 	heads[0].Position.Seq++
-	require.Equal(t, []time.Duration{0, 0}, after(2*time.Minute))
+	require.Equal(t, []time.Duration{0, 0}, after(31*time.Second))
+
+	heads[1].Stalled = 1000
+	require.Equal(t, []time.Duration{0, time.Second}, after(time.Minute))
+	heads[1].Stalled = 0
+	require.Equal(t, []time.Duration{0, 0}, after(time.Minute+retriedWithin), "its write has not come again")
 }

@@ -84,8 +84,10 @@ type ruled struct {
 	heat sync.Map
 }
 
-func withRules(t *testing.T, script func(*ruled)) {
-	inTwoRegions(t, func(regions twoRegions) {
+func withRules(t *testing.T, script func(*ruled)) { withRulesOn(t, inFolder, script) }
+
+func withRulesOn(t *testing.T, layout layout, script func(*ruled)) {
+	inTwoRegionsOn(t, layout, func(regions twoRegions) {
 		s := &ruled{twoRegions: regions, alertmanager: alertmanager{pages: map[string][]page{}}, rulers: map[*machine]*ruler.Ruler{}}
 		for _, m := range s.all("agent") {
 			s.running.Go(func() { s.keepScraping(m) })

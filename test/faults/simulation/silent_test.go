@@ -27,8 +27,10 @@ type twoRegions struct {
 	east, west []*machine
 }
 
-func inTwoRegions(t *testing.T, script func(twoRegions)) {
-	tell(t, func(s *story) {
+func inTwoRegions(t *testing.T, script func(twoRegions)) { inTwoRegionsOn(t, inFolder, script) }
+
+func inTwoRegionsOn(t *testing.T, layout layout, script func(twoRegions)) {
+	tellOn(t, layout, func(s *story) {
 		s.grow("agent", 4)
 		s.grow("engine", 3)
 		for _, role := range []string{"agent", "aggregator"} {
