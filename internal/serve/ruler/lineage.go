@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
@@ -63,15 +64,46 @@ func trace(current, ended []*definition) (all []*lineage) {
 		l.findRecorders()
 	}
 	for _, d := range current {
+		d.formerInputs = map[string]formerInputs{}
 		for _, s := range d.specs {
 			if s.Alert != "" {
-				for _, w := range everyOutput.recordersReadBy(s) {
-					w.isWatched = true
-				}
+				everyOutput.watch(d, s)
 			}
 		}
 	}
 	return slices.DeleteFunc(all, func(l *lineage) bool { return len(l.recorders) == 0 })
+}
+
+// formerInputs is what an alerting rule reads through all versions of other rules, for as long as ended ones can matter.
+type formerInputs struct {
+	feeds []feed
+	// until is the last time that reads a point of an ended version.
+	until time.Time
+}
+
+// watch takes note of the recording rules that an alerting rule reads.
+func (o outputs) watch(d *definition, alerting *spec) {
+	var until int64
+	for _, w := range o.recordersReadBy(alerting) {
+		w.isWatched = true
+		for _, v := range w.versions {
+			if v.group.hasEnded() {
+				until = max(until, v.spec.times.To, v.spec.end)
+			}
+		}
+	}
+	if until != 0 {
+		d.formerInputs[alerting.id] = formerInputs{o.feedsOf(alerting), time.UnixMilli(until).Add(dialect.Lookback)}
+	}
+}
+
+// inputsOf returns an alerting rule's feeds for the times from one on, and whether other rules lie between.
+// An edit or a removal does not end the wait for what the earlier version read.
+func (d *definition) inputsOf(alerting *spec, from time.Time) (_ []feed, isIndirect bool) {
+	if former, found := d.formerInputs[alerting.id]; found && !from.After(former.until) {
+		return former.feeds, true
+	}
+	return d.feeds[alerting.id], len(d.upstream[alerting.id]) > 0
 }
 
 func (l *lineage) findRecorders() {
