@@ -3,8 +3,11 @@ package ruler
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/notifier"
 	"github.com/stretchr/testify/assert"
@@ -26,6 +29,9 @@ func (e *engine) Send(alerts ...*notifier.Alert) {
 // RoundTrip serves Alertmanager's API.
 func (e *engine) RoundTrip(request *http.Request) (*http.Response, error) {
 	reply, alerts := httptest.NewRecorder(), []*notifier.Alert{}
+	if request.URL.Path == "/api/v2/silences" {
+		return e.serveSilences(request)
+	}
 	if request.Method == http.MethodPost {
 		err := json.NewDecoder(request.Body).Decode(&alerts)
 		e.take(alerts...)
@@ -41,4 +47,30 @@ func (e *engine) RoundTrip(request *http.Request) (*http.Response, error) {
 	bodies := map[string]any{"/api/v2/alerts": alerts, "/api/v2/status": map[string]any{"uptime": e.w.alertmanagerStarted}}
 	err := json.NewEncoder(reply).Encode(bodies[request.URL.Path])
 	return reply.Result(), err
+}
+
+func (e *engine) serveSilences(request *http.Request) (_ *http.Response, err error) {
+	e.w.mu.Lock()
+	defer e.w.mu.Unlock()
+	reply := httptest.NewRecorder()
+	switch {
+	case e.w.refusesSilences || e.mute.Load():
+		reply.WriteHeader(http.StatusForbidden)
+	case request.Method == http.MethodPost:
+		s := silence{UpdatedAt: time.Now()}
+		err = json.NewDecoder(request.Body).Decode(&s)
+		e.w.silences[s.CreatedBy] = s
+	default:
+		err = json.NewEncoder(reply).Encode(slices.Collect(maps.Values(e.w.silences)))
+	}
+	return reply.Result(), err
+}
+
+// restartAlertmanager has it forget all that it was told.
+func (w *world) restartAlertmanager() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.pages)
+	clear(w.silences)
+	w.alertmanagerStarted = time.Now()
 }

@@ -5,35 +5,28 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
-
-	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
-// An engine that is cut off from the store and from another engine cannot tell whether that one is running its groups.
-// It must repeat its alerts in case none is, and must not reopen one that the other has resolved. Only Alertmanager
-// hears from both, so the engine asks it: an alert that is gone before its end, with no restart, has been resolved.
+// An engine that is cut off from the store and from another engine, and finds no voucher (voucher.go), cannot tell whether
+// that one is running its groups. It must repeat its alerts in case none is, and must not reopen one that the other has
+// resolved. So it asks Alertmanager: an alert that is gone before its end, with no restart, has been resolved.
 
 // Alertmanager's list of alerts is used for listReuse times as long as it took to read. One round of repeats may take many requests.
 const listReuse = 4
 
-// isAlone reports whether the engine lacks both the store and a peer.
-func (r *Ruler) isAlone(now time.Time) bool {
-	const silence = goneAfter - 2*tick // The others may have missed it first.
-	peers := r.env.Peers()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	lacksPeer := slices.ContainsFunc(peers, func(peer wire.Peer) bool { return now.Sub(r.heard[peer.ID].at) >= silence })
-	return lacksPeer && now.Sub(r.storeAnswered) >= silence
-}
+// missedAfter is how long an engine may go without an answer before it takes itself to be cut off. The others may have missed it first.
+const missedAfter = goneAfter - 2*tick
 
 // isCutOff reports whether the engine is alone, or its rules have not had time to run since it was.
 func (r *Ruler) isCutOff(now time.Time, v view) bool {
@@ -83,16 +76,20 @@ func (i *isolation) sentBeforeTakeover(n notice) time.Time {
 // notice is an alert in Alertmanager's API, after external labels and relabelling.
 type notice struct {
 	Labels           labels.Labels
+	Annotations      struct{ Errand string }
 	StartsAt, EndsAt time.Time
 	GeneratorURL     string
 }
+
+func (n notice) isErrand() bool { return n.GeneratorURL == errandLink }
 
 // receipt is a firing alert that an Alertmanager has taken. Its times are Unix milliseconds.
 type receipt struct{ starts, ends, taken int64 }
 
 // ledger is what one Alertmanager should have of this engine's alerts.
 type ledger struct {
-	mu sync.Mutex
+	vouchers vouchers
+	mu       sync.Mutex
 	// These are by the hash of the labels. active is its last list, or nil if it gave none.
 	receipts map[uint64]receipt
 	active   map[uint64]bool
@@ -104,43 +101,59 @@ type ledger struct {
 
 // post sends a request's alerts, less those that another engine has resolved if this one is cut off.
 func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Request, engine *isolation) (*http.Response, error) {
-	var texts []json.RawMessage
-	err := json.NewDecoder(request.Body).Decode(&texts)
+	texts, notices, errand, err := readNotices(request.Body)
 	if err != nil {
 		return nil, err
+	}
+	if errand != nil {
+		l.vouchers.run(ctx, client, request, *errand)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sweep()
-	isCutOff := engine.cutOff.Load()
-	if isCutOff && len(texts) > 0 && time.Now().After(l.listedUntil) {
+	isCutOff, hasAlerts := engine.cutOff.Load(), slices.ContainsFunc(notices, func(n notice) bool { return !n.isErrand() })
+	if isCutOff && hasAlerts && time.Now().After(l.listedUntil) {
 		l.relist(ctx, client, request)
 	}
 	var sent []notice
 	var kept [][]byte
-	for _, text := range texts {
-		var n notice
-		err = json.Unmarshal(text, &n)
-		if err != nil {
-			return nil, err
+	for i, n := range notices {
+		if n.isErrand() {
+			continue
 		}
 		if isCutOff && l.wasResolved(n, engine) {
 			l.note(n)
 		} else {
-			sent, kept = append(sent, n), append(kept, text)
+			sent, kept = append(sent, n), append(kept, texts[i])
 		}
 	}
 	body := fmt.Appendf(nil, "[%s]", bytes.Join(kept, []byte(",")))
 	response, err := callLike(ctx, client, request, http.MethodPost, "alerts", body)
-	if err == nil && response.StatusCode/100 == 2 {
-		for _, n := range sent {
-			l.note(n)
-			if l.active != nil {
-				l.active[n.Labels.Hash()] = true
-			}
+	if err != nil || response.StatusCode/100 != 2 {
+		l.vouchers.noteFailure()
+		return response, err
+	}
+	for _, n := range sent {
+		l.note(n)
+		if l.active != nil {
+			l.active[n.Labels.Hash()] = true
 		}
 	}
-	return response, err
+	return response, nil
+}
+
+// readNotices returns those of a request, also as text. Of several errands, only the last is still wanted.
+func readNotices(body io.Reader) (texts []json.RawMessage, notices []notice, errand *Errand, err error) {
+	err = json.NewDecoder(body).Decode(&texts)
+	notices = make([]notice, len(texts))
+	for i := 0; err == nil && i < len(texts); i++ {
+		err = json.Unmarshal(texts[i], &notices[i])
+		if err == nil && notices[i].isErrand() {
+			errand = &Errand{}
+			err = json.Unmarshal([]byte(notices[i].Annotations.Errand), errand)
+		}
+	}
+	return texts, notices, errand, err
 }
 
 func (l *ledger) wasResolved(n notice, engine *isolation) bool {
@@ -167,16 +180,22 @@ func (l *ledger) sweep() {
 	}
 }
 
-// relist leaves most of a request's time to its alerts. If it fails, all are sent: a page too many is better than one too few.
-func (l *ledger) relist(ctx context.Context, client *http.Client, like *http.Request) {
-	began, patience := time.Now(), goneAfter
+// leaveTimeForAlerts returns a context for a call that precedes a request's alerts.
+func leaveTimeForAlerts(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := goneAfter
 	if deadline, isSet := ctx.Deadline(); isSet {
-		patience = time.Until(deadline) / 3
+		timeout = time.Until(deadline) / 3
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	return context.WithTimeout(ctx, timeout)
+}
+
+// relist reads the Alertmanager's alerts. If it fails, all are sent: a page too many is better than one too few.
+func (l *ledger) relist(ctx context.Context, client *http.Client, like *http.Request) {
+	began := time.Now()
+	ctx, cancel := leaveTimeForAlerts(ctx)
 	defer cancel()
 	active := map[uint64]bool{}
-	err := fetch(ctx, client, like, "alerts", func(body *json.Decoder) error {
+	_, err := fetch(ctx, client, like, "alerts", func(body *json.Decoder) error {
 		_, err := body.Token()
 		for err == nil && body.More() {
 			var n notice
@@ -190,7 +209,7 @@ func (l *ledger) relist(ctx context.Context, client *http.Client, like *http.Req
 	})
 	var status struct{ Uptime time.Time }
 	if err == nil {
-		err = fetch(ctx, client, like, "status", func(body *json.Decoder) error { return body.Decode(&status) })
+		_, err = fetch(ctx, client, like, "status", func(body *json.Decoder) error { return body.Decode(&status) })
 	}
 	if err != nil {
 		l.active, l.listedUntil = nil, time.Now().Add(resendEvery/2)
@@ -199,21 +218,29 @@ func (l *ledger) relist(ctx context.Context, client *http.Client, like *http.Req
 	l.active, l.listedUntil, l.started = active, time.Now().Add(listReuse*time.Since(began)), status.Uptime
 }
 
-func fetch(ctx context.Context, client *http.Client, like *http.Request, endpoint string, read func(*json.Decoder) error) error {
+// fetch also returns Alertmanager's time, or this machine's if the reply has none.
+func fetch(ctx context.Context, client *http.Client, like *http.Request, endpoint string, read func(*json.Decoder) error) (time.Time, error) {
 	response, err := callLike(ctx, client, like, http.MethodGet, endpoint, nil)
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", endpoint, response.Status)
+		return time.Time{}, fmt.Errorf("%s: %s", endpoint, response.Status)
 	}
-	return read(json.NewDecoder(response.Body))
+	now, err := http.ParseTime(response.Header.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return now, read(json.NewDecoder(response.Body))
 }
 
 // callLike calls an endpoint of the API that a request is for, with its headers.
 func callLike(ctx context.Context, client *http.Client, like *http.Request, method, endpoint string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, like.URL.JoinPath("..", endpoint).String(), bytes.NewReader(body))
+	path, query, _ := strings.Cut(endpoint, "?")
+	address := like.URL.JoinPath("..", path)
+	address.RawQuery = query
+	request, err := http.NewRequestWithContext(ctx, method, address.String(), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ const (
 type Delivery struct {
 	// Mute is set if no Alertmanager takes them, and Slow if they may be queuing for one.
 	Mute, Slow bool
+	// Vouched is set if each Alertmanager that takes them has shown a fresh voucher of an absent engine.
+	Vouched bool
 }
 
 // courier is Prometheus's notifier, and what its requests have shown.
@@ -88,13 +90,19 @@ func (c *courier) attempts() map[string]attempt {
 }
 
 func (c *courier) Delivery() Delivery {
-	d := Delivery{Mute: true}
-	for _, last := range c.attempts() {
+	d, lacksVoucher := Delivery{Mute: true}, false
+	for address, last := range c.attempts() {
 		d.Mute = d.Mute && !last.failingSince.IsZero() && time.Since(last.failingSince) >= muteAfter
 		d.Slow = d.Slow || last.took >= slowDelivery
+		isVouched := c.ledgerOf(address).vouchers.areFresh()
+		d.Vouched = d.Vouched || isVouched
+		lacksVoucher = lacksVoucher || !isVouched && last.failingSince.IsZero()
 	}
+	d.Vouched = d.Vouched && !lacksVoucher
 	return d
 }
+
+func (c *courier) SendErrand(errand Errand) { c.Send(errand.notice()) }
 
 // keepProbing sends an empty list to each Alertmanager that has failed, until ctx ends. A mute engine has no alerts to try.
 func (c *courier) keepProbing(ctx context.Context) {

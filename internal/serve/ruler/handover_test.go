@@ -105,6 +105,7 @@ func TestTheListOfAlertsIsWholeOrRefused(t *testing.T) {
 
 func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
+		w.refusesSilences = true
 		w.scrape(1, "broken", oneFor(90*time.Second, 0))
 		w.install(time.Minute, groupOf("g", `{alert: Broken, expr: broken == 1}`))
 		w.engines[w.status("g").Engine].alone.Store(true)
@@ -121,6 +122,7 @@ func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
 
 func TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
+		w.refusesSilences = true
 		w.scrape(1, "broken", oneFor(2*time.Minute, 0))
 		w.install(135*time.Second, groupOf("g", `{alert: Broken, expr: broken == 1}`))
 		w.engines[map[string]string{"0": "1", "1": "0"}[w.status("g").Engine]].alone.Store(true)
@@ -149,10 +151,7 @@ func TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testin
 		w.set(faults{storeDown: true})
 		w.stop("0")
 		time.Sleep(5 * time.Minute)
-		w.mu.Lock()
-		clear(w.pages)
-		w.alertmanagerStarted = time.Now()
-		w.mu.Unlock()
+		w.restartAlertmanager()
 		time.Sleep(35 * time.Second)
 		w.requirePages("Watchdog", "TerraceRawStoreDown")
 	})
@@ -196,6 +195,7 @@ func TestASeriesThatAnEditDropsDuringATakeoverIsEnded(t *testing.T) {
 func TestTheBuiltInAlertOfACutOffEngineIsResolvedWhenItReturns(t *testing.T) {
 	for _, id := range []string{"0", "1"} {
 		inWorld(t, 2, func(w *world) {
+			w.refusesSilences = true
 			w.install(time.Minute, groupOf("g", watchdog))
 			w.engines[id].alone.Store(true)
 			time.Sleep(2 * time.Minute)
@@ -214,10 +214,7 @@ func TestAnEngineThatReturnsAloneRepeatsItsAlertsToAnAlertmanagerThatHasRestarte
 		time.Sleep(20 * time.Second)
 		w.stop("1")
 		time.Sleep(time.Second)
-		w.mu.Lock()
-		clear(w.pages)
-		w.alertmanagerStarted = time.Now()
-		w.mu.Unlock()
+		w.restartAlertmanager()
 		time.Sleep(100 * time.Second)
 		w.start("1")
 		time.Sleep(2 * time.Minute)

@@ -50,6 +50,8 @@ type Notifier interface {
 	Alertmanagers() []*url.URL
 	DroppedAlertmanagers() []*url.URL
 	Delivery() Delivery
+	// SendErrand has one done at each Alertmanager, in turn with the alerts.
+	SendErrand(Errand)
 	// SetCutOff says whether another engine may be resolving alerts without this one's knowing.
 	SetCutOff(bool)
 	// Inherit says that an alert which is about to be sent only repeats another engine's, or one from before a restart.
