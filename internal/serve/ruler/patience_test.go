@@ -325,3 +325,20 @@ func TestAnEngineThatRestartsJustAfterAnOutageStillWaitsForBacklogs(t *testing.T
 		w.requirePages("Busy 0", "TerraceRawStoreDown resolved")
 	})
 }
+
+func TestAnAlertOnRecordedSeriesPagesWhileOtherMendsArePaused(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		began := time.Now().Add(4 * time.Minute)
+		w.sendLate(0, never, "__name__", "errors", "host", "0")
+		w.sendLate(100*time.Second, during(began, 45*time.Second), "__name__", "errors", "host", "1")
+		time.Sleep(2 * time.Minute)
+		w.set(faults{panesLate: true})
+		w.install(time.Until(began)+6*time.Minute,
+			groupOf("hosts", `{record: each, expr: "max_over_time(errors[20s])"}`, `{record: unread, expr: "max_over_time(errors[20s])"}`),
+			groupOf("fleet", `{record: total, expr: sum(each)}`), groupOf("g", `{alert: Host, expr: each > 0}`, `{alert: Fleet, expr: total > 0}`))
+		w.requirePages("Host 1 resolved", "Fleet resolved")
+		w.requirePagedAfter("Host", 0, patience+resendEvery+scrapeInterval)
+		w.requirePagedAfter("Fleet", 0, patience+resendEvery+scrapeInterval)
+		require.NotContains(t, w.samples()[`{__name__="unread", host="1"}`], " 1\n", "other mends are paused")
+	})
+}
