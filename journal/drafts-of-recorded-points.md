@@ -48,6 +48,11 @@ They have no draft's label, so nothing in the store tells them from a sender's s
 | Never mend them | Whatever was recorded in the upgrade's own outage stays low. |
 | **A draft with no rule's id withdraws the unlabelled sample (chosen)** | The merge gains no case: unlabelled samples are that id's draft 0. The ruler alone decides that a sample was its own. |
 
+It decides narrowly. The time must be one of the rule's own, and before the moment at which an engine of this release first had the group, which a note records.
+The first idea was that any time without a draft would do. But the first mend fills those in before the late samples have come, and a time at which no engine
+ran has no draft either. The series must also be one that the rule is seen to give, since another cluster's vmalert may record the same metric at the same times.
+So a series that the earlier release recorded only by mistake stays, if the samples that disprove it came before the upgrade.
+
 ## Counting a series once
 
 | Option | Outcome |

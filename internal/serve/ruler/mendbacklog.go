@@ -22,6 +22,8 @@ type mendBacklog struct {
 	// It reflects the writes before asOf, the times up to horizon, the installs up to installed, and some gaps by id.
 	asOf, horizon, installed int64
 	gaps                     map[string]bool
+	// upgraded is that of the group's mendMark.
+	upgraded int64
 	// rules are by id.
 	rules map[string]*ruleBacklog
 	// steps is how many times one read may have. It shrinks while reads do not fit in memory.
@@ -42,6 +44,7 @@ type ruleBacklog struct {
 // newMendBacklog returns that of a group which had come so far.
 func newMendBacklog(from mendMark, losses Losses) *mendBacklog {
 	b := &mendBacklog{asOf: from.asOf, horizon: from.through - 1, installed: from.installed, gaps: map[string]bool{}, rules: map[string]*ruleBacklog{}, steps: mendSteps}
+	b.upgraded = from.upgraded
 	for _, gap := range losses.Gaps {
 		b.gaps[gap.ID] = gap.Found < from.through
 	}
@@ -137,7 +140,7 @@ func (b *mendBacklog) nextTasks(l *lineage, agenda map[*recorder]pane.Spans) (ta
 		own.touch(passedOn)
 		span.From = max(span.From, span.To-own.steps*interval)
 		agenda[r] = agenda[r].Subtract(pane.Spans{span})
-		tasks = append(tasks, &task{recorder: r, span: span, horizon: b.horizon, settled: own.settled})
+		tasks = append(tasks, &task{recorder: r, span: span, horizon: b.horizon, upgraded: b.upgraded, settled: own.settled})
 		if slices.ContainsFunc(r.timesIn(span), func(t int64) bool { _, isSettled := own.settled[t]; return !isSettled }) {
 			written = append(written, pane.Change{Spans: pane.Spans{span}, Metrics: pane.MetricsOf(r.metric)})
 		}

@@ -197,7 +197,7 @@ func (m *mender) turn(ctx context.Context, l *lineage, isWhole bool, deadline ti
 	}
 	err = cmp.Or(t.mendAll(ctx, b.agendaFor(l.recorders, older, losses), false), err)
 	if b.isEmpty() {
-		mark := mendMark{through: min(b.asOf, b.horizon+1), asOf: b.asOf, installed: b.installed}
+		mark := mendMark{through: min(b.asOf, b.horizon+1), asOf: b.asOf, installed: b.installed, upgraded: b.upgraded}
 		m.through.Store(mark.through)
 		err = cmp.Or(err, m.saveMark(ctx, l, mark))
 	}

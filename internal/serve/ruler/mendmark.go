@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// A group's mark is stored as two notes. Each is a series of noteMetric, whose value is a time in Unix seconds.
+	// A group's mark is stored as notes. Each is a series of noteMetric, whose value is a time in Unix seconds.
 	noteMetric, noteLabel     = "terrace:rule:note", "terrace_note"
 	mendedNote, installedNote = "mended", "installed"
+	upgradedNote              = "upgraded"
 	// markEvery is how far a mark must have moved to be stored again.
 	markEvery = 5 * time.Minute
 	// clocksWithin allows for the difference between two engines' as_of.
@@ -33,6 +34,8 @@ const (
 type mendMark struct {
 	// The times before through are right for the writes before asOf, and for the installs up to installed.
 	through, asOf, installed int64
+	// upgraded is when an engine that writes drafts first had the group, or 0 if no earlier release has run it.
+	upgraded int64
 }
 
 // noteID stands in the place of a rule's id.
@@ -45,7 +48,11 @@ func (m *mender) saveMark(ctx context.Context, l *lineage, mark mendMark) error 
 	}
 	var notes []series.Series
 	now := m.ruler.env.Now().UnixMilli()
-	for kind, t := range map[string]int64{mendedNote: mark.through, installedNote: mark.installed} {
+	times := map[string]int64{mendedNote: mark.through, installedNote: mark.installed}
+	if mark.upgraded > now-rulegroup.MendedFor.Milliseconds() {
+		times[upgradedNote] = mark.upgraded
+	}
+	for kind, t := range times {
 		name := labels.FromStrings(model.MetricNameLabel, noteMetric, ruleLabel, l.noteID(), noteLabel, kind)
 		notes = append(notes, series.Series{Labels: replica.Draft(name, l.noteID(), 0), Samples: []series.Sample{{T: now, F: float64(t) / 1000}}})
 	}
@@ -68,14 +75,14 @@ func (r *Ruler) loadMark(ctx context.Context, l *lineage) (mendMark, error) {
 	for _, from := range []int64{now - 3*markEvery.Milliseconds(), first} {
 		notes, err := r.readMarks(ctx, l, pane.Span{From: from, To: now})
 		if through, found := notes[mendedNote]; found || err != nil {
-			return mendMark{through: through, asOf: through - clocksWithin.Milliseconds(), installed: notes[installedNote]}, err
+			return mendMark{through: through, asOf: through - clocksWithin.Milliseconds(), installed: notes[installedNote], upgraded: notes[upgradedNote]}, err
 		}
 		if from <= first {
 			break
 		}
 	}
 	if oldest.installed.Undrafted {
-		return mendMark{through: now - upgradeWithin.Milliseconds(), asOf: now, installed: oldest.installed.Since}, nil
+		return mendMark{through: now - upgradeWithin.Milliseconds(), asOf: now, installed: oldest.installed.Since, upgraded: now}, nil
 	}
 	return mendMark{through: min(first, now), asOf: now}, nil
 }

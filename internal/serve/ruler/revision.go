@@ -33,6 +33,8 @@ type revision struct {
 	inScope func(key string, t int64) bool
 	// isLeftOut, if it is set, is true for a point or a marker that must not show, for another rule's sake.
 	isLeftOut func(key string, point series.Sample) bool
+	// alsoOpen has series that are open before the span, though the rule's drafts may not show that.
+	alsoOpen seriesSet
 }
 
 // corrections are drafts that are yet to be written.
@@ -47,6 +49,8 @@ func (c *corrections) revise(stored *drafts, to revision) {
 	times := slices.AppendSeq(stored.timesIn(to.span), maps.Keys(to.results))
 	slices.Sort(times)
 	open := stored.openBefore(to.span.From)
+	maps.Copy(open, to.alsoOpen)
+	maps.Copy(stored.names, to.alsoOpen)
 	for _, t := range slices.Compact(times) {
 		for key, point := range to.wantedAt(t, stored, open) {
 			if to.isLeftOut != nil && to.isLeftOut(key, point) {
