@@ -1,5 +1,7 @@
 # Any agent's key read any source (6.9)
 
+**Replaced in part.** [A certificate now lists its agent's sources](certificates-list-sources.md). These rules only narrow that.
+
 It was a known issue. An agent could read the sources that it had written, and could write any. So one sample for each host opened the whole fleet.
 
 **Cause.** The right to read rested on an act that the caller could choose. The contract lets any series go to any agent, so the write must stay allowed.

@@ -1,5 +1,7 @@
 # With certificates, an emptied agent could not fetch its own samples (20.9)
 
+**What this left has been closed:** [certificates list sources](certificates-list-sources.md), and [an emptied agent refills a shared host](only-a-word-ends-a-doubt.md).
+
 **Found by** a model testing [the fix of 6.9](agents-key-read-any-source.md), which caused it. An agent got a new disk, and the store was later restored.
 The agent's acknowledged samples of a shared, moved or imported host were lost.
 

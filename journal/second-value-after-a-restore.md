@@ -1,5 +1,7 @@
 # A second value took a lost sample's place (bug 2.5)
 
+**Replaced in part.** Reservations [no longer expire, and cover more](only-a-word-ends-a-doubt.md).
+
 A model testing the operator's tools found it. After a restore, a rival sender's value came before an idle agent's resend. It got a 204, and replaced an acknowledged value for good.
 
 **Cause.** The store had lost the first value, so it took the second for new, and then refused the resend.

@@ -1,5 +1,7 @@
 # After a snapshot, a log that nobody called had no gap (21.4, fixed for folders)
 
+**Replaced.** A bucket's logs, and the catalog's, [now share their losses too](only-a-word-ends-a-doubt.md#logs-share-their-losses).
+
 **Found by** a model checking a record of requests. A machine went back to a snapshot while one of two agents was down. That agent's host read 50 of 100 samples with no warning, and `clear-gap` did not wait for it.
 
 **Cause.** A log learnt that it had gone back only from a node with one of its own lost positions, even if another log knew already.

@@ -16,3 +16,6 @@ Callers matter only if the watcher cannot reach it. The price is that such an ow
 The doubling was kept, since it slows a log that kills its owners. Two clones with one id and address now depose each other every 10 s, with no doubling.
 
 Which of the causes made up the 207 s is not known. A replay on overloaded nodes still adds 11 to 42 s ([measured earlier](log-store-against-its-targets.md)), so the known issue stays.
+
+**The wait now doubles only once (1.18).** After two recent takeovers it alone took 40 s, so any slow replay had queries refused. `TestATakeoverOfALogThatIsSlowToReplayEndsWithin45Seconds` was marked to fail, and passes.
+The price is that a log which kills its owners goes through them twice as fast.

@@ -1,5 +1,7 @@
 # Three oddities of gaps and status, traced and left open
 
+**The first two have since been ended (21.22, 21.23).** The wait and the two gaps stay, for the reasons below. Status now prints the command that gives up removed agents, and has one problem for a log's gaps. The script and the marked test are gone.
+
 Models testing the operator's tools and the fixes to restores saw each once. None loses a sample, or changes a query's answer.
 
 ## A restore waits for an agent that `node remove` has retired

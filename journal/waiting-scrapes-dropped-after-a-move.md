@@ -13,6 +13,6 @@
 
 **Cost.** On such a source, scrapes can land between older ones if the clock was set back across one restart, and they then waited across another.
 
-**Left.** Samples of the same series that were written straight to the store still count as the agent's own.
+**Left, and since fixed (22.2).** Samples of the same series that were written straight to the store still counted as the agent's own.
 
 **Test.** `TestAnotherAgentsSamplesDoNotPutWaitingScrapesBehind`, which failed before.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnEmptiedStoreRefusesReadersThoughOnlyNewAgentsHaveCalled(t *testing.T) {
-	xfail.Always(t, "until a node of the former store calls, an emptied store looks just like a new one")
+	xfail.Always(t, "limit A: until a node of the former store calls, an emptied store looks just like a new one")
 	inWorld(t, 1, oneNode, func(t *testing.T, lost *world) {
 		lost.agent("old").write(point("h", now(), 1))
 		emptied := newWorld(t, lost.net, buckettest.NewMemory(), 1, "emptied")

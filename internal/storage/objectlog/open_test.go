@@ -22,7 +22,7 @@ func TestTheLossOfACrashedOwnersNewestSegmentIsAGap(t *testing.T) {
 }
 
 func TestTheLossOfASegmentFromTheSecondBeforeACrashIsAGap(t *testing.T) {
-	xfail.Always(t, "no write waits for the note that shows its segment")
+	xfail.Always(t, "limit A: no write waits for the note that shows its segment")
 	inWorld(t, func(t *testing.T, w *world) {
 		w.fill().Close()
 		w.Lose(slices.Max(w.Keys("/0/segment/")))

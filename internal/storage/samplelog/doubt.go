@@ -22,8 +22,8 @@ import (
 // samples in order, and all have a backlog after an outage, so one dead agent would otherwise stop the whole fleet's writes.
 
 const (
-	// clockSlack is how far ahead of its source's clock a sample may be, and still pass for a fresh one.
-	clockSlack = 5 * time.Second
+	// A fresh sample is at most freshFor behind its source's clock, and clockSlack ahead of it.
+	freshFor, clockSlack = time.Minute, 5 * time.Second
 	// maxAheadSources bounds doubt.ahead.
 	maxAheadSources = 1 << 16
 )
@@ -65,7 +65,7 @@ func (d *doubt) isNew(name plan.Source, row *source) bool {
 	return !isKnown && !d.replacedSources[header.HashSource(name)]
 }
 
-// allButFresh returns allTimes without those that a source's clock has shown since the loss was found.
+// allButFresh returns allTimes without those of a source's fresh samples.
 func (d *doubt) allButFresh(name plan.Source, row *source) pane.Spans {
 	fresh := pane.Set(d.freshTimes(row))
 	d.mu.Lock()
@@ -76,9 +76,10 @@ func (d *doubt) allButFresh(name plan.Source, row *source) pane.Spans {
 	return d.allTimes().Subtract(fresh)
 }
 
+// freshTimes returns those that a source's clock has lately shown, since the loss was found.
 func (d *doubt) freshTimes(row *source) pane.Span {
-	lead := d.clockLead(row)
-	return pane.Span{From: d.gap.Written + lead, To: time.Now().Add(clockSlack).UnixMilli() + lead}
+	now, lead := time.Now(), d.clockLead(row)
+	return pane.Span{From: max(d.gap.Written, now.Add(-freshFor).UnixMilli()) + lead, To: now.Add(clockSlack).UnixMilli() + lead}
 }
 
 // clockLead returns how many milliseconds a source's clock was ahead in its last samples before the loss, or 0.
