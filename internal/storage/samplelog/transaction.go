@@ -23,6 +23,8 @@ type transaction struct {
 	view     view
 	rules    *rules
 	existing *existingSamples
+	// verdicts is nil unless the write is compared with blocks in parts.
+	verdicts *blockVerdicts
 	// knownBefore is the appender's series at the start, and bytesBefore its size.
 	knownBefore []knownSeries
 	bytesBefore int64
@@ -102,6 +104,7 @@ const addedBeat = -1
 
 // decide judges one source's part of a write, and adds beats for what it keeps.
 func (t *transaction) decide(all []series.Series, g *group) error {
+	t.verdicts = g.verdicts
 	if g.continuation != nil {
 		err := t.decideContinued(g.continuation)
 		if err != nil {
@@ -248,7 +251,7 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 	}
 
 	kept := samples[:0]
-	for _, sample := range samples {
+	for place, sample := range samples {
 		if sample.H != nil {
 			var err error
 			sample.F = 0
@@ -258,7 +261,10 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 				continue
 			}
 		}
-		stored, taken, err := t.storedAt(sample.T, s.Labels, known, before, kept)
+		stored, taken, err := t.storedAt(sample.T, known, before, kept)
+		if err == nil && !taken && t.mayBeInBlocks(sample.T, known) {
+			stored, taken, err = t.storedInBlocks(index, place, sample, s.Labels, known)
+		}
 		switch {
 		case err != nil:
 			return nil, err
@@ -317,8 +323,8 @@ func (k *keptSeries) join(more []series.Sample) {
 
 func byTime(a, b series.Sample) int { return cmp.Compare(a.T, b.T) }
 
-// storedAt returns the sample that a series already has at a time: in this write, in t.cells, or in a block.
-func (t *transaction) storedAt(at int64, name labels.Labels, known *knownSeries, inWrite ...[]series.Sample) (series.Sample, bool, error) {
+// storedAt returns the sample that a series already has at a time: in this write, or in t.cells.
+func (t *transaction) storedAt(at int64, known *knownSeries, inWrite ...[]series.Sample) (series.Sample, bool, error) {
 	for _, samples := range inWrite {
 		if i, found := series.Find(samples, at); found {
 			return samples[i], true, nil
@@ -332,10 +338,24 @@ func (t *transaction) storedAt(at int64, name labels.Labels, known *knownSeries,
 		sample, err := t.cells[i].sample()
 		return sample, true, err
 	}
-	if at > t.view.source.latestInBlocks || known.isBeat {
-		return series.Sample{}, false, nil
+	return series.Sample{}, false, nil
+}
+
+func (t *transaction) mayBeInBlocks(at int64, known *knownSeries) bool {
+	return at >= t.view.Forgotten && at <= min(known.latest, t.view.source.latestInBlocks) && !known.isBeat
+}
+
+// storedInBlocks returns the sample that blocks have at the time of one that was sent. place is that one's among its series' sorted samples.
+func (t *transaction) storedInBlocks(index, place int, sent series.Sample, name labels.Labels, known *knownSeries) (series.Sample, bool, error) {
+	if t.verdicts != nil && t.verdicts.isComplete {
+		stored, found := t.verdicts.storedFor(index, place, sent)
+		return stored, found, nil
 	}
-	return t.existing.sampleAt(t.view, known, name, at)
+	stored, found, err := t.existing.sampleAt(t.view, known, name, sent.T)
+	if found && t.verdicts != nil {
+		t.verdicts.note(index, place, sent, stored)
+	}
+	return stored, found, err
 }
 
 func (t *transaction) refuse(index int, kind series.RefusalKind, cause string, times ...int64) {
