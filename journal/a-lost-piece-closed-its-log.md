@@ -26,3 +26,7 @@ Manifests and checkpoints each gain a key. If a full roll-up, an import's or one
 **Left.** If headers are lost and a block's index is damaged too, the log stays shut, since that block could be put back with no headers.
 The marked `TestALogThatLosesAPieceAndABlocksIndexOpens` shows that.
 An agent that only the lost piece knew is awaited only if it calls.
+
+**The log now opens in that case too.** It sets the block aside, where no read or merge sees it. Reads and new samples at its times fail with its id, as for any damaged block, and resends pass.
+`repair-block` imports what can be read of it, which gives that headers, homes and a comparison with what was resent meanwhile. Describing it in place would have needed all three written again.
+Giving it up unasked was not built, since its index may yet be put back. The marked test passes, with the index lost and with it put back.

@@ -60,7 +60,7 @@ func decodeCheckpoint(data []byte) (checkpoint, error) {
 		return c, fmt.Errorf("the log has a checkpoint in format %d, and this release reads only up to format %d", c.Version, checkpointVersion)
 	}
 	c.Version = checkpointVersion
-	for _, meta := range slices.Concat(c.Archive.Blocks, c.Archive.Staged) {
+	for _, meta := range slices.Concat(c.Archive.Blocks, c.Archive.Staged, c.Archive.Undescribed) {
 		err := meta.Validate()
 		if err != nil {
 			return c, err
@@ -82,7 +82,7 @@ func (l *Log) writeCheckpoint(ctx context.Context, next saved, a archive) error 
 	for _, r := range next.rollUps {
 		c.Folders = append(c.Folders, r.Folders[:]...)
 	}
-	for _, meta := range slices.Concat(a.Blocks, a.Staged) {
+	for _, meta := range slices.Concat(a.Blocks, a.Staged, a.Undescribed) {
 		c.Folders = append(c.Folders, meta.Folder)
 	}
 	err = l.objects.Checkpoint(ctx, c)

@@ -75,7 +75,7 @@ func TestNoBlockShowsWithoutItsRecord(t *testing.T) {
 				old := now() - 900*hour
 				want := []series.Series{floats(`cpu{host="a"}`, 1, old, now()), floats(`cpu{host="b"}`, 1, old)}
 				must(w.Import(w.ctx, stream(want[0])))
-				must(w.importBlocks(w.ctx, stream(want[1])))
+				must(w.importBlocks(w.ctx, stream(want[1]), importOptions{}))
 				w.must(w.Compact)
 				require.NoError(w.t, w.SetRetention(w.ctx, never))
 				w.Close()

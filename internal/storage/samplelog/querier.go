@@ -21,6 +21,10 @@ var _ storage.SampleAndChunkQueryable = (*Snapshot)(nil)
 // Its calls charge memory.HoldOf their context until Close, and series must be iterated before then.
 func (s *Snapshot) Querier(mint, maxt int64) (storage.Querier, error) {
 	q := s.newQuerier(mint, maxt)
+	err := s.checkDescribed(q.span)
+	if err != nil {
+		return nil, err
+	}
 	stored := s.log.blockStore().Querier(s.state.Blocks, q.span.From, q.span.To)
 	q.stored = stored
 	return sampleQuerier{q, stored}, nil
@@ -29,6 +33,10 @@ func (s *Snapshot) Querier(mint, maxt int64) (storage.Querier, error) {
 // ChunkQuerier is Querier for chunks. Those of blocks are passed on as they are, unless the tail overlaps them.
 func (s *Snapshot) ChunkQuerier(mint, maxt int64) (storage.ChunkQuerier, error) {
 	q := s.newQuerier(mint, maxt)
+	err := s.checkDescribed(q.span)
+	if err != nil {
+		return nil, err
+	}
 	stored := s.log.blockStore().ChunkQuerier(s.state.Blocks, q.span.From, q.span.To)
 	q.stored = stored
 	return chunkQuerier{q, stored}, nil

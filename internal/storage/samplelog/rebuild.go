@@ -3,7 +3,6 @@ package samplelog
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -29,7 +28,9 @@ func (l *Log) rebuild(ctx context.Context, disownedFrom uint64) error {
 		for _, meta := range l.current().Blocks {
 			err := l.describeBlock(ctx, meta)
 			if errors.Is(err, blocks.ErrDamaged) {
-				return fmt.Errorf("the block in %s is damaged too; put either object back, or restore the store from a backup", meta.Folder)
+				l.config.Logger.Error("A block cannot be read until it is repaired.", "block", meta.ID, "err", err)
+				l.change(func(s *state) { s.setAside(meta) })
+				continue
 			}
 			if err != nil {
 				return err

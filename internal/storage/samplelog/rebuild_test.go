@@ -19,7 +19,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // losePiece loses both copies of a roll-up's first piece, and returns what puts them back.
@@ -192,14 +191,47 @@ func TestSamplesAfterALostPieceAreKeptUnlessItDefinedTheirSeries(t *testing.T) {
 }
 
 func TestALogThatLosesAPieceAndABlocksIndexOpens(t *testing.T) {
-	xfail.Always(t, "the lost headers of a block are derived from its index")
-	inWorld(t, manual, func(w *world) {
-		w.put("a", floats(`disk{host="h"}`, 1, now()-hour))
-		w.must(w.Cut)
-		w.Close()
-		w.losePiece(w.saved.rollUps[0])
-		w.memory.Lose(w.memory.Keys("/index")...)
-		w.takeOver()
-		require.NotEmpty(w.t, w.look().Head().Gaps)
-	})
+	for name, isPutBack := range map[string]bool{"lost": false, "put back": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				at := now() - hour
+				resent, other := floats(`disk{host="h"}`, 1, at), floats(`disk{host="other"}`, 1, at)
+				w.put("a", resent)
+				w.put("a", other)
+				w.must(w.Cut)
+				id := w.current().Blocks[0].ID
+				w.Close()
+				w.losePiece(w.saved.rollUps[0])
+				indexes := map[string][]byte{}
+				for _, key := range w.memory.Keys("/index") {
+					indexes[key] = must(bucket.ReadAll(w.ctx, w.memory, key))
+					w.memory.Lose(key)
+				}
+				w.takeOver()
+				require.NotEmpty(w.t, w.look().Head().Gaps)
+				fresh := floats(`cpu{host="h"}`, 1, now())
+				w.put("a", fresh)
+				w.send(Write{Writer: agent("a"), Series: []series.Series{resent}, Mending: true})
+
+				want, wantLost := []series.Series{fresh, resent}, 2
+				if isPutBack {
+					want, wantLost = append(want, other), 0
+					for key, index := range indexes {
+						require.NoError(w.t, w.memory.Create(w.ctx, key, index))
+					}
+				}
+				time.Sleep(time.Hour) // No sweep may take the block.
+				w.restart()
+				_, err := w.look().Querier(at, now())
+				require.ErrorContains(w.t, err, id)
+				_, err = w.Write(w.ctx, Write{Writer: agent("a"), Series: []series.Series{floats(`disk{host="other"}`, 2, at)}})
+				require.ErrorContains(w.t, err, id, "a second value must wait")
+
+				before := w.look().Head().Position
+				require.EqualValues(w.t, wantLost, must(w.RepairBlock(w.ctx, id)))
+				w.requireCovered(w.headersAfter(before), want[2:])
+				w.inEveryForm(func() { w.requireStored(want...) })
+			})
+		})
+	}
 }

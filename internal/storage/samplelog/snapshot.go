@@ -30,6 +30,8 @@ type Snapshot struct {
 	showsEmpty bool
 	// trims overrules storage.SelectHints.DisableTrimming.
 	trims bool
+	// isForRepair lets a read pass over undescribed blocks.
+	isForRepair bool
 }
 
 // Snapshot returns a snapshot that reflects every write that any owner acknowledged before the call.

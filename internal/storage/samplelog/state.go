@@ -32,6 +32,8 @@ type archive struct {
 	Blocks []blocks.Meta `cbor:"blocks"`
 	// Staged are the blocks of imports whose records have not been applied. Nothing reads them.
 	Staged []blocks.Meta `cbor:"staged"`
+	// Undescribed are damaged blocks that have no headers. See undescribed.go.
+	Undescribed []blocks.Meta `cbor:"undescribed,omitempty"`
 	// Cut is the last period whose samples are in blocks. The tail has the next, and during a cut the one after too.
 	Cut uint32 `cbor:"cut"`
 	// Retention is in milliseconds, or 0 to keep everything. It has deleted the samples before Forgotten.
