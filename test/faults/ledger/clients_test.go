@@ -226,6 +226,7 @@ func seconds(millis int64) string { return fmt.Sprintf("%d.%03d", millis/1000, m
 
 // askAPI decodes the data of an answer of the query API.
 func askAPI(ctx context.Context, base, route string, parameters url.Values, data any) (warned bool, _ error) {
+	parameters.Set("draw", "true") // Over an unmended gap any other is refused, and could not be checked.
 	body, err := fetch(ctx, http.MethodGet, base+"/api/v1/"+route+"?"+parameters.Encode(), "", nil)
 	if err != nil {
 		return false, err
