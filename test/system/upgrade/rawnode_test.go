@@ -105,7 +105,7 @@ func (n *rawNode) requireSamples(selector string, want int) {
 	n.Helper()
 	var a answer
 	require.NoError(n, cluster.Await(selector+" is counted", func() error {
-		body, err := cluster.Get(n.url + "/api/v1/query?query=" + url.QueryEscape("sum(count_over_time("+selector+"[30d]))"))
+		body, err := cluster.Get(n.url + "/api/v1/query?draw=true&query=" + url.QueryEscape("sum(count_over_time("+selector+"[30d]))"))
 		if err != nil {
 			return err
 		}
