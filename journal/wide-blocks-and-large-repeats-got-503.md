@@ -17,4 +17,4 @@ One block's header must still fit, as it does on the node that wrote it.
 
 **The late write has since been fixed.** The 16 parts now only compare, and keep a byte for each sample, with the blocks' value where that differs. The whole write is then judged on those verdicts, and makes one record.
 A cut in between voids them, and the sender retries. Keeping the chunks of each part was the memory that did not fit, and a record for each part would tear the write. The marked test passes.
-With every write forced through this path, FORCED.
+With every write forced through this path, `TestRandomHistoriesEqualPrometheus` still passed.
