@@ -45,10 +45,10 @@ func randomRules(random *rand.Rand) (files ruleFiles) {
 			file.records, recorded = append(file.records, r), append(slices.Clip(recorded), r.name)
 			conditions = append(conditions, r.name+" > 7.5", r.name+" < 0.7", "absent("+r.name+")")
 		}
-		for j, kind := range []string{"Prompt", "Prompt", "Patient"} {
-			wait := map[string]string{"Prompt": "0s", "Patient": "1m"}[kind]
+		for j, kind := range []string{"Prompt", "Prompt", "Patient", "Kept"} {
+			periods := map[string]string{"Prompt": "for: 0s", "Patient": "for: 1m", "Kept": "keep_firing_for: 40s"}[kind]
 			if i%2 == 0 {
-				file.alerts = append(file.alerts, fmt.Sprintf(`{alert: %s%d_%d, expr: '%s', for: %s}`, kind, i, j, conditions[random.IntN(len(conditions))], wait))
+				file.alerts = append(file.alerts, fmt.Sprintf(`{alert: %s%d_%d, expr: '%s', %s}`, kind, i, j, conditions[random.IntN(len(conditions))], periods))
 			}
 		}
 		files = append(files, file)

@@ -35,6 +35,7 @@ type sender struct {
 
 func startFleet(w *world, random *rand.Rand) *fleet {
 	f := &fleet{world: w}
+	w.isInUS = isInUS
 	for host := range 9 + 12*random.IntN(2) {
 		s, own := &sender{}, rand.New(rand.NewPCG(random.Uint64(), 0))
 		f.senders = append(f.senders, s)

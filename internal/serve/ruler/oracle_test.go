@@ -102,13 +102,13 @@ func (f *fleet) turns() (turns []oracleTurn) {
 	return turns
 }
 
-// pointsUpTo has a line for each. Values are cut to 12 digits, for limit D.
-func (w *world) pointsUpTo(end time.Time, wanted func(string) bool) string {
+// pointsBetween has a line for each. Values are cut to 12 digits, for limit D.
+func (w *world) pointsBetween(from, end time.Time, wanted func(string) bool) string {
 	var lines []string
 	w.eachSeries(0, end.UnixMilli(), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""), func(s storage.Series) {
 		name := labels.NewBuilder(s.Labels()).Del(ruleLabel).Labels().String()
 		if wanted(name) {
-			err := eachSample(s, pane.Span{To: end.UnixMilli()}, func(point series.Sample) {
+			err := eachSample(s, pane.Span{From: from.UnixMilli(), To: end.UnixMilli()}, func(point series.Sample) {
 				lines = append(lines, fmt.Sprintf("%s %d %s\n", name, point.T, describeValue(point)))
 			})
 			require.NoError(w.t, err)
