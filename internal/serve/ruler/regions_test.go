@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
@@ -143,7 +144,7 @@ func (f *fleet) requireFleetAlertsBegan(l loss) {
 			require.NoError(f.t, err)
 			for _, sample := range result {
 				if !sample.Metric.Has("host") {
-					name := labels.NewBuilder(sample.Metric.DropMetricName()).Set(labels.AlertName, s.Alert).Labels().String()
+					name := labels.NewBuilder(sample.Metric).Del(model.MetricNameLabel).Set(labels.AlertName, s.Alert).Labels().String()
 					require.Contains(f.t, slices.Collect(maps.Keys(l.after)), name, "the outage kept it from beginning")
 				}
 			}
