@@ -6,12 +6,9 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"net/http"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -78,9 +75,8 @@ type cluster struct {
 
 // node keeps its disk and its address across restarts.
 type node struct {
-	id, dir, address, log string
-	flags                 []string
-	*rig.Child
+	id, dir, address string
+	*rig.Server
 	// peak is the most anonymous memory that it was seen to have, in MiB.
 	peak atomic.Int64
 }
@@ -96,10 +92,11 @@ func newCluster(t *testing.T, binary string, flags ...[]string) *cluster {
 	for i := range flags {
 		free, err := port.Free()
 		require.NoError(t, err)
-		n := &node{id: fmt.Sprint("raw-", i), dir: t.TempDir(), address: port.Address(free), flags: flags[i]}
-		n.log = filepath.Join(t.TempDir(), n.id+".log")
+		n := &node{id: fmt.Sprint("raw-", i), address: port.Address(free)}
+		n.dir = filepath.Join(t.TempDir(), n.id)
+		n.Server = rig.NewRawNode(binary, n.dir, n.address, append([]string{"--id", n.id}, flags[i]...)...)
 		if *logsDir != "" {
-			n.log = filepath.Join(*logsDir, fmt.Sprintf("%s-%s-%d.log", filepath.Base(t.Name()), n.id, free))
+			n.LogFile = filepath.Join(*logsDir, fmt.Sprintf("%s-%s-%d.log", filepath.Base(t.Name()), n.id, free))
 		}
 		c.nodes = append(c.nodes, n)
 		c.start(n)
@@ -112,10 +109,9 @@ func newCluster(t *testing.T, binary string, flags ...[]string) *cluster {
 }
 
 func (c *cluster) start(n *node) {
-	args := slices.Concat([]string{"raw", "--id", n.id, "--data", n.dir, "--listen", n.address}, n.flags)
-	child, err := rig.Spawn(exec.Command(c.binary, args...), n.log)
-	require.NoError(c.t, err)
-	n.Child = child
+	n.Binary = c.binary
+	require.NoError(c.t, n.Start())
+	child := n.Child
 	go func() {
 		for ; child.Running(); time.Sleep(10 * time.Millisecond) {
 			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", child.PID()))
@@ -127,12 +123,7 @@ func (c *cluster) start(n *node) {
 	}()
 }
 
-func (c *cluster) awaitReady(n *node) {
-	require.Eventually(c.t, func() bool {
-		_, err := fetch(c.t.Context(), http.MethodGet, n.url()+"/-/ready", "", nil)
-		return err == nil
-	}, time.Minute, 50*time.Millisecond, "%s is not ready", n.id)
-}
+func (c *cluster) awaitReady(n *node) { require.NoError(c.t, n.AwaitReady(time.Minute)) }
 
 func (c *cluster) kill(n *node) { assert.NoError(c.t, n.Stop(syscall.SIGKILL)) }
 
@@ -145,9 +136,9 @@ func (c *cluster) restart(n *node) {
 func (c *cluster) stop() {
 	for _, n := range c.nodes {
 		c.kill(n)
-		text, _ := os.ReadFile(n.log)
+		text, _ := os.ReadFile(n.LogFile)
 		assert.False(c.t, bytes.Contains(text, []byte("panic")), "%s has panicked", n.id)
-		nodelogs.Report(c.t, n.log)
+		nodelogs.Report(c.t, n.LogFile)
 	}
 	c.nodes = nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -83,7 +84,7 @@ func TestARestartWithLessMemoryStaysUnderTheCeiling(t *testing.T) {
 		require.NoError(t, insist(t, n, write))
 	}
 	c.kill(n)
-	n.flags = []string{"--max-memory", "256MiB"}
+	n.Args[slices.Index(n.Args, "--max-memory")+1] = "256MiB"
 	n.peak.Store(0)
 	c.start(n)
 	err := insist(t, n, scrapeOf(0, 1, now))

@@ -66,7 +66,9 @@ func killDuringHistory(t *testing.T, s *site) {
 
 	// So small a node would rightly refuse to read all hosts' days at once.
 	s.end(syscall.SIGKILL, s.nodes...)
-	s.flags[slices.Index(s.flags, smallCeiling)] = "2GiB"
+	for _, p := range s.nodes {
+		p.Args[slices.Index(p.Args, smallCeiling)] = "2GiB"
+	}
 	s.start(s.nodes...)
 	assert.Equal(t, writer.Stats().Samples, readBack(t, s.admin, writer.Record()))
 	logs, err := s.admin.Status(t.Context())

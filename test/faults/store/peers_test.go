@@ -3,7 +3,6 @@
 package store
 
 import (
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -18,10 +17,9 @@ var peerNames = []string{"raw", "prometheus", "victoria"}
 
 // peer is another store, with its default settings. It takes Remote Write with no TLS, on few connections.
 type peer struct {
-	*rig.Child
-	b                         *testing.B
-	command                   []string
-	address, writeURL, output string
+	rig.Server
+	b                 *testing.B
+	address, writeURL string
 }
 
 func startPeer(b *testing.B, name string) *peer {
@@ -31,15 +29,16 @@ func startPeer(b *testing.B, name string) *peer {
 		return path
 	}
 	address, data := freeAddress(b), b.TempDir()
-	p := &peer{b: b, address: address, writeURL: "http://" + address + "/api/v1/write", output: filepath.Join(b.TempDir(), "log")}
+	p := &peer{b: b, address: address, writeURL: "http://" + address + "/api/v1/write"}
+	p.ReadyURL, p.LogFile = "http://"+address+"/-/ready", filepath.Join(b.TempDir(), "log")
 	switch name {
 	case "raw":
-		p.command = []string{terrace(b), "raw", "--data", data, "--listen", address}
+		p.Binary, p.Args = terrace(b), []string{"raw", "--data", data, "--listen", address}
 		p.writeURL += rig.DirectWrite
 	case "prometheus":
-		p.command = []string{built(peers.Prometheus), "--config.file", "/dev/null", "--web.enable-remote-write-receiver", "--storage.tsdb.path", data, "--web.listen-address", address}
+		p.Binary, p.Args = built(peers.Prometheus), []string{"--config.file", "/dev/null", "--web.enable-remote-write-receiver", "--storage.tsdb.path", data, "--web.listen-address", address}
 	case "victoria":
-		p.command = []string{built(peers.VictoriaMetrics), "-storageDataPath", data, "-httpListenAddr", address}
+		p.Binary, p.Args = built(peers.VictoriaMetrics), []string{"-storageDataPath", data, "-httpListenAddr", address}
 	}
 	p.start()
 	b.Cleanup(p.kill)
@@ -47,10 +46,8 @@ func startPeer(b *testing.B, name string) *peer {
 }
 
 func (p *peer) start() {
-	var err error
-	p.Child, err = rig.Spawn(exec.Command(p.command[0], p.command[1:]...), p.output)
-	require.NoError(p.b, err)
-	awaitReady(p.b, p.Child, p.address)
+	require.NoError(p.b, p.Start())
+	require.NoError(p.b, p.AwaitReady(readyWithin))
 }
 
 func (p *peer) kill() { require.NoError(p.b, p.Stop(syscall.SIGKILL)) }

@@ -6,8 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"net/http"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -50,7 +48,6 @@ func terrace(t testing.TB) string {
 type site struct {
 	t     testing.TB
 	dir   string
-	flags []string
 	nodes []*process
 	admin *storeapi.Client
 }
@@ -58,15 +55,17 @@ type site struct {
 // process is a raw node, which keeps its disk and addresses across restarts.
 type process struct {
 	id, public, peer string
-	*rig.Child
+	*rig.Server
 }
 
 // newSite starts so many nodes, with further flags, and makes certificates for so many agents.
 func newSite(t testing.TB, nodes, agents int, flags ...string) *site {
-	s := &site{t: t, dir: t.TempDir(), flags: flags}
+	s := &site{t: t, dir: t.TempDir()}
 	holders := []wire.Identity{certs.Admin}
 	for i := range nodes {
 		p := &process{id: fmt.Sprint("raw-", i), public: freeAddress(t), peer: freeAddress(t)}
+		own := []string{"--id", p.id, "--certs", s.certs(), "--peer-listen", p.peer}
+		p.Server = rig.NewRawNode(terrace(t), filepath.Join(s.dir, p.id), p.public, append(own, flags...)...)
 		s.nodes = append(s.nodes, p)
 		holders = append(holders, wire.Identity{Role: wire.Raw, ID: p.id})
 	}
@@ -93,33 +92,16 @@ func freeAddress(t testing.TB) string {
 
 func (s *site) certs() string { return filepath.Join(s.dir, "certs") }
 
-func (s *site) logOf(p *process) string { return filepath.Join(s.dir, p.id+".log") }
+// readyWithin is how long a server may take to start.
+const readyWithin = 2 * time.Minute
 
 // start returns once the nodes are ready.
 func (s *site) start(nodes ...*process) {
 	for _, p := range nodes {
-		args := []string{"raw", "--id", p.id, "--data", filepath.Join(s.dir, p.id), "--certs", s.certs(), "--listen", p.public, "--peer-listen", p.peer}
-		var err error
-		p.Child, err = rig.Spawn(exec.Command(terrace(s.t), append(args, s.flags...)...), s.logOf(p))
-		require.NoError(s.t, err)
+		require.NoError(s.t, p.Start())
 	}
 	for _, p := range nodes {
-		awaitReady(s.t, p.Child, p.public)
-	}
-}
-
-func awaitReady(t testing.TB, child *rig.Child, address string) {
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		require.True(t, child.Running(), "the process at %s has ended", address)
-		require.Less(t, time.Since(began), 2*time.Minute, "the process at %s is not ready", address)
-		response, err := http.Get("http://" + address + "/-/ready")
-		if err != nil {
-			continue
-		}
-		response.Body.Close()
-		if response.StatusCode == http.StatusOK {
-			return
-		}
+		require.NoError(s.t, p.AwaitReady(readyWithin))
 	}
 }
 

@@ -62,20 +62,15 @@ func freeAddress(t testing.TB) string { return "127.0.0.1:" + freePort(t) }
 
 // start runs a server until the test ends, and returns once a URL answers 200.
 func start(t testing.TB, ready, binary string, args ...string) *rig.Child {
-	command := exec.Command(binary, args...)
-	command.Dir = t.TempDir()
-	output := filepath.Join(command.Dir, filepath.Base(binary)+".log")
-	child, err := rig.Spawn(command, output)
-	require.NoError(t, err)
+	dir := t.TempDir()
+	server := &rig.Server{Binary: binary, Args: args, ReadyURL: ready, Dir: dir, LogFile: filepath.Join(dir, filepath.Base(binary)+".log")}
+	require.NoError(t, server.Start())
 	t.Cleanup(func() {
-		_ = child.Stop(syscall.SIGKILL) // It may have been stopped.
-		nodelogs.Report(t, output)
+		_ = server.Stop(syscall.SIGKILL) // It may have been stopped.
+		nodelogs.Report(t, server.LogFile)
 	})
-	await(t, binary+" is ready", func() bool {
-		require.True(t, child.Running(), "%s has ended", binary)
-		return get(ready) != ""
-	})
-	return child
+	require.NoError(t, server.AwaitReady(2*time.Minute))
+	return server.Child
 }
 
 func await(t testing.TB, what string, done func() bool) {

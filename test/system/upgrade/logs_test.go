@@ -69,6 +69,7 @@ func backupIsRestored(t *testing.T, release peers.Program) {
 		"from a bucket": func(t *testing.T) string { return buckettest.StartMinIO(t).NewLocation(t) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			n := startRawNode(t, release)
 			backup := newPlace(t)
 			n.command("import", "--url", n.url, pastPods(t, 100, time.Now().Add(-72*time.Hour)))

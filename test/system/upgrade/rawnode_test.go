@@ -9,7 +9,6 @@ import (
 	"math"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -31,9 +30,8 @@ import (
 // rawNode is a raw node by itself, with the least memory that one may have.
 type rawNode struct {
 	*testing.T
-	binary, dir, url string
-	cores            rig.Cores
-	process          *rig.Child
+	server   *rig.Server
+	dir, url string
 	// began is before every sample that it is sent, and lastReading is the time of the newest from readings.
 	began, lastReading int64
 }
@@ -41,44 +39,40 @@ type rawNode struct {
 func startRawNode(t *testing.T, release peers.Program) *rawNode {
 	cores := cluster.OwnCores(t)
 	began := time.Now().Add(-30 * time.Minute).UnixMilli()
-	n := &rawNode{
-		T: t, binary: trial.Released(t, release), dir: t.TempDir(), cores: cores,
-		url: "http://" + cluster.LoopbackAddress() + ":8500", began: began, lastReading: began,
-	}
+	dir, address := filepath.Join(t.TempDir(), "raw"), cluster.LoopbackAddress()+":8500"
+	n := &rawNode{T: t, dir: dir, url: "http://" + address, began: began, lastReading: began}
+	n.server = rig.NewRawNode(trial.Released(t, release), dir, address, "--max-memory", "256MiB")
+	n.server.Cores = cores
 	t.Cleanup(func() {
 		n.kill()
-		nodelogs.Report(t, n.logFile())
+		nodelogs.Report(t, n.server.LogFile)
 	})
 	n.start()
 	return n
 }
 
-func (n *rawNode) store() string   { return filepath.Join(n.dir, "store") }
-func (n *rawNode) logFile() string { return filepath.Join(n.dir, "raw.log") }
+func (n *rawNode) store() string { return filepath.Join(n.dir, "store") }
 
 // start begins a new log, so that hasLogged tells only of this run.
 func (n *rawNode) start() {
-	require.NoError(n, os.RemoveAll(n.logFile()))
-	command := exec.Command(n.binary, "raw", "--data", n.dir, "--listen", strings.TrimPrefix(n.url, "http://"), "--max-memory", "256MiB")
-	var err error
-	n.process, err = n.cores.Spawn(command, n.logFile())
-	require.NoError(n, err)
+	require.NoError(n, os.RemoveAll(n.server.LogFile))
+	require.NoError(n, n.server.Start())
 }
 
 func (n *rawNode) kill() {
-	if n.process != nil {
-		require.NoError(n, n.process.Stop(syscall.SIGKILL), n.logged())
+	if n.server.Child != nil {
+		require.NoError(n, n.server.Stop(syscall.SIGKILL), n.logged())
 	}
 }
 
 // upgrade kills the node, and replaces its binary by that of the present source.
 func (n *rawNode) upgrade() {
 	n.kill()
-	n.binary = cluster.Binary(n, "terrace")
+	n.server.Binary = cluster.Binary(n, "terrace")
 }
 
 func (n *rawNode) logged() string {
-	text, _ := os.ReadFile(n.logFile())
+	text, _ := os.ReadFile(n.server.LogFile)
 	return string(text)
 }
 
@@ -86,7 +80,7 @@ func (n *rawNode) hasLogged(text string) bool { return strings.Contains(n.logged
 
 func (n *rawNode) command(args ...string) {
 	n.Helper()
-	_, err := rig.Command(n.Context(), n.binary, args...)
+	_, err := rig.Command(n.Context(), n.server.Binary, args...)
 	require.NoError(n, err)
 }
 

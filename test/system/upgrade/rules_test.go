@@ -75,7 +75,7 @@ func (s *site) upgradeByABackup() {
 	s.start()
 	s.terrace("wait")
 	s.await("the restore's warning is cleared", func() error {
-		_, err := rig.Command(s.Context(), s.config.Binary, "store", "clear-gap", "--all", "--url", s.running.RawQuery)
+		_, err := rig.Command(s.Context(), s.config.Binary, "store", "clear-gap", "--all", "--no-wait", "--url", s.running.RawQuery)
 		return err
 	})
 }
