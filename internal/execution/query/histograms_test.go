@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T) {
@@ -61,6 +62,7 @@ func largest(which int) *histogram.FloatHistogram {
 }
 
 func TestOneStepOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
+	longtest.Skip(t)
 	var all []series.Series
 	for i := range 200 {
 		all = append(all, series.Series{
@@ -102,6 +104,7 @@ func TestARehearsedQueryHasItsAnswer(t *testing.T) {
 }
 
 func TestAQueryOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
+	longtest.Skip(t)
 	all := series.Series{Labels: labels.FromStrings("__name__", "h"), Samples: []series.Sample{{T: 0, H: largest(0)}, {T: 1, H: largest(1)}}}
 	store := memstore.New()
 	_, err := store.Write(t.Context(), []series.Series{all})

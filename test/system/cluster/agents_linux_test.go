@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // reading returns the value of a node's metric that has no labels.
@@ -38,6 +39,7 @@ func scrapeOf(host string, series int, at time.Time) (all []prompb.TimeSeries) {
 }
 
 func TestARulerLeavesAgentsEvaluatingTheirHosts(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const hosts, series, rounds, expr = 2, 200, 8, `sum(count_over_time(jobs[5m]))`
 	c := Start(t, rig.Config{Agents: hosts + 1, Aggregators: 1, Engines: 1, Queries: []string{QueryFile(t, expr)}})

@@ -11,9 +11,11 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAnswersDescribeThemselves(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const pooled = `quantile_over_time_by(0.9, latency[10m], "service")`
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate, pooled)}, Agents: 2, Engines: 2}), pastMinute()
@@ -88,6 +90,7 @@ func TestAnswersDescribeThemselves(t *testing.T) {
 }
 
 func TestLateDataIsCountedThenRepaired(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const count = `count(count_over_time(c[1m]))`
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate, count)}, Agents: 2}), time.Now().Add(-15*time.Second).Truncate(15*time.Second)

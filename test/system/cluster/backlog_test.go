@@ -9,11 +9,13 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // All hosts write every second, with samples that are an hour old. b writes through a balancer. c and d have a second queue
 // that is on time, and that of d goes to the other agent.
 func TestASenderWithABacklogIsCounted(t *testing.T) {
+	longtest.Skip(t)
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})
 	old := func(host string) prompb.TimeSeries {
@@ -40,6 +42,7 @@ func TestASenderWithABacklogIsCounted(t *testing.T) {
 }
 
 func TestADirectSenderWithABacklogIsCounted(t *testing.T) {
+	longtest.Skip(t)
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}})
 	// The backlog passes through the history of a host that has retired.
@@ -56,6 +59,7 @@ func TestADirectSenderWithABacklogIsCounted(t *testing.T) {
 }
 
 func TestOneLateQueueOfADirectSenderIsCounted(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}})
@@ -70,6 +74,7 @@ func TestOneLateQueueOfADirectSenderIsCounted(t *testing.T) {
 
 // Agent 0 has only seen the sender's series an hour behind. Agent 1 then gets the rest of them.
 func TestASenderThatCatchesUpThroughAnotherAgentIsNotCounted(t *testing.T) {
+	longtest.Skip(t)
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})
 	behind := func(source string) int {
@@ -92,6 +97,7 @@ func TestASenderThatCatchesUpThroughAnotherAgentIsNotCounted(t *testing.T) {
 
 // One of a metric's two series catches up through agent 1. The other has yet to.
 func TestASenderThatCatchesUpInPartIsCounted(t *testing.T) {
+	longtest.Skip(t)
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})
 	behind := func() int {

@@ -10,9 +10,11 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestSourcesBehindAreThoseThatTheQueryMisses(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	queries := []string{`sum by (service, host) (queued)`, `sum(whole)`, `sum(slow)`}
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, queries...)}, Agents: 1}), time.Now().Add(-15*time.Second).Truncate(15*time.Second)
@@ -52,6 +54,7 @@ func TestSourcesBehindAreThoseThatTheQueryMisses(t *testing.T) {
 }
 
 func TestALateHostCountsOnlyForQueriesThatMayReadIt(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, `sum(whole)`)}, Agents: 1}), time.Now().Add(-15*time.Second).Truncate(15*time.Second)
 	c.Write(0, Steady(at.Add(-5*time.Minute), at, "__name__", "whole", "host", "a"),

@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestMain(m *testing.M) { Main(m) }
@@ -50,6 +51,7 @@ func TestPlanCheckNeedsNoCluster(t *testing.T) {
 }
 
 func TestInstallMakesANewGenerationOrChangesNothing(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate)}}), pastMinute()
 	c.Write(0, Steady(at.Add(-time.Hour), at, "__name__", "c", "host", "a"))
@@ -85,6 +87,7 @@ func TestInstallMakesANewGenerationOrChangesNothing(t *testing.T) {
 }
 
 func TestUpRestartsStopsAndResumes(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate)}, Agents: 2, Aggregators: 2, Engines: 2}), pastMinute()
 	require.Len(t, c.Query, 2)
@@ -121,6 +124,7 @@ func TestUpRestartsStopsAndResumes(t *testing.T) {
 }
 
 func TestUpResumesWithOtherCountsAndNoQueries(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate)}, Agents: 2, Aggregators: 2, Engines: 2}), pastMinute()
 	c.Config.Queries = nil

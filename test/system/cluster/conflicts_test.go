@@ -13,9 +13,11 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestTwoAgentsAcknowledgeOneValueWithoutAController(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, "sum(sum_over_time(rival[5m]))")}})
 	scrape := func(at time.Time, value int) (all []prompb.TimeSeries) {
@@ -62,6 +64,7 @@ func histogramAt(at time.Time, zero float64, spans []prompb.BucketSpan, buckets 
 }
 
 func TestTwoAgentsMayInterleaveFloatsAndHistograms(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const count = "sum(count_over_time(h[1h]))"
 	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, count)}}), pastMinute()
@@ -77,6 +80,7 @@ func TestTwoAgentsMayInterleaveFloatsAndHistograms(t *testing.T) {
 }
 
 func TestAHistogramOfTheMostBucketsIsKept(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(histogram_count(h))")}}), pastMinute()
 	spans := slices.Repeat([]prompb.BucketSpan{{Offset: 1, Length: 1}}, native.MaxBuckets)

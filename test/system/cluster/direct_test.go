@@ -10,10 +10,12 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // The agent never sees the write, and nor does any controller.
 func TestABriefDirectWriteToAnAgentsSourceReachesSummaries(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(m)")}}), pastMinute()
 	for i := range 300 {

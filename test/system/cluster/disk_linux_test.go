@@ -18,9 +18,11 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/launch"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestTheCatalogOutlastsAFullDiskWithoutASupervisor(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 1, Queries: []string{QueryFile(t, "sum(jobs)")}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "a"))
@@ -50,6 +52,7 @@ func TestTheCatalogOutlastsAFullDiskWithoutASupervisor(t *testing.T) {
 }
 
 func TestUpResumesOnAFullDisk(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "a"))

@@ -13,10 +13,12 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // The run itself fails on any answer that is not right, and on any lost sample.
 func TestSimulatedFleetGetsRightAnswersThroughFaults(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	dir := t.TempDir()
 	file := filepath.Join(dir, "report.json")
@@ -39,6 +41,7 @@ func TestSimulatedFleetGetsRightAnswersThroughFaults(t *testing.T) {
 }
 
 func TestSendersDriverAndCheckerWorkApart(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Queries: []string{File(t, "fleet.yaml", string(fleet.Queries()))}, Agents: 2})
 	peer, dir := Start(t, rig.Config{}), t.TempDir()
@@ -64,6 +67,7 @@ func TestSendersDriverAndCheckerWorkApart(t *testing.T) {
 }
 
 func TestDemoAnswersItsExampleAndResumes(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 2, Args: []string{"--demo"}})
 	for resumed := range 2 {

@@ -13,10 +13,12 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // The summary is declared too large to be on every engine, and too small to be split, so two of the three hold it.
 func TestAnEngineWithoutTheSummaryForwards(t *testing.T) {
+	longtest.Skip(t)
 	const expr = `sum by (service) (rate(c[5m]))`
 	file := File(t, "queries.yaml", "queries:\n  - {name: wide, expr: '"+expr+"', groups: 6000}\n")
 	c := Start(t, rig.Config{Queries: []string{file}, Agents: 1, Engines: 3})

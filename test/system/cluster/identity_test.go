@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestSeriesWithNoSourceLabelCountOnce(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	want := map[string]float64{`count(c)`: 3, `sum(rate(c[5m]))`: 3, `sum(c / d)`: 3, `sum(c / on(host, job) d)`: 3}
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, slices.Sorted(maps.Keys(want))...)}, Agents: 2}), pastMinute()

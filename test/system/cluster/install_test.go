@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAnInstallSaysWhatItChanges(t *testing.T) {
@@ -37,6 +38,7 @@ func TestAMisspeltMetricIsNoted(t *testing.T) {
 }
 
 func TestRestartingTheDemoKeepsThePlan(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 1, Args: []string{"--demo"}})
 	_, err := c.Terrace("plan", "install", QueryFile(t, totalRate))
@@ -52,6 +54,7 @@ func TestRestartingTheDemoKeepsThePlan(t *testing.T) {
 }
 
 func TestAnOwnersInstallLeavesTheOthers(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 1, Queries: []string{QueryFile(t, "max(c)")}})
 	run := func(args ...string) string {

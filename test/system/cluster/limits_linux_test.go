@@ -25,6 +25,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // memoryCap is what each node may allocate. A node that tries for more dies.
@@ -132,6 +133,7 @@ func engineAttempts(base string) []attempt {
 }
 
 func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := startCapped(t)
 	attempts := append(writeAttempts(t, c.Agents[0].Write), writeAttempts(t, c.RawQuery+"/api/v1/write?direct=true")...)

@@ -16,10 +16,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // A late batch of one metric changes who leads, and so the panes of another metric, before and after its own times.
 func TestALateBatchOfAReplicaChangesEveryMetric(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const who = `max(last_over_time(who[30s]))`
 	c, end := Start(t, rig.Config{Queries: []string{QueryFile(t, who)}, Agents: 1}), pastMinute()
@@ -50,6 +52,7 @@ func TestALateBatchOfAReplicaChangesEveryMetric(t *testing.T) {
 }
 
 func TestADeadReplicaPutsNoSourceBehindWhileItsPartnerSends(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, `sum(c)`)}, Agents: 1}), pastMinute()
 	send := func(name string, until time.Duration) {

@@ -14,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestARunningClusterMovesToNewCertificatesAndANewAuthority(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--tls"}})
 	data := filepath.Join(c.Config.Dir, "data")

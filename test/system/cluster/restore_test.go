@@ -25,6 +25,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const countAll = `sum(count_over_time(c[30m]))`
@@ -112,6 +113,7 @@ func (c *Cluster) backUpStore() (restore func(lost ...*rig.Node)) {
 
 // Nobody who saw the lost write is there to tell.
 func TestARestoreIsWarnedOfWhileItsOnlyWitnessIsAway(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
 	all := c.writeCounted(0, "before", at)
@@ -127,6 +129,7 @@ func TestARestoreIsWarnedOfWhileItsOnlyWitnessIsAway(t *testing.T) {
 
 // Only an engine that has read the write can tell. Later all other disks are lost too.
 func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
 	all, machine := c.writeCounted(0, "before", at), append(c.Nodes().Of("raw"), c.Nodes().Of("agent")...)
@@ -166,6 +169,7 @@ func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 }
 
 func TestAnAgentThatARestoredStoreHasNeverMetMendsIt(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	all := c.writeCounted(0, "before", at)
@@ -203,6 +207,7 @@ func TestADirectWriteThatASnapshotLacksIsWarnedOf(t *testing.T) {
 
 // The store may or may not have taken a write that got a 503. Summaries must agree with it either way, and after the retry.
 func TestAWriteInDoubtLeavesTheAgentsCopyEqualToTheStore(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, countAll)}}), pastMinute()
 	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "first"))
@@ -222,6 +227,7 @@ func TestAWriteInDoubtLeavesTheAgentsCopyEqualToTheStore(t *testing.T) {
 }
 
 func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	t.Run("under one leader", func(t *testing.T) { restoreStoreAndAgent(t, 5*time.Second, false) })
 	t.Run("under a new leader", func(t *testing.T) { restoreStoreAndAgent(t, 15*time.Second, true) })
@@ -261,6 +267,7 @@ func TestASharedSourceNeedsNoControllerAfterTheStoreRestarts(t *testing.T) {
 }
 
 func TestAnImportThatARestoreTakesIsWarnedOf(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	before, lastWeek := c.writeCounted(0, "before", at), at.Add(-7*24*time.Hour)
@@ -286,6 +293,7 @@ func addBlock(dir string, at time.Time) error {
 
 // At the second restore, only the engine and the aggregator know of the loss.
 func TestAnEmptiedAgentThatASnapshotLacksIsWarnedOf(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2}), time.Now().Add(-time.Minute)
 	all := c.writeCounted(0, "before", at)
@@ -309,6 +317,7 @@ func TestAnEmptiedAgentThatASnapshotLacksIsWarnedOf(t *testing.T) {
 
 // Each write is of a new host, so the table of sources changes as often as the samples do.
 func TestABackupAndARestoreLoseNothingUnderLoad(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, countAll)}}), pastMinute()
 	var stop atomic.Bool

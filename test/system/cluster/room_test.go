@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	at := pastMinute()
 	for name, c := range map[string]struct {
@@ -73,6 +75,7 @@ func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
 }
 
 func TestAFullAgentRefusesNothingAndItsSourcesAreStillSummarised(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	at, args := pastMinute(), []string{"--agent-memory=8MiB", "--max-memory=agent=72MiB"}
 	cluster := Start(t, rig.Config{Queries: []string{QueryFile(t, "count(slow)", "count(last)")}, Agents: 2, Aggregators: 1, Engines: 1, Args: args})

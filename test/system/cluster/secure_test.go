@@ -32,6 +32,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func request(t *testing.T, client *http.Client, method, url string, headers ...string) (int, string) {
@@ -103,6 +104,7 @@ func TestAWebPageCannotChangeALoopbackCluster(t *testing.T) {
 }
 
 func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 2, Args: []string{"--tls"}})
 	dir, public := filepath.Join(c.Config.Dir, "data", "certs"), publicURLs(t, c)
@@ -179,6 +181,7 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 }
 
 func TestWebConfigGuardsWritesAndQueries(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	// The test server is here for its certificate, which is valid for 127.0.0.1.
 	donor := httptest.NewTLSServer(nil)

@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	binary, dir := Binary(t, "terrace"), t.TempDir()
 	terrace := func(args ...string) error {

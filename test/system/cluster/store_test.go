@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // postOnce sends series by Remote Write 1.0, and does not retry. The status is 0 if there is no answer.
@@ -44,6 +45,7 @@ func one(from, to time.Time, labels ...string) prompb.TimeSeries {
 }
 
 func TestSummariesCountWhatNoAgentWrote(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), pastMinute()
 	direct := func(series ...prompb.TimeSeries) {
@@ -73,6 +75,7 @@ func TestSummariesCountWhatNoAgentWrote(t *testing.T) {
 }
 
 func TestSummariesCountManyDirectSources(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), pastMinute()
 	earlier := at.Add(-3 * time.Hour)

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // Agents and stand-ins keep memos of a long window's past. A late sample must reach the live panes through both.
 func TestALateSampleReachesALongWindow(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const expr = `sum(count_over_time(c[3h]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})

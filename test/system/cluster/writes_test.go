@@ -15,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestWrites(t *testing.T) {
@@ -61,6 +62,7 @@ func TestWrites(t *testing.T) {
 }
 
 func TestSourcesOfEveryKind(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const query = `sum by (host, instance, "näme.x") (rate(c[5m]))`
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate, query)}, Agents: 2}), pastMinute()

@@ -42,6 +42,7 @@ func TestPlanned(t *testing.T) {
 }
 
 func TestOnTheAgents(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	counts := runScripts(t, &harness{onAgents: true})
 	// A floor, so that the run cannot pass by sending everything to the store.

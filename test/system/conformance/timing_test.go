@@ -18,11 +18,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // TestSubqueriesAndAt asks random queries whose operands have times of their own, while some panes are missing,
 // out of date or undecided. Those panes hold wrong values, so an answer that leans on one is wrong.
 func TestSubqueriesAndAt(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	g := generator{random}

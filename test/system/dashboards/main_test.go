@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func TestADashboardIsAskedWithItsVariablesFilledIn(t *testing.T) {
+	longtest.Skip(t)
 	file := cluster.File(t, "service.json", `{"title": "Service",
 		"templating": {"list": [{"name": "job", "type": "query", "multi": true}, {"name": "host", "type": "query"}]},
 		"panels": [{"title": "Latency", "targets": [

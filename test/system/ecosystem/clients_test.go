@@ -16,6 +16,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
@@ -34,6 +35,7 @@ func steadyCluster(t *testing.T, exprs ...string) *cluster.Cluster {
 }
 
 func TestGoClient(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, ctx, at := steadyCluster(t, totalRate), t.Context(), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	client, err := api.NewClient(api.Config{Address: c.Query[0] + "?source=summary"})

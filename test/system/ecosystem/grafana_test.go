@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -72,6 +73,7 @@ func unix(t time.Time) string { return fmt.Sprint(t.Unix()) }
 
 // The methods, parameters and rounding are those of Grafana's Prometheus data source.
 func TestGrafanasRequests(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, now := cluster.Start(t, rig.Config{Queries: []string{cluster.File(t, "services.json", dashboard)}, Agents: 2}), time.Now()
 	requests := func(from, to time.Duration, host, region, service string) prompb.TimeSeries {

@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
@@ -72,6 +73,7 @@ func exposed(t *testing.T, url string) []model.Metric {
 
 // A counter that appears only with its first event hides that event from rate, so a quiet cluster must have them all.
 func TestMonitoringUsesMetricsThatExist(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := cluster.Start(t, rig.Config{Queries: []string{alertsFile, dashboardFile}})
 	c.Write(0, cluster.Steady(time.Now(), time.Now(), "__name__", "c", "host", "a"))

@@ -13,11 +13,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 // The oracle reads each sample exactly as it was written. The raw store pads it with the buckets of its neighbours.
 func TestEmptyBucketsCountAsTheyWereWritten(t *testing.T) {
+	longtest.Skip(t)
 	exprs := []string{`max by (layout) (histogram_quantile(0.25, h))`, `max by (layout) (histogram_fraction(0, 1, h))`, `sum by (layout) (changes(h[1m]))`}
 	c := cluster.Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Queries: []string{cluster.QueryFile(t, exprs...)}})
 	start, written := time.Now().UnixMilli()/slot*slot-slot, memstore.New()

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
@@ -57,7 +58,7 @@ var (
 var unordered = []string{`sum(h * 2.5)`, `sum(h / 4)`, `sum(h + h offset 1m)`, `sum(h - h offset 1m)`, `sum(h </ 1.5)`}
 
 func TestRandomHistogramsGetPrometheusAnswers(t *testing.T) {
-	for first, end := *firstSeed, *firstSeed+*seeds; first < end; first += seedsPerCluster {
+	for first, end := *firstSeed, *firstSeed+longtest.Size(8, *seeds); first < end; first += seedsPerCluster {
 		t.Run(fmt.Sprint("from seed ", first), func(t *testing.T) {
 			t.Parallel()
 			trySeeds(t, first, min(end-first, seedsPerCluster))
