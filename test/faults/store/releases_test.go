@@ -2,7 +2,6 @@ package store
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -45,9 +44,9 @@ func (f sharedFolder) run(binary string, args ...string) string {
 	return string(out)
 }
 
-func (f sharedFolder) spawn(binary string) *rig.Child {
-	child, err := rig.Spawn(exec.Command(binary, "raw", "--data", f.path("raw"), "--listen", f.address), f.path("raw.log"))
-	require.NoError(f.t, err)
+func (f sharedFolder) spawn(binary string) *rig.Server {
+	child := rig.NewRawNode(binary, f.path("raw"), f.address)
+	require.NoError(f.t, child.Start())
 	f.t.Cleanup(func() { _ = child.Stop(syscall.SIGKILL) })
 	return child
 }
@@ -55,7 +54,7 @@ func (f sharedFolder) spawn(binary string) *rig.Child {
 // limits starts a raw node, runs terrace store limits with some arguments, and stops the node.
 func (f sharedFolder) limits(binary string, args ...string) string {
 	child := f.spawn(binary)
-	awaitReady(f.t, child, f.address)
+	require.NoError(f.t, child.AwaitReady(readyWithin))
 	out := f.run(binary, append([]string{"store", "limits", "--url", "http://" + f.address}, args...)...)
 	require.NoError(f.t, child.Stop(syscall.SIGTERM))
 	return out
