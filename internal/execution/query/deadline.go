@@ -18,14 +18,14 @@ import (
 const (
 	// lastWorkWithin leaves some of that to stop the work and send the reply.
 	lastWorkWithin = raw.ReplyWithin - 500*time.Millisecond
-	// freshGraphWithin also leaves time to draw the graph from old summaries.
-	freshGraphWithin = raw.ReplyWithin - 3*time.Second
+	// freshAnswerWithin also leaves time to make a dated answer.
+	freshAnswerWithin = raw.ReplyWithin - 3*time.Second
 )
 
 // freshWithin returns how long after its arrival the request gives up on a fresh answer.
 func (r Request) freshWithin() time.Duration {
-	if r.mayBeOutdated() {
-		return freshGraphWithin
+	if r.mayBeDated() {
+		return freshAnswerWithin
 	}
 	return lastWorkWithin
 }

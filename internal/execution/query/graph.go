@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 )
 
@@ -13,10 +14,7 @@ func (r *request) answerGraph(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	g := eval.Graph{
-		Query: r.panes.query(r.prepared, r.retry.noteFailedRead),
-		Steps: r.asked.Slice(0, len(missing)), Missing: missing, NeedsAll: !r.mayMix(),
-	}
+	g := eval.Graph{Query: r.panes.query(r.prepared, r.retry.noteFailedRead), Steps: r.asked.Slice(0, len(missing)), Missing: missing, Rest: r.rest()}
 	r.answer.EvaluatedAt = g.Steps.End
 	if r.Punctual {
 		for _, held := range eval.Stretches(missing, false) {
@@ -29,17 +27,36 @@ func (r *request) answerGraph(ctx context.Context) error {
 	if first := slices.Index(missing, true); first >= 0 {
 		g.Why = r.panes.whyNot(g.Steps.At(first), r.arrival)
 		soon := r.panes.lacksOnlyTorn(g.Steps, missing) && r.awaitsRound()
-		if soon || g.NeedsAll {
+		if g.Rest == eval.RestLeftOut && !r.panes.mayBeBuilt(g.Steps, missing, r.arrival) {
+			return eval.Unserved{Reason: g.Why}
+		}
+		if soon || g.Rest == eval.NoRest {
 			return eval.Unserved{Reason: g.Why, Soon: soon, Partly: slices.Contains(missing, false)}
 		}
 	} else if done, err := r.answerWithText(ctx, g.Query, g.Steps); done || err != nil || r.peer != nil {
 		return err
 	}
+	g.Query.AnyBound = r.lastResort != nil
 	result, err := r.session.EvaluateGraph(ctx, g)
 	if err != nil {
 		return err
 	}
-	return r.completeFromRaw(ctx, result)
+	return r.complete(ctx, result)
+}
+
+// rest returns what the request does with the steps that panes do not give.
+func (r *request) rest() eval.Rest {
+	switch {
+	case r.panesOnly:
+		return eval.NoRest
+	case r.lastResort != nil:
+		return eval.RestLeftOut
+	case r.Origin == FromSummary:
+		return eval.NoRest
+	case r.knownRefusal() != nil && !fragment.Narrow(r.prepared.whole):
+		return eval.NoRest // The other steps would be evaluated in vain.
+	}
+	return eval.RestFromRaw
 }
 
 // dropTrailingSteps takes a mark for each step that the panes lack. It cuts off those at the end, if they are within max_lag

@@ -65,15 +65,12 @@ func (r *request) tryGenerations(ctx context.Context, plans [2]*plan.Plan) error
 	switch {
 	case soon.Soon:
 		return soon
-	case partly == nil || r.Origin == FromSummary:
+	case partly == nil || r.rest() == eval.NoRest:
 		return why
 	}
 	r.resetAnswer()
 	return r.tryGeneration(ctx, partly)
 }
-
-// mayMix reports whether raw may give the steps that panes do not.
-func (r *request) mayMix() bool { return r.Origin != FromSummary && !r.panesOnly }
 
 // needsOnlyCoarse reports whether the request reads no panes of p but coarse ones and the newest.
 func (r *request) needsOnlyCoarse(p *plan.Plan) bool {

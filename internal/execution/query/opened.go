@@ -122,6 +122,35 @@ func (o opened) missing(s eval.Steps) []bool {
 	return marks
 }
 
+// mayBeBuilt reports whether all the steps of s that are marked as missing are ones that a healthy engine has panes for.
+func (o opened) mayBeBuilt(s eval.Steps, missing []bool, now int64) bool {
+	for i := range missing {
+		t := s.At(i)
+		never := func(l leaf) bool { return !l.onGrid(t) || (!l.serves(t) && l.Needs(t).From < now-l.Summary.History) }
+		if missing[i] && slices.ContainsFunc(o.leaves, never) {
+			return false
+		}
+	}
+	return true
+}
+
+// newest returns the newest time from oldest to t that all the leaves can serve. If there is none, it returns
+// a leaf that has no time from oldest to the time returned.
+func (o opened) newest(oldest, t int64) (_ int64, lacking *leaf) {
+	// Each leaf in turn moves the time back, until all agree.
+	for agreed, i := 0, 0; agreed < len(o.leaves); i = (i + 1) % len(o.leaves) {
+		newest, ok := o.leaves[i].newest(oldest, t)
+		if !ok {
+			return t, &o.leaves[i]
+		}
+		agreed++
+		if newest < t {
+			t, agreed = newest, 1
+		}
+	}
+	return t, nil
+}
+
 // whyNot says why some leaf cannot serve t, and what to do. It returns "" if all can.
 func (o opened) whyNot(t, now int64) (why string) {
 	for i := 0; i < len(o.leaves) && why == ""; i++ {

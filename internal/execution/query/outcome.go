@@ -44,7 +44,7 @@ func (r *request) explainFailure(err error) error {
 	if reason := r.answer.Reason; r.prepared != nil && reason != "" && r.attempt.WantedRaw() && FailureOf(err) != 0 {
 		err = fmt.Errorf("%w. Raw was needed because %s", err, reason)
 	}
-	if r.attempt.WantedRaw() && FailureOf(err) == Unavailable || errors.Is(err, raw.ErrSilent) || errors.Is(err, raw.ErrOverdue) {
+	if r.attempt.WantedRaw() && FailureOf(err) == Unavailable || errors.Is(err, raw.ErrSilent) || errors.Is(err, raw.ErrOverdue) || errors.As(err, new(spared)) {
 		err = nothingFresh{err}
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -66,9 +67,19 @@ type part struct {
 	fetched *render.Text
 }
 
-// mayRender reports whether the answer to a request is likely to be a *render.Text, if summaries hold all its steps.
-func (p *prepared) mayRender(step, arrival int64) bool {
-	return !p.pinned && arrival >= p.plainUntil.Load() && (step > 0 || p.Expr.Type() == parser.ValueTypeVector)
+// mayRender reports whether the answer is likely to be a *render.Text, if summaries hold all its steps.
+func (r *request) mayRender() bool {
+	p := r.prepared
+	return !p.pinned && r.arrival >= r.plainUntil().Load() && (r.Step > 0 || p.Expr.Type() == parser.ValueTypeVector)
+}
+
+// plainUntil returns when the request's query may next try for a *render.Text. A dated answer follows a failure
+// to make a fresh one, which says nothing of its own form.
+func (r *request) plainUntil() *atomic.Int64 {
+	if r.lastResort != nil {
+		return &r.prepared.datedPlainUntil
+	}
+	return &r.prepared.plainUntil
 }
 
 // slotOf returns the key of a result's only part if it is an instant, and otherwise what the keys of its parts share.
@@ -79,11 +90,11 @@ func (p *prepared) slotOf(s eval.Steps, arrival int64) partKey {
 // answerWithText answers steps that every leaf holds, from parts. It reports false if the result has no such form.
 func (r *request) answerWithText(ctx context.Context, q *eval.Query, s eval.Steps) (bool, error) {
 	unrevised := func(l eval.Leaf) bool { _, ok := l.Reader.(Revised); return !ok }
-	if !r.prepared.mayRender(r.Step, r.arrival) || slices.ContainsFunc(q.Leaves, unrevised) {
+	if !r.mayRender() || slices.ContainsFunc(q.Leaves, unrevised) {
 		return false, nil
 	}
 	maker := &textMaker{
-		Answerer: r.Answerer, session: r.session, cache: r.active.parts, prepared: r.prepared, query: q,
+		Answerer: r.Answerer, session: r.session, cache: r.active.parts, prepared: r.prepared, query: q, plainUntil: r.plainUntil(),
 		arrival: r.arrival, length: r.End - r.Start, mayRound: r.Draw && !r.Limited,
 	}
 	if r.peer != nil {
@@ -105,6 +116,8 @@ type textMaker struct {
 	cache    *lru.Cache[partKey, part]
 	prepared *prepared
 	query    *eval.Query
+	// plainUntil is raised if the result has no such form.
+	plainUntil *atomic.Int64
 	// length is that of the request's range.
 	arrival, length int64
 	mayRound        bool
@@ -121,7 +134,7 @@ func (m *textMaker) text(ctx context.Context, s eval.Steps) (_ *render.Text, pro
 		parts, points, err = m.partsOf(ctx, s, !wide)
 	}
 	if errors.Is(err, errNoText) {
-		m.prepared.plainUntil.Store(m.arrival + plainFor)
+		m.plainUntil.Store(m.arrival + plainFor)
 		return nil, promise, nil
 	} else if eval.IsTooLarge(err) && s.Count() > 1 {
 		return nil, promise, nil // It may fit in shorter slices.

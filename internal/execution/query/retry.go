@@ -33,6 +33,9 @@ func (r *request) trySummariesWithRetries(ctx context.Context) error {
 	for {
 		err := r.trySummaries(ctx)
 		why, isUnserved := errors.AsType[eval.Unserved](err)
+		if why.Soon && r.knownRefusal() != nil { // No pane is about to come while the store is in that state.
+			return err
+		}
 		if !isUnserved || !r.awaitRetry(ctx, why) {
 			return err
 		}

@@ -50,11 +50,11 @@ func (e *Engine) watchForFresher(ctx context.Context) {
 	}
 }
 
-// watchStoreWhileBehind probes the raw store from shortly before graphs fall out of date, until ctx ends.
+// watchStoreWhileBehind probes the raw store while it gives no heads, and from shortly before answers fall out of date, until ctx ends.
 // Each refresh would otherwise find a frozen store for itself, which can take longer than its timeout.
 func (e *Engine) watchStoreWhileBehind(ctx context.Context) {
 	for await.Sleep(ctx, storewatch.ProbeEvery) {
-		if e.currentLag() >= readyLag-storewatch.ProbeTimeout {
+		if e.storeSilence() >= storewatch.ProbeEvery || e.currentLag() >= readyLag-storewatch.ProbeTimeout {
 			e.Queries.CheckStore(ctx)
 		}
 	}

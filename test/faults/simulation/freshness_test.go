@@ -106,12 +106,12 @@ func TestAGraphIsDrawnWithItsAgeWhileNothingFreshCanBeHad(t *testing.T) {
 					a.Close()
 				}
 				for name, change := range map[string]func(*query.Request){
-					"not for drawing":  func(r *query.Request) { r.Draw = false },
-					"with a max_lag":   func(r *query.Request) { r.MaxLagIsDefault = false },
-					"from raw":         func(r *query.Request) { r.Origin = query.FromRaw },
-					"an instant":       func(r *query.Request) { r.Start, r.Step = r.End, 0 },
-					"only newer steps": func(r *query.Request) { r.Start = r.End - 60_000 },
-					"past the history": func(r *query.Request) { r.Start -= 3 * time.Hour.Milliseconds() },
+					"not for drawing":                    func(r *query.Request) { r.Draw = false },
+					"with a max_lag":                     func(r *query.Request) { r.MaxLagIsDefault = false },
+					"from raw":                           func(r *query.Request) { r.Origin = query.FromRaw },
+					"an instant that is not for drawing": func(r *query.Request) { r.Start, r.Step, r.Draw = r.End, 0, false },
+					"only newer steps":                   func(r *query.Request) { r.Start = r.End - 60_000 },
+					"past the history":                   func(r *query.Request) { r.Start -= 3 * time.Hour.Milliseconds() },
 				} {
 					r := lastHalfHour()
 					change(&r)

@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
@@ -167,15 +170,27 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 		h.fromAgents++
 	}
 	lag := r.MaxLag.Milliseconds() + slack
-	if a.Outdated && r.Draw && r.MaxLagIsDefault && r.Step != 0 {
+	back := r.MaxLag.Milliseconds()
+	warnings, _ := a.Notes(r.Query)
+	warns := func(of string) bool {
+		return a.Outdated && r.Draw && r.MaxLagIsDefault && slices.ContainsFunc(warnings, func(text string) bool { return strings.Contains(text, of) })
+	}
+	if warns("is out of date") {
 		lag = time.Hour.Milliseconds() // It says how old it is.
+		if r.End >= a.AsOf {
+			back = lag
+		}
 	}
 	switch {
+	case a.LeftOut != nil && (!warns("leaves out") || len(points(a)) == 0):
+		return fmt.Errorf("the steps %v were left out, and it has no warning or no points", a.LeftOut)
+	case a.RelativeError > fragment.DefaultTarget && !warns("less precise"):
+		return fmt.Errorf("its bound is %v", a.RelativeError)
 	case a.AsOf < asked.UnixMilli()-lag:
 		return fmt.Errorf("as_of %d is too old for a request at %d", a.AsOf, asked.UnixMilli())
 	case a.AsOf > time.Now().UnixMilli()+slack:
 		return fmt.Errorf("as_of %d is in the future", a.AsOf)
-	case r.Step == 0 && (a.EvaluatedAt > r.End || a.EvaluatedAt < r.End-r.MaxLag.Milliseconds()):
+	case r.Step == 0 && (a.EvaluatedAt > r.End || a.EvaluatedAt < r.End-back):
 		return fmt.Errorf("evaluated at %d", a.EvaluatedAt)
 	case r.Step != 0 && a.EvaluatedAt+r.Step <= r.End && a.EvaluatedAt+r.Step < asked.UnixMilli()-lag:
 		return fmt.Errorf("steps after %d were left out", a.EvaluatedAt)
@@ -193,6 +208,9 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 		first, step = r.Start, r.Step
 	}
 	for t := first; t <= a.EvaluatedAt; t += step {
+		if slices.ContainsFunc(a.LeftOut, func(span pane.Span) bool { return span.Has(t) }) {
+			continue // Any point of it is left over.
+		}
 		values := [2]float64{got[point{service(0), t}], got[point{service(hostsPerUnit), t}]}
 		if s.top && values[0] != 0 && values[1] != 0 {
 			return fmt.Errorf("at %d both services lead", t)

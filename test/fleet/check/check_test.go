@@ -104,6 +104,25 @@ func TestVerdicts(t *testing.T) {
 		earlier(time.Minute)(x)
 		x.Warnings = []string{"this graph is out of date"}
 	}
+	oldTable := func(x *exchange) {
+		earlier(75 * time.Second)(x)
+		x.Draw, x.Warnings = true, []string{"this answer is out of date"}
+		*x.Terrace.AsOf = float64(x.End) / 1000
+	}
+	wide := func(off float64) func(*exchange) {
+		return func(x *exchange) {
+			x.Warnings, x.Infos, x.Terrace.Error.Relative = []string{"this graph is less precise than planned"}, []string{"approximate"}, 0.2
+			x.Data.Result[0].Values[3].V *= 1 + off
+		}
+	}
+	// The answer lacks one step, and says that it lacks another, or the same.
+	holed := func(lacked, stated int) func(*exchange) {
+		return func(x *exchange) {
+			at := float64(x.Data.Result[0].Values[stated].T) / 1000
+			x.Warnings, x.Terrace.LeftOut = []string{"this graph leaves out 1 of its steps"}, [][2]float64{{at, at}}
+			x.Data.Result[0].Values = slices.Delete(x.Data.Result[0].Values, lacked, lacked+1)
+		}
+	}
 	for _, c := range []struct {
 		name    string
 		request load.Request
@@ -156,6 +175,20 @@ func TestVerdicts(t *testing.T) {
 		{name: "outdated and wrong", request: graph(total), want: Wrong, change: func(x *exchange) { outdated(x); x.Data.Result[0].Values[3].V++ }},
 		{name: "outdated, and not for drawing", request: graph(total), want: Stale, change: func(x *exchange) { outdated(x); x.Draw = false }},
 		{name: "outdated despite a max_lag", request: graph(total), want: Stale, change: func(x *exchange) { outdated(x); x.MaxLag = "1m" }},
+		{name: "outdated table", request: instant(total), want: Refused, detail: "with a warning", change: oldTable},
+		{name: "outdated table, and wrong", request: instant(total), want: Wrong, change: func(x *exchange) { oldTable(x); x.Data.Result[0].Value.V *= 1000 }},
+		{name: "outdated table, not for drawing", request: instant(total), want: Stale, change: func(x *exchange) { oldTable(x); x.Draw = false }},
+		{name: "old pane for a time before as_of", request: instant(total), want: Wrong, detail: "before as_of", change: func(x *exchange) { oldTable(x); *x.Terrace.AsOf += 0.001 }},
+		{name: "wide graph", request: graph(pooled), want: Refused, detail: "with a warning", change: wide(0.15)},
+		{name: "wide and wrong", request: graph(pooled), want: Wrong, change: wide(0.25)},
+		{name: "wide without a warning", request: graph(pooled), want: Loose, change: func(x *exchange) { wide(0)(x); x.Warnings = nil }},
+		{name: "wide despite a max_lag", request: graph(pooled), want: Loose, change: func(x *exchange) { wide(0)(x); x.MaxLag = "1m" }},
+		{name: "step left out", request: graph(total), want: Refused, detail: "with a warning", change: holed(3, 3)},
+		{name: "another step left out", request: graph(total), want: Wrong, detail: "leaves out", change: holed(3, 4)},
+		{name: "one more step left out", request: graph(total), want: Wrong, detail: "missing", change: func(x *exchange) { holed(4, 4)(x); holed(3, 3)(x) }},
+		{name: "step left out without a warning", request: graph(total), want: Wrong, detail: "warning", change: func(x *exchange) { holed(3, 3)(x); x.Warnings = nil }},
+		{name: "step left out, not for drawing", request: graph(total), want: Wrong, change: func(x *exchange) { holed(3, 3)(x); x.Draw = false }},
+		{name: "made empty", request: graph(total), want: Wrong, detail: "empty", change: func(x *exchange) { holed(3, 3)(x); x.Data.Result = []Series{} }},
 		{name: "old as_of", request: instant(total), want: Stale, change: func(x *exchange) { *x.Terrace.AsOf -= 61 }},
 		{name: "future as_of", request: instant(total), want: Wrong, detail: "as_of", change: func(x *exchange) { *x.Terrace.AsOf++ }},
 		{name: "lagging raw answer", request: instant(total), want: Wrong, detail: "raw", change: func(x *exchange) {

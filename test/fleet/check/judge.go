@@ -66,6 +66,9 @@ func (p *program) judge(r *Response, c claim, times []int64, target float64) (Po
 
 	shown := make([]bool, len(p.series.labels))
 	for i, t := range times {
+		if c.leavesOut(t) {
+			continue
+		}
 		before := points.Interval
 		if f := p.judgeStep(t, steps[i], c, shown, &points); f != nil {
 			f.at = t
@@ -116,6 +119,9 @@ func (p *program) sort(r *Response, c claim, times []int64) (steps [][]returned,
 	if want := map[bool]string{true: "vector", false: "matrix"}[c.step == 0]; r.Data.ResultType != want {
 		return nil, 0, wrong("resultType is %q, want %q", r.Data.ResultType, want)
 	}
+	if c.leftOut != nil && len(r.Data.Result) == 0 {
+		return nil, 0, wrong("the answer leaves out steps, and is empty")
+	}
 	var seen dictionary
 	steps, step := make([][]returned, len(times)), max(c.step, 1)
 	for n, s := range r.Data.Result {
@@ -136,6 +142,8 @@ func (p *program) sort(r *Response, c claim, times []int64) (steps [][]returned,
 			switch at, judged := slices.BinarySearch(times, point.T); {
 			case point.T < c.start || point.T > c.last || (point.T-c.start)%step != 0 || i > 0 && point.T <= points[i-1].T:
 				return nil, 0, wrong("%s has a point at %d, which is out of order or not a step from %d to %d", ls, point.T, c.start, c.last)
+			case c.leavesOut(point.T):
+				return nil, 0, wrong("%s has a point at %d, which the answer says that it leaves out", ls, point.T)
 			case !judged:
 			case !known:
 				return nil, 0, wrong("%s at %d is %v, want nothing", ls, point.T, point.V)

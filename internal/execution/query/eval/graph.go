@@ -18,13 +18,32 @@ type Graph struct {
 	// Missing marks the steps that the leaves do not hold, and Why says why. The evaluation adds those that it leaves undecided.
 	Missing []bool
 	Why     string
-	// NeedsAll makes a graph with any such step Unserved. One that has no other steps always is.
-	NeedsAll bool
+	// Rest says what becomes of those steps.
+	Rest Rest
+}
+
+// Rest is what the caller does with the steps that a graph's result lacks. A graph that has no other steps is always Unserved.
+type Rest int
+
+const (
+	// RestFromRaw means that it evaluates them on raw samples. The result then also lacks short stretches between them.
+	RestFromRaw Rest = iota
+	// RestLeftOut means that it answers without them.
+	RestLeftOut
+	// NoRest means that it needs all the steps, so that a graph which lacks any is Unserved.
+	NoRest
+)
+
+// joinMissing spares raw many short reads.
+func (g *Graph) joinMissing() {
+	if g.Rest != RestLeftOut {
+		JoinMarks(g.Missing)
+	}
 }
 
 // EvaluateGraph returns the steps of g that its leaves hold and decide. It uses g up.
 func (n *Session) EvaluateGraph(ctx context.Context, g Graph) (*Partial, error) {
-	JoinMarks(g.Missing)
+	g.joinMissing()
 	held, before := g.Query.CutBulky(g.Steps, Stretches(g.Missing, false)...), len(n.cleanups)
 	inHalves := func(width int) (*Partial, error) {
 		n.releaseFrom(before)
@@ -65,9 +84,9 @@ func (g *Graph) checkMissing() error {
 	if g.Why == "" {
 		return nil
 	}
-	JoinMarks(g.Missing)
+	g.joinMissing()
 	partly := slices.Contains(g.Missing, false)
-	if !partly || g.NeedsAll {
+	if !partly || g.Rest == NoRest {
 		return Unserved{Reason: g.Why, Partly: partly}
 	}
 	return nil

@@ -73,7 +73,7 @@ func (n *Session) evaluateInTurn(ctx context.Context, q *Query, s Steps) (_ *Pie
 
 // checkBounds sets the error of each step.
 //
-// Invariant 8 of docs/design.md: a step whose bound misses the target is undecided.
+// Invariant 8 of docs/design.md: a step whose bound misses the target is undecided, unless the answer is to state that bound.
 func (p *Piece) checkBounds() {
 	if p.Table.Low == nil {
 		return
@@ -81,7 +81,8 @@ func (p *Piece) checkBounds() {
 	p.Errors = make([]float64, len(p.run.Times))
 	for i := range p.Errors {
 		p.Errors[i] = kernel.RelativeError(p.Table, i)
-		if !(p.Errors[i] <= p.query.Target) {
+		isFinite := p.Errors[i] < math.Inf(+1)
+		if decided := p.Errors[i] <= p.query.Target || (p.query.AnyBound && isFinite); !decided {
 			p.run.Undecide(i, fmt.Sprintf("the error bound at %s is %.3g%%, and the query's target is %g%%",
 				FormatTime(p.Steps.At(i)), 100*p.Errors[i], 100*p.query.Target))
 		}
@@ -137,7 +138,12 @@ func (n *Session) valueOf(p *Piece, skip []bool, promise *Promise) (parser.Value
 }
 
 // StatedError returns the bound to state for decided steps whose largest relative error is worst.
-func (q *Query) StatedError(worst float64) float64 { return min(roundUp(worst), q.Target) }
+func (q *Query) StatedError(worst float64) float64 {
+	if q.AnyBound && worst > q.Target {
+		return max(roundUp(worst), worst) // Rounding to six decimals does not raise a very large number.
+	}
+	return min(roundUp(worst), q.Target)
+}
 
 // roundUp returns a slightly larger error with six decimals, which is easier to read, and leaves room
 // for the rounding of the bounds themselves.

@@ -21,6 +21,8 @@ type Query struct {
 	Leaves []Leaf
 	// Target is the largest relative error of a step that counts as decided.
 	Target float64
+	// AnyBound has a step count as decided if its relative error is finite, whatever the target.
+	AnyBound bool
 	// OnFailedRead, unless nil, is told the error of each read that fails. Any goroutine may call it.
 	OnFailedRead func(error)
 }

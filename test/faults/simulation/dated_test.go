@@ -11,13 +11,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAGraphOfAQuantileGoesOnWithoutTheStore(t *testing.T) { drawMedianWithoutStore(t, 100) }
 
 func TestAGraphGoesOnWithoutTheStoreThoughOnePointNeedsRaw(t *testing.T) {
-	xfail.Always(t, "one point whose bound misses the target has the whole graph refused")
 	drawMedianWithoutStore(t, -99)
 }
 
@@ -50,4 +48,36 @@ func drawMedianWithoutStore(t *testing.T, other float64) {
 		require.True(s.t, a.Outdated)
 		require.GreaterOrEqual(s.t, len(query.Plain(a.Value).(promql.Matrix)[0].Floats), scrapes-1)
 	})
+}
+
+func TestWithoutTheStoreGraphsAndTablesAreAnsweredAtOnce(t *testing.T) {
+	for name, stop := range map[string]func(*story, *machine){
+		"dead":   func(s *story, m *machine) { s.crash(m, s.rng) },
+		"frozen": func(s *story, m *machine) { s.pause(true, m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.threeEngines()
+				stop(s, s.all("raw")[0])
+				// The requests go on while the summaries pass max_lag.
+				for second := 0; second < 100; second += 3 {
+					graph, table := lastHalfHour(), lastHalfHour()
+					table.Start, table.End, table.Step = time.Now().UnixMilli(), time.Now().UnixMilli(), 0
+					for _, m := range s.all("engine") {
+						for _, r := range []query.Request{graph, table} {
+							asked := time.Now()
+							a, err := m.engine.Queries.Query(s.ctx, r)
+							require.NoError(s.t, err, "after %d s, with a step of %d", second, r.Step)
+							require.Less(s.t, time.Since(asked), 300*time.Millisecond, "after %d s, with a step of %d", second, r.Step)
+							require.NoError(s.t, s.sent.check(shapes[0], r, a, asked, 0))
+							require.True(s.t, a.Outdated || second <= 60)
+							a.Close()
+						}
+					}
+					time.Sleep(3 * time.Second)
+				}
+				s.pause(false, s.machines...)
+			})
+		})
+	}
 }
