@@ -23,7 +23,8 @@ const (
 type progress struct {
 	node              *Node
 	arrived, deadline time.Time
-	// calls and within are the request's.
+	// calls, within and yields are the request's.
+	yields bool
 	calls  float64
 	within time.Duration
 
@@ -47,7 +48,7 @@ type batchTotals struct {
 func (t batchTotals) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
 
 func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources int) (*progress, error) {
-	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, sources: sources, arrived: time.Now(), idleSince: time.Now()}
+	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, yields: request.Yields, sources: sources, arrived: time.Now(), idleSince: time.Now()}
 	p.deadline, _ = ctx.Deadline()
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -169,6 +170,9 @@ func (p *progress) slack(wait time.Duration) time.Duration {
 
 // review returns when the request is expected to end, or why it must not go on.
 func (p *progress) review() (time.Duration, error) {
+	if err := p.node.mustYield(p.yields); err != nil {
+		return 0, err
+	}
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
 	own, cores := p.left(), time.Duration(p.node.cores)

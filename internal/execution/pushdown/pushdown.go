@@ -10,6 +10,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -40,6 +41,8 @@ type Node struct {
 	// mu guards admitted, which is in order of arrival, and the progress of each.
 	mu       sync.Mutex
 	admitted []*progress
+	// needed is when live panes last needed the node, or nil.
+	needed atomic.Pointer[time.Time]
 }
 
 // NewNode returns the Node of a process with so many cores. Long queries leave a quarter of them to writes and short queries.
@@ -63,10 +66,27 @@ func (n *Node) MakeRoom(ctx context.Context) (*schedule.Turn, error) {
 	return n.turns.Enter(ctx, schedule.Work{})
 }
 
+// NoteNeeded says that live panes need the node's cores. Requests that yield get none for a while, and those under way end.
+func (n *Node) NoteNeeded() { n.needed.Store(new(time.Now())) }
+
+var errNeeded = wire.Errorf(wire.Throttled, "summaries are catching up, and need the raw store for that. Try again shortly, or ask for a few hosts")
+
+// mustYield returns the refusal of a request that yields, or nil.
+func (n *Node) mustYield(yields bool) error {
+	if at := n.needed.Load(); yields && at != nil && time.Since(*at) < pull.YieldFor {
+		return errNeeded
+	}
+	return nil
+}
+
 // Evaluate returns one block for each want. It fails with a *pull.Estimate if the request asked for one, with wire.Busy
-// if it cannot end in time, and with wire.TooLarge if fewer panes might fit in memory.
+// if it cannot end in time, with wire.Throttled if it must yield, and with wire.TooLarge if fewer panes might fit in memory.
 func (n *Node) Evaluate(ctx context.Context, log Log, request pull.LogPanesRequest) ([]pull.Result, error) {
 	panes, err := countPanes(request)
+	if err != nil {
+		return nil, err
+	}
+	err = n.mustYield(request.Yields)
 	if err != nil {
 		return nil, err
 	}

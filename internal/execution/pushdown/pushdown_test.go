@@ -305,3 +305,29 @@ func TestAMalformedRequestIsRefused(t *testing.T) {
 		require.True(t, wire.Is(err, wire.Invalid), "%s: %v", name, err)
 	}
 }
+
+func TestARequestThatYieldsGetsNoCoreWhileLivePanesNeedTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, l, yielding := NewNode(4), newLog(300, host{10, time.Millisecond}), sumOf(1)
+		yielding.Yields = true
+		time.AfterFunc(100*time.Millisecond, n.NoteNeeded)
+		_, took, err := ask(t.Context(), n, l, yielding)
+		require.True(t, wire.Is(err, wire.Throttled), err)
+		require.Less(t, took, 200*time.Millisecond, "one that is under way ends")
+
+		read := l.read.Load()
+		_, took, err = ask(t.Context(), n, l, yielding)
+		require.True(t, wire.Is(err, wire.Throttled), err)
+		require.Zero(t, took)
+		require.Equal(t, read, l.read.Load())
+
+		sum, _, err := ask(t.Context(), n, l, sumOf(1))
+		require.NoError(t, err)
+		require.Equal(t, 3000, sum)
+
+		time.Sleep(pull.YieldFor)
+		sum, _, err = ask(t.Context(), n, l, yielding)
+		require.NoError(t, err)
+		require.Equal(t, 3000, sum)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -76,6 +77,9 @@ func (r *request) knownRefusal() error {
 	}
 	if r.Raw.Store.Silent() {
 		return spared{raw.ErrSilent}
+	}
+	if refusal := r.Raw.RecentlyThrottled(); refusal != nil && r.yields() && !fragment.Narrow(r.prepared.whole) {
+		return spared{refusal}
 	}
 	return nil
 }

@@ -36,7 +36,8 @@ func (d *drawn) note(r *request, took time.Duration) {
 	if !automatic && !unplanned && !tooOld {
 		return
 	}
-	if !automatic && r.awaitsStagedPlan(r.Request.Query, r.asked, r.arrival) {
+	// A new query would have the fleet measured and a plan built, which must wait for late panes.
+	if !automatic && (r.PanesAreLate() || r.awaitsStagedPlan(r.Request.Query, r.asked, r.arrival)) {
 		return
 	}
 	needs := NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start)

@@ -33,6 +33,8 @@ type LogPanesRequest struct {
 	Shown []objectlog.Position `cbor:",omitempty"`
 	// Narrow says that few sources can have the series, so that dividing them among cores would not pay.
 	Narrow bool `cbor:",omitempty"`
+	// Yields has the request refused, with wire.Throttled, if live panes have needed the node in the last YieldFor.
+	Yields bool `cbor:",omitempty"`
 	// Calls is how many requests like this one the query has yet to finish, with this one. 0 means 1.
 	Calls float64 `cbor:",omitempty"`
 	// Within, unless it is 0, asks for an estimate in place of the panes if those calls would take longer.
@@ -40,6 +42,9 @@ type LogPanesRequest struct {
 	// From, unless it is nil, hides the samples before it.
 	From *int64 `cbor:",omitempty"`
 }
+
+// YieldFor is the longest time between two pulls of live panes, so that a node which they keep needing stays theirs.
+const YieldFor = 20 * time.Second
 
 // LogPanesReply has either a result for each want, or an estimate.
 type LogPanesReply struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -26,6 +27,7 @@ const readBacklog = 4096
 //   - Writes may decode and judge on every core. They give up their place while they wait for the bucket.
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
 //   - Queries that are evaluated here keep to half of the cores while a round or a live pane is being read.
+//   - Those of late summaries get no core at all while samples are being read for panes, or writes are queueing.
 //   - Cuts and merges each have a quarter of the cores, and imports and reports of cardinality half.
 type admission struct {
 	writes, imports, reports await.Gate
@@ -54,6 +56,22 @@ func newAdmission(folder bool, logger *slog.Logger) *admission {
 		reads:   reads,
 		queries: pushdown.NewNode(cores),
 		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
+	}
+}
+
+// writesQueueAfter is a wait for a core that a write does not have while the node keeps up.
+const writesQueueAfter = 100 * time.Millisecond
+
+// enterWrite waits for a write's place. No pane can be fresh while a backlog of writes is waiting.
+func (a *admission) enterWrite(ctx context.Context) error {
+	defer time.AfterFunc(writesQueueAfter, a.queries.NoteNeeded).Stop()
+	return a.writes.Enter(ctx)
+}
+
+// noteRead tells the queries of a read on which the panes that serve may depend: a stand-in's, or an agent's of its own sources.
+func (a *admission) noteRead(ctx context.Context, scope storeapi.Scope) {
+	if priority := schedule.PriorityOf(ctx); len(scope.Sources) > 0 && (priority <= schedule.Live || priority == schedule.Repair) {
+		a.queries.NoteNeeded()
 	}
 }
 

@@ -176,11 +176,15 @@ func (f *fleetEvaluation) askRawNodes(ctx context.Context, request pull.LogPanes
 		defer turn.Leave()
 	}
 	request.Narrow, request.Within = f.narrow, f.within
+	request.Yields = f.query.Yields && !f.narrow
 	results, stats, err := f.fleet.RawNodes.Evaluate(ctx, request)
 	switch {
 	case err == nil || errors.As(err, new(*pull.Estimate)):
 	case wire.LessMayFit(err) || wire.Is(err, wire.OverBudget) || wire.Is(err, wire.Invalid):
 		// Fewer panes may do, or else the Prometheus engine.
+	case wire.Is(err, wire.Throttled):
+		err = eval.Failf(eval.Unavailable, "%v", err)
+		f.attempt.router.throttled.Store(&throttling{err, time.Now()})
 	case wire.Is(err, wire.Busy):
 		err = eval.Failf(eval.Unavailable, "%v", err)
 	default:

@@ -39,6 +39,8 @@ type Query struct {
 	Unsplit bool
 	// Planned is set if a plan serves the query when all is well.
 	Planned bool
+	// Yields lets the raw nodes refuse the query while live panes need them, unless it is of a few hosts.
+	Yields bool
 	// Few is nil unless the plan's summaries have named all the sources that have the query's series.
 	Few *Few
 	// CountAbsent, unless nil, counts the sources that are behind or silent at a time. It is called before the samples

@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+)
+
+// withholdPanes loses the engines' calls for the panes of one generation, and passes all calls to see. Rounds go on.
+func (s *story) withholdPanes(generation uint64, see func(message)) {
+	s.meddle(func(m message) fate {
+		see(m)
+		return fate{loseRequest: slices.ContainsFunc(pulled(m).Wants, func(w pull.Want) bool { return w.Key.Generation == generation })}
+	})
+}
+
+// writeWithoutAgent writes a host straight to the store for some time, so that each round has a stand-in read it there.
+func (s *story) writeWithoutAgent(length time.Duration) {
+	for range length / (interval * time.Millisecond) {
+		s.writeOne(nil, sample{1, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
+		time.Sleep(interval * time.Millisecond)
+	}
+}
+
+func TestTheQueriesOfLateSummariesYieldOnlyIfLivePanesNeedTheStore(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, _, _ := s.threeEngines()
+		var fallbacks atomic.Int64
+		s.withholdPanes(asker.engine.Active().Generation, func(m message) {
+			if m.method == pull.LogPanes.Name {
+				fallbacks.Add(1)
+			}
+		})
+		ask := func(of shape, change func(*query.Request)) (query.Answer, error) {
+			r, asked := lastHalfHour(), time.Now()
+			r.Query = of.expr
+			change(&r)
+			a, err := asker.engine.Queries.Query(s.ctx, r)
+			if err != nil {
+				return query.Answer{}, err
+			}
+			defer a.Close()
+			require.NoError(s.t, s.sent.check(of, r, a, asked, 0))
+			return *a, nil
+		}
+		drawn, notDrawn := func(*query.Request) {}, func(r *query.Request) { r.Draw = false }
+		requireFresh := func(of shape, change func(*query.Request), why string) {
+			a, err := ask(of, change)
+			require.NoError(s.t, err, why)
+			require.False(s.t, a.Outdated, why)
+			require.NotEqual(s.t, query.FromSummary, a.Origin, why)
+		}
+		time.Sleep(2 * time.Minute)
+		requireFresh(shapes[0], drawn, "no pane needs the store")
+
+		s.writeWithoutAgent(30 * time.Second)
+		_, err := ask(shapes[0], notDrawn)
+		require.ErrorContains(s.t, err, "summaries are catching up")
+		require.Equal(s.t, query.Unavailable, query.FailureOf(err))
+		fallbacks.Store(0)
+		for range 20 {
+			a, err := ask(shapes[0], drawn)
+			require.NoError(s.t, err)
+			require.True(s.t, a.Outdated)
+		}
+		require.Zero(s.t, fallbacks.Load(), "the refusal is known")
+
+		rule := func(r *query.Request) { r.Draw, r.Punctual = false, true }
+		requireFresh(shapes[0], rule, "a rule is live work")
+		requireFresh(unplanned[0], drawn, "an unplanned query has no other way")
+		_, err = ask(shapes[0], func(r *query.Request) { rule(r); r.Deferrable = true })
+		require.ErrorContains(s.t, err, "summaries are catching up")
+
+		time.Sleep(time.Minute)
+		requireFresh(shapes[0], drawn, "the stand-ins have ended")
+	})
+}
+
+func TestARolloutWaitsForLatePanesButNotForEver(t *testing.T) {
+	tell(t, func(s *story) {
+		_, holder, _ := s.threeEngines()
+		old := holder.engine.Active().Generation
+		var history atomic.Int64
+		s.withholdPanes(old, func(m message) {
+			if slices.ContainsFunc(pulled(m).Wants, func(w pull.Want) bool {
+				return w.Key.Generation > old && time.Since(time.UnixMilli(w.Span.From)) > pull.Recent+time.Minute
+			}) {
+				history.Add(1)
+			}
+		})
+		time.Sleep(time.Minute)
+		request := admin.PlanRequest{Queries: []plan.Query{{Name: "q", Expr: shapes[1].expr, History: time.Hour.Milliseconds()}}}
+		_, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.InstallMethod, request)
+		require.NoError(s.t, err)
+		time.Sleep(3 * time.Minute)
+		require.Zero(s.t, history.Load())
+		time.Sleep(3 * time.Minute)
+		require.Greater(s.t, holder.engine.Active().Generation, old)
+	})
+}
