@@ -1,5 +1,7 @@
 # A flood of host names kept real new hosts out (1.17, fixed in part)
 
+What is said here to be left has since been built: see [ended sources](ended-sources.md).
+
 **Found by** the authors of 0.4.0. While a flood went on, it took each bit of room as that was let out, so no real host behind the same agent got in.
 
 **Cause.** A source takes memory until retention removes it, and nothing told a real new one from a flood's.

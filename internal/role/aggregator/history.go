@@ -112,10 +112,15 @@ func (h *history) check(err error) error {
 	if !pull.IsLost(err) {
 		return err
 	}
+	return h.abandon(wire.Errorf(wire.Unavailable, "the raw store has lost records that this aggregator had read, so it starts the shard again (%v)", err))
+}
+
+// abandon has the aggregator drop the shard, and returns the reason.
+func (h *history) abandon(reason error) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lost = wire.Errorf(wire.Unavailable, "the raw store has lost records that this aggregator had read, so it starts the shard again (%v)", err)
-	return h.lost
+	h.lost = reason
+	return reason
 }
 
 // include returns once the head contains some positions of a caller. If the log lacks one of them, the error pull.IsLost.

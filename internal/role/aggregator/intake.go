@@ -85,6 +85,7 @@ func (a *Aggregator) roomFor(id int) *header.Room {
 	if limit == 0 {
 		return nil
 	}
+	listedFor := a.listedFor() + unlistEvery
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	left := limit
@@ -93,7 +94,7 @@ func (a *Aggregator) roomFor(id int) *header.Room {
 			left -= s.sourceTableBytes()
 		}
 	}
-	return &header.Room{Shard: id, Bytes: max(left, limit/int64(2*max(1, len(a.shards)))), Aggregator: a.self.ID}
+	return &header.Room{Shard: id, Bytes: max(left, limit/int64(2*max(1, len(a.shards)))), Aggregator: a.self.ID, ListedFor: listedFor}
 }
 
 func (s *shard) sourceTableBytes() int64 {

@@ -234,13 +234,21 @@ func sources(ctx context.Context, log *samplelog.Log, request storeapi.SourcesRe
 	if err != nil {
 		return storeapi.SourcesReply{}, err
 	}
-	isWanted := func(row header.Source) bool { return request.Since == 0 || row.HasSampleSince(request.Since) }
-	rows := snapshot.SourcesWhere(isWanted, request.Shards...)
-	bytes := rowBytes * len(rows)
-	for _, row := range rows {
+	reply := storeapi.SourcesReply{Position: snapshot.Head().Position}
+	since := cmp.Or(request.Since, request.ListedFrom)
+	switch {
+	case request.During != nil:
+		reply.Sources = snapshot.SourcesDuring(*request.During, request.Shards...)
+	case since != 0:
+		reply.Sources, reply.Past = snapshot.SourcesSince(since, request.Shards...)
+	default:
+		reply.Sources = snapshot.Sources(request.Shards...)
+	}
+	bytes := rowBytes * len(reply.Sources)
+	for _, row := range reply.Sources {
 		bytes += metricBytes * len(row.Metrics)
 	}
-	return storeapi.SourcesReply{Position: snapshot.Head().Position, Sources: rows}, chargeReply(ctx, bytes)
+	return reply, chargeReply(ctx, bytes)
 }
 
 func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeapi.LogStatus, error) {

@@ -43,6 +43,7 @@ type appender struct {
 	home *home
 	// lastSeq is the Seq of the last record that it has queued.
 	lastSeq uint64
+	room    headerRoom
 
 	// series has every series of the tail and of the queued records, and others that are active.
 	series []knownSeries

@@ -69,10 +69,8 @@ func (l *Log) unlockAppender(a *appender) {
 	defer l.mu.Unlock()
 	a.users--
 	now := a.usage()
-	now.table = liveSourceBytes
-	if src := l.state.sources.get(a.name); src != nil {
-		_, taken := src.bytes()
-		now.table = max(0, liveSourceBytes-taken)
+	if a.room.isHeld() {
+		now.table = reservedFor(l.state.sources.get(a.name))
 	}
 	if l.closed || a.users == 0 && a.home == nil {
 		delete(l.appenders, a.name)

@@ -62,6 +62,7 @@ func (l *Log) cutPeriod(ctx context.Context, period uint32) error {
 		return err
 	}
 	l.resources.refused.Store(false)
+	l.worthPacking.Store(false)
 	l.evictAppenders()
 	l.change(func(s *state) { l.placement.forgetRemoved(s) })
 	return nil
@@ -117,7 +118,7 @@ func windowStarts(s *state, period uint32, width int64) []int64 {
 // parts yields each source's part of a period.
 func (s *state) parts(period uint32) iter.Seq[*part] {
 	return func(yield func(*part) bool) {
-		for _, src := range s.sources.written() {
+		for _, src := range s.sources.unpacked() {
 			if p := src.part(period); p != nil && !yield(p) {
 				return
 			}
@@ -129,10 +130,12 @@ func (s *state) parts(period uint32) iter.Seq[*part] {
 func (s *state) finishCut(period uint32, metas []blocks.Meta) {
 	s.Cut = period
 	s.Blocks = slices.Concat(s.Blocks, metas)
-	for _, src := range s.sources.all() {
-		if len(src.parts) == 0 && src.latestTime(math.MaxUint32) < s.Forgotten {
+	for _, src := range s.sources.where(func(o outline) bool { return o.times.To < s.Forgotten }) {
+		if len(src.parts) == 0 {
 			s.remove(src)
 		}
+	}
+	for _, src := range s.sources.unpacked() {
 		if src.part(period) == nil {
 			continue
 		}

@@ -99,7 +99,7 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 	if err != nil {
 		return err
 	}
-	for _, src := range s.sources.written() {
+	for _, src := range s.sources.unpacked() {
 		src = src.copy()
 		src.noteBlocks(s.Cut)
 		src.thin(s.applied.Time, loader.resources)
@@ -203,19 +203,21 @@ func (l *rowLoader) load(r row) error {
 	if l.withHeaders {
 		if src.first != r.first {
 			// The source is new, or retention has removed an earlier one of that name.
-			src.history = nil
+			src.history, src.historyBytes = nil, 0
 		}
 		src.home = r.home
 		src.first = r.first
 		src.mended = r.mended
 		src.writers = r.writers
 		src.history = append(src.history, r.history...)
-	}
-	if len(src.history) > 4*exactHeaders {
-		src.thin(now, l.resources)
+		src.historyBytes += r.history.shareAll()
 	}
 	if !l.withHeaders && len(src.parts) == 0 {
 		return nil
+	}
+	src.noteIfIdle()
+	if src.idle || len(src.history) > 4*exactHeaders || src.historyBytes > l.resources.maxHeaderBytes() {
+		src.thin(now, l.resources)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -241,7 +243,7 @@ func (l *rowLoader) load(r row) error {
 // put must be called with l.mu held.
 func (l *rowLoader) put(src *source) {
 	l.state.put(src)
-	l.resources.update(&l.reported, usage{all: l.state.sources.tailBytes + l.state.sources.tableBytes, table: l.state.sources.tableBytes, packed: l.state.sources.packedBytes})
+	l.resources.update(&l.reported, l.state.sources.usage())
 }
 
 func (s *source) thin(now int64, resources *Resources) {

@@ -99,6 +99,8 @@ type Log struct {
 	saved  saved
 
 	appended, repeated, refused, blockReads atomic.Int64
+	// worthPacking asks for a cut, since that packs idle sources.
+	worthPacking atomic.Bool
 
 	// mu is never held across I/O, or while samples are coded.
 	mu    sync.Mutex
@@ -166,6 +168,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.rollUpLoop(background) })
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
+	l.workers.Go(func() { l.releaseLoop(background) })
 	l.workers.Go(func() { l.surveyLoop(background) })
 	l.workers.Go(func() { l.splitsLoop(background) })
 	l.workers.Go(func() { l.countQuietLoop(background) })
@@ -204,7 +207,7 @@ func (l *Log) begin(s *state) {
 	l.placement = newPlacement(l.number, l.logs, s)
 	l.rooms = map[int]header.Room{}
 	l.period = s.Cut + 1
-	for _, src := range s.sources.written() {
+	for _, src := range s.sources.unpacked() {
 		l.noteIfNeedsMerge(src)
 		for i := range src.parts {
 			l.period = max(l.period, src.parts[i].period)
@@ -251,7 +254,8 @@ func (l *Log) change(edit func(*state)) {
 // report must be called with l.mu held.
 func (l *Log) report() {
 	s := l.state
-	now := usage{all: s.sources.tailBytes + s.sources.tableBytes + int64(s.families.bytes) + l.queuedBytes, tail: s.sources.tailBytes, table: s.sources.tableBytes, packed: s.sources.packedBytes}
+	now := s.sources.usage()
+	now.all += int64(s.families.bytes) + l.queuedBytes
 	if l.closed {
 		now = usage{}
 	}
@@ -297,7 +301,7 @@ func (l *Log) Stats() Stats {
 		Sources: s.sources.count(), TailBytes: s.sources.tailBytes, Blocks: len(s.Blocks),
 		Appended: l.appended.Load(), Repeated: l.repeated.Load(), Refused: l.refused.Load(), BlockReads: l.blockReads.Load(),
 	}
-	for _, src := range s.sources.written() {
+	for _, src := range s.sources.unpacked() {
 		most := 0
 		for i := range src.parts {
 			most = max(most, src.parts[i].dictionary.len())

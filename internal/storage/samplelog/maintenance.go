@@ -64,7 +64,7 @@ func (l *Log) cutLoop(ctx context.Context) {
 		unfinished := l.period > l.state.Cut+1
 		l.mu.Unlock()
 		old := tail > 0 && time.Since(last) >= l.config.CutEvery
-		large := tail >= l.config.CutBytes || l.resources.wantsCut(tail)
+		large := tail >= l.config.CutBytes || l.resources.wantsCut(tail) || l.worthPacking.Load()
 		if !old && !large && !unfinished && rollUps <= mostRollUps {
 			return nil
 		}

@@ -3,7 +3,6 @@ package samplelog
 import (
 	"cmp"
 	"context"
-	"math"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -38,8 +37,8 @@ func (l *Log) countQuietLoop(ctx context.Context) {
 // countQuiet goes on past a source that it cannot count, and returns the first failure.
 func (l *Log) countQuiet(ctx context.Context) (failure error) {
 	since := time.Now().Add(-activeFor).UnixMilli()
-	for _, src := range l.current().sources.written() {
-		if ctx.Err() == nil && max(src.latestInBlocks, src.latestTime(math.MaxUint32)) >= since {
+	for _, src := range l.current().sources.where(func(o outline) bool { return o.times.To >= since }) {
+		if ctx.Err() == nil && !src.isImported() {
 			failure = cmp.Or(failure, l.countSeriesOf(ctx, src.name))
 		}
 	}

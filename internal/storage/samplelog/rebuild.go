@@ -68,7 +68,7 @@ func (s *source) moveRecords(from uint64, to objectlog.RecordID) {
 }
 
 func (s *state) markTailUnsaved() {
-	for _, src := range s.sources.written() {
+	for _, src := range s.sources.unpacked() {
 		src = src.copy()
 		for i := range src.parts {
 			p := &src.parts[i]
@@ -92,7 +92,7 @@ func (s *state) addHeader(src *source, e entry) {
 
 // describeTail gives every sample of the tail a header.
 func (s *state) describeTail() {
-	for _, src := range s.sources.written() {
+	for _, src := range s.sources.unpacked() {
 		src = src.copy()
 		for _, p := range src.parts {
 			for _, segment := range p.segments {

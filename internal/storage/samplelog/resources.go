@@ -33,7 +33,7 @@ type ResourceConfig struct {
 type Resources struct {
 	config ResourceConfig
 	// These are the sums of each usage.
-	used, tails, tables, packed, backlogs, series atomic.Int64
+	used, tails, tables, packed, idle, backlogs, series atomic.Int64
 	// active has the counts for each open log. The slice is never changed in place, and mu guards its replacement.
 	mu     sync.Mutex
 	active []*activeCounts
@@ -56,7 +56,7 @@ const (
 	// A series counts once more for each labelBytesPerWeight of its labels.
 	labelBytesPerWeight = 256
 	tablePercent        = 25
-	// packedPercent is the room of the sources that only imports have written. They keep no live source out.
+	// packedPercent is the room of the sources that are idle, or that only imports have written.
 	packedPercent = 30
 	// A source that is being written counts as at least liveSourceBytes, which is about what its headers grow to.
 	liveSourceBytes = 12 << 10
@@ -99,7 +99,10 @@ func NewResources(config ResourceConfig) *Resources {
 }
 
 // Bytes returns about what the logs keep in memory.
-func (r *Resources) Bytes() int64 { return r.used.Load() + r.packedBytes() }
+func (r *Resources) Bytes() int64 { return r.used.Load() + r.packedBytes() + r.idleOverflow() }
+
+// idleOverflow is what idle sources take beyond the room of packed ones. It counts as the tables' do, and so bounds them.
+func (r *Resources) idleOverflow() int64 { return min(r.idle.Load(), r.packed.Load()-r.packedBytes()) }
 
 // packedBytes counts packed sources only up to their room. An upgrade, or a move to a smaller node, may bring more.
 // Those take the memory of requests, since writes would otherwise stop for good.
@@ -111,8 +114,11 @@ func (r *Resources) ImportRoom() int64 { return r.percent(packedPercent) - r.pac
 // Series returns about how many series have a sample in the last hour. Those with long labels count several times.
 func (r *Resources) Series() int64 { return r.series.Load() }
 
-// MaxSeries is the limit on Series.
-func (r *Resources) MaxSeries() int64 { return (r.config.Bytes - r.packedBytes()) / bytesPerSeries }
+// MaxSeries is the limit on Series. It allows for full tables anyway, so idle sources lower it only by what they take beyond those.
+func (r *Resources) MaxSeries() int64 {
+	spare := max(0, r.percent(tablePercent)-r.tables.Load())
+	return (r.config.Bytes - r.packedBytes() + min(r.idle.Load(), spare, r.packedBytes())) / bytesPerSeries
+}
 
 func (r *Resources) addLog(t *activeCounts) {
 	r.mu.Lock()
@@ -142,7 +148,7 @@ func (r *Resources) weightOf(metric pane.Metric) (weight int64) {
 
 // tablesFilled returns the fraction of the room for sources that is taken.
 func (r *Resources) tablesFilled() float64 {
-	return float64(r.tables.Load()) / float64(r.percent(tablePercent))
+	return float64(r.tables.Load()+r.idleOverflow()) / float64(r.percent(tablePercent))
 }
 
 func (r *Resources) hasRoomForBacklog() bool { return r.backlogs.Load() < r.percent(backlogPercent) }
@@ -165,7 +171,7 @@ func (r *Resources) isFilling() bool { return r.Bytes() > r.percent(cutPercent) 
 // admitLoading ends a takeover that has passed the room. A node that kept such a log could never cut it.
 func (r *Resources) admitLoading() error {
 	if r.packed.Load() > r.config.Bytes {
-		return fmt.Errorf("%w: the sources of the log's imported history do not fit; raise --max-memory", memory.ErrShort)
+		return fmt.Errorf("%w: the sources of the log's history do not fit; raise --max-memory", memory.ErrShort)
 	}
 	if r.Bytes()-r.config.Bytes <= r.percent(loadingSlackPercent) {
 		return nil
@@ -199,8 +205,8 @@ func (r *Resources) percent(percent int64) int64 { return r.config.Bytes / 100 *
 type usage struct {
 	// all is its bytes. Of those, tail is what a cut frees, and table is what its sources count towards their limit.
 	all, tail, table int64
-	// packed is what its packed sources take. It is no part of all.
-	packed int64
+	// packed is what its packed sources take. It is no part of all, and idle is the part of it that is not of imports.
+	packed, idle int64
 	// backlog is the part of all that counts old series.
 	backlog int64
 	// series is the weight of its active series, and active their number.
@@ -213,6 +219,7 @@ func (r *Resources) update(reported *usage, now usage) {
 	r.tails.Add(now.tail - reported.tail)
 	r.tables.Add(now.table - reported.table)
 	r.packed.Add(now.packed - reported.packed)
+	r.idle.Add(now.idle - reported.idle)
 	r.backlogs.Add(now.backlog - reported.backlog)
 	r.series.Add(now.series - reported.series)
 	*reported = now

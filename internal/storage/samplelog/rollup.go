@@ -137,6 +137,11 @@ func (r *rolledSource) merge() (err error) {
 	return nil
 }
 
+// changesSource is false for most packed sources, which must not all be held unpacked until the roll-up ends.
+func (r rolledSource) changesSource() bool {
+	return !r.before.isImported() && (!r.before.idle || len(r.thinned) < len(r.before.history))
+}
+
 // applyTo takes a copy of the source, which may have gained records since it was rolled up.
 func (r rolledSource) applyTo(src *source) {
 	src.history = slices.Concat(r.thinned, src.history[len(r.before.history):])
@@ -149,6 +154,7 @@ func (r rolledSource) applyTo(src *source) {
 		p.savedSegments++
 		p.savedSeries = before.dictionary.len()
 	}
+	src.noteIfIdle()
 }
 
 // writeRollUp fills the folders of r, and completes its description.
@@ -203,7 +209,7 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 			}
 		}
 		piece.add(rolled.row)
-		if !src.isPackable() {
+		if rolled.changesSource() {
 			all = append(all, rolled)
 		}
 		if piece.size() >= pieceBytes {

@@ -11,7 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// A source takes memory on its raw node and on its shard's aggregator until retention has deleted its samples. So a flood
+// A source takes memory on its raw node and on its shard's aggregator, and keeps some of it long after it has ended. So a flood
 // must never be given all of either room. Any writer may fill openShare at once. From then on slowShare more is let out
 // over the time of the retention, most of it early. A source that keeps asking may use waitingShare beyond that, and all
 // of it after fullWait, so it passes any flood whose names are shorter-lived. The rest is only for writers of few sources, such as a host's own agent.
@@ -43,12 +43,43 @@ func (l *Log) lackOfRoom(writer header.Writer, name plan.Source) *limitViolation
 	}
 	shard := l.placement.choose(writer, minShards).shard
 	room, limited := l.rooms[shard]
-	if !limited || l.mayFill(writer, name, shard, float64(l.placement.bytes[shard]+header.SourceBytes(name))/float64(room.Bytes)) {
+	if !limited || l.mayFill(writer, name, shard, l.filledWith(name, room)) {
 		return nil
 	}
 	return newViolation(cardinality.Writer, writer.ID,
 		"the source %.200q is new, and the sources of shard %d have their share of the memory ceiling of %.200s; send fewer, or raise its --max-memory",
 		name, shard, room.Aggregator)
+}
+
+// recountEvery spaces the searches of the whole table for the sources that aggregators no longer list.
+const recountEvery = time.Minute
+
+// filledWith returns the fraction of a shard's room that is taken once it has another source. It must be called with l.mu held.
+func (l *Log) filledWith(name plan.Source, room header.Room) float64 {
+	p := l.placement
+	bytes := p.bytes[room.Shard] + header.SourceBytes(name)
+	if float64(bytes) <= openShare*float64(room.Bytes) {
+		return float64(bytes) / float64(room.Bytes)
+	}
+	if _, counted := p.unlisted[room.Shard]; !counted || time.Since(p.recounted) >= recountEvery {
+		l.countUnlisted()
+	}
+	return float64(bytes-p.unlisted[room.Shard]) / float64(room.Bytes)
+}
+
+// countUnlisted must be called with l.mu held. It goes by packed sources alone, as all are that have been idle for so long.
+func (l *Log) countUnlisted() {
+	p := l.placement
+	p.unlisted, p.recounted = map[int]int64{}, time.Now()
+	for shard := range l.rooms {
+		p.unlisted[shard] = 0
+	}
+	for name, src := range l.state.sources.packed.all() {
+		listedFor := l.rooms[int(src.shard)].ListedFor
+		if listedFor > 0 && !src.shape.foundedByImport && src.outline().lastHeard() < p.recounted.UnixMilli()-listedFor {
+			p.unlisted[int(src.shard)] += header.SourceBytes(name)
+		}
+	}
 }
 
 // mayFill reports whether a writer may take a room to some fraction of its size. It must be called with l.mu held.
@@ -75,7 +106,7 @@ func (l *Log) mayFill(writer header.Writer, name plan.Source, shard int, filled 
 // arrivalOf returns the time by which some fraction of a shard's sources had come, or 0 if it has none.
 func (s *state) arrivalOf(shard int, fraction float64) int64 {
 	var times []int64
-	for _, src := range s.sources.written() {
+	for _, src := range s.sources.unpacked() {
 		if shard == wholeNode || src.home.shard == shard {
 			times = append(times, src.first.Time)
 		}

@@ -120,7 +120,7 @@ func (s *Snapshot) candidates(matchers ...*labels.Matcher) iter.Seq[*source] {
 			names = s.only
 		}
 		if !pinned && !s.confined {
-			for _, src := range s.state.sources.written() {
+			for _, src := range s.state.sources.unpacked() {
 				if !yield(src) {
 					return
 				}
@@ -149,29 +149,41 @@ func (s *Snapshot) sourcesAfter(seq uint64, inShard func(int) bool) iter.Seq[*so
 	}
 }
 
-// inShards returns the sources of some shards, or of all if none is given, that have a record after seq. They are sorted.
-func (s *Snapshot) inShards(shards []int, seq uint64) (found []*source) {
+// sourcesWhere yields the sources whose outlines pass a test, in no fixed order.
+func (s *Snapshot) sourcesWhere(passes func(outline) bool) iter.Seq[*source] {
+	return func(yield func(*source) bool) {
+		if !s.confined {
+			s.state.sources.where(passes)(func(_ plan.Source, src *source) bool { return yield(src) })
+			return
+		}
+		for src := range s.candidates() {
+			if passes(src.outline()) && !yield(src) {
+				return
+			}
+		}
+	}
+}
+
+// amongShards returns a test for some shards, which all pass if none is given.
+func amongShards(shards []int) func(int) bool {
 	shards = slices.Sorted(slices.Values(shards))
-	inShard := func(shard int) bool {
+	return func(shard int) bool {
 		_, wanted := slices.BinarySearch(shards, shard)
 		return wanted || len(shards) == 0
 	}
-	found = slices.Collect(s.sourcesAfter(seq, inShard))
+}
+
+// inShards returns the sources of some shards, or of all if none is given, that have a record after seq. They are sorted.
+func (s *Snapshot) inShards(shards []int, seq uint64) (found []*source) {
+	found = slices.Collect(s.sourcesAfter(seq, amongShards(shards)))
 	slices.SortFunc(found, func(a, b *source) int { return cmp.Compare(a.name, b.name) })
 	return found
 }
 
 // Sources returns the sources of some shards, or of all if none is given, in order.
-func (s *Snapshot) Sources(shards ...int) []header.Source {
-	return s.SourcesWhere(func(header.Source) bool { return true }, shards...)
-}
-
-// SourcesWhere is Sources, but keeps only the rows that are wanted.
-func (s *Snapshot) SourcesWhere(isWanted func(header.Source) bool, shards ...int) (rows []header.Source) {
+func (s *Snapshot) Sources(shards ...int) (rows []header.Source) {
 	for _, src := range s.inShards(shards, 0) {
-		if row := s.row(src); isWanted(row) {
-			rows = append(rows, row)
-		}
+		rows = append(rows, s.row(src))
 	}
 	return rows
 }

@@ -39,6 +39,8 @@ type source struct {
 	blockChanges int
 	// latestInBlocks is a time that none of those samples is later than.
 	latestInBlocks int64
+	// idle means that it has no tail, and has had no record for a while.
+	idle bool
 }
 
 func newSource(name plan.Source, h home) *source {
@@ -122,6 +124,7 @@ func (s *source) latestTime(period uint32) int64 {
 
 // extend adds to the tail.
 func (s *source) extend(a addition) error {
+	s.idle = false
 	if s.part(a.period) == nil {
 		s.parts = append(s.parts, part{period: a.period})
 	}
@@ -134,6 +137,7 @@ func (s *source) extend(a addition) error {
 
 // note adds the header of a new record.
 func (s *source) note(id objectlog.RecordID, writer header.Writer, e entry) {
+	s.idle = false
 	e.last = id
 	e.first = id.Seq
 	e.began = id.Time

@@ -6,8 +6,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// sourceTable is a log's sources. History has a source for each past pod, far more than are ever live. So those that only
-// imports have written are kept packed, in about a seventh of the memory. Its zero value is empty.
+// sourceTable is a log's sources. History has a source for each past pod, far more than are ever live. So those that are
+// idle, or that only imports have written, are kept packed, in a fraction of the memory. Its zero value is empty.
 type sourceTable struct {
 	// A source is in at most one of these two.
 	whole  table[plan.Source, *source]
@@ -17,8 +17,21 @@ type sourceTable struct {
 	// newestPacked is a Seq that no packed source has a record after.
 	newestPacked uint64
 
-	// tailBytes and tableBytes are the sums of source.bytes of the whole sources. packedBytes is what the others take.
-	tailBytes, tableBytes, packedBytes int64
+	// tailBytes and tableBytes are the sums of source.bytes of the whole sources. packedBytes is what the others take,
+	// and idleBytes the part of that which is not of imports.
+	tailBytes, tableBytes, packedBytes, idleBytes int64
+}
+
+func (t *sourceTable) usage() usage {
+	return usage{all: t.tailBytes + t.tableBytes, tail: t.tailBytes, table: t.tableBytes, packed: t.packedBytes, idle: t.idleBytes}
+}
+
+// countPacked counts the bytes of a shape, or of one of its sources.
+func (t *sourceTable) countPacked(s *shape, bytes int64) {
+	t.packedBytes += bytes
+	if s.idle {
+		t.idleBytes += bytes
+	}
 }
 
 type usedShape struct {
@@ -53,7 +66,7 @@ func (t *sourceTable) get(name plan.Source) *source {
 func (t *sourceTable) set(src *source) {
 	t.deletePacked(src.name)
 	t.countWhole(t.whole.get(src.name), -1)
-	if !src.isPackable() {
+	if !src.idle && !src.isImported() {
 		t.countWhole(src, 1)
 		t.whole.set(src.name, src)
 		return
@@ -63,13 +76,13 @@ func (t *sourceTable) set(src *source) {
 	used := t.shapes.get(p.shape.key)
 	if used.users == 0 {
 		used.shape = p.shape
-		t.packedBytes += p.shape.bytes()
+		t.countPacked(p.shape, p.shape.bytes())
 	}
 	used.users++
 	t.shapes.set(used.key, used)
 	p.shape = used.shape
 	t.packed.set(src.name, p)
-	t.packedBytes += p.bytes(src.name)
+	t.countPacked(p.shape, p.bytes(src.name))
 	t.newestPacked = max(t.newestPacked, src.newest().Seq)
 }
 
@@ -85,13 +98,13 @@ func (t *sourceTable) deletePacked(name plan.Source) {
 		return
 	}
 	t.packed.delete(name)
-	t.packedBytes -= p.bytes(name)
+	t.countPacked(p.shape, -p.bytes(name))
 	used := t.shapes.get(p.shape.key)
 	used.users--
 	t.shapes.set(used.key, used)
 	if used.users == 0 {
 		t.shapes.delete(used.key)
-		t.packedBytes -= used.bytes()
+		t.countPacked(p.shape, -used.bytes())
 	}
 }
 
@@ -105,9 +118,9 @@ func (t *sourceTable) countWhole(src *source, sign int64) {
 	t.tableBytes += sign * table
 }
 
-// written yields the whole sources, in no fixed order. No other has a tail, a hint or a writer that is not an import.
+// unpacked yields the whole sources, in no fixed order. No other has a tail.
 // The caller may set or delete the source that it was given, here and in the other iterators.
-func (t *sourceTable) written() iter.Seq2[plan.Source, *source] { return t.whole.all() }
+func (t *sourceTable) unpacked() iter.Seq2[plan.Source, *source] { return t.whole.all() }
 
 // all unpacks every source, which is slow.
 func (t *sourceTable) all() iter.Seq2[plan.Source, *source] { return t.after(0, anyShard) }
@@ -126,7 +139,23 @@ func (t *sourceTable) after(seq uint64, inShard func(int) bool) iter.Seq2[plan.S
 			return
 		}
 		for name, p := range t.packed.all() {
-			if inShard(int(p.shard)) && p.shape.newest().Seq > seq && !yield(name, p.unpack(name)) {
+			if inShard(int(p.shard)) && p.newestSeq() > seq && !yield(name, p.unpack(name)) {
+				return
+			}
+		}
+	}
+}
+
+// where yields the sources whose outlines pass a test.
+func (t *sourceTable) where(passes func(outline) bool) iter.Seq2[plan.Source, *source] {
+	return func(yield func(plan.Source, *source) bool) {
+		for name, src := range t.whole.all() {
+			if passes(src.outline()) && !yield(name, src) {
+				return
+			}
+		}
+		for name, p := range t.packed.all() {
+			if passes(p.outline()) && !yield(name, p.unpack(name)) {
 				return
 			}
 		}

@@ -46,7 +46,7 @@ func (l *Log) splitsLoop(ctx context.Context) {
 // findSplits goes source by source, since no target spans two.
 func (l *Log) findSplits(ctx context.Context, now time.Time) (all []replica.Split, _ error) {
 	span := replica.SplitSpan(now.UnixMilli())
-	for _, src := range l.current().sources.written() {
+	for _, src := range l.current().sources.unpacked() {
 		if !src.hasBeatsInTail() {
 			continue
 		}

@@ -125,8 +125,8 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 		if len(r.adopted) > 0 {
 			src.noteBlocks(s.Cut)
 		}
-		if src.isPackable() {
-			src.history = src.history.thinned(id.Time) // Roll-ups leave packed sources as they are.
+		if src.isImported() {
+			src.history = src.history.thinned(id.Time) // Roll-ups leave imported sources as they are.
 		}
 		s.put(src)
 	}

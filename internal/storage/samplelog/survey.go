@@ -55,7 +55,7 @@ func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
 	s.Metrics, s.Teams = l.active.metrics.byName(), l.active.teams.byName()
 	l.active.mu.Unlock()
 	var chains []chain
-	for _, src := range state.sources.written() {
+	for _, src := range state.sources.unpacked() {
 		d := src.fullestDictionary()
 		chains = d.appendChains(chains[:0])
 		d.uncountFurtherDrafts(chains)

@@ -438,6 +438,9 @@ func (t *transaction) commit(u *update, seq uint64) {
 		k := &t.kept[i]
 		s := &a.series[k.at]
 		last := k.samples[len(k.samples)-1]
+		if s.active && !math.IsNaN(s.base) {
+			a.room.interval = max(a.room.interval, k.samples[0].T-s.latest)
+		}
 		if last.T >= s.latest {
 			s.latest, s.base = last.T, baseOf(last)
 		}
@@ -448,6 +451,9 @@ func (t *transaction) commit(u *update, seq uint64) {
 		if (!s.active || s.isDraft()) && t.rules.isRecent(last.T) {
 			t.activate(k.at, k.labels)
 		}
+	}
+	if !t.rules.mending {
+		a.room.renew()
 	}
 	t.commitBacklog()
 	a.defined += u.addition.defined.count

@@ -15,20 +15,45 @@ func (s *Snapshot) Writers(within time.Duration) map[int]header.ShardWriters {
 	regions := map[int]string{}
 	sources := map[int]int{}
 	agents := map[int]map[string]header.Agent{}
-	for _, src := range s.state.sources.written() {
-		if src.newest().Time < since {
-			continue
-		}
-		shard := src.home.shard
-		regions[shard] = src.home.region
+	count := func(shard int, region string) {
+		regions[shard] = region
 		sources[shard]++
 		if agents[shard] == nil {
 			agents[shard] = map[string]header.Agent{}
 		}
+	}
+	noteAgents := func(src *source) {
+		known := agents[src.home.shard]
 		for _, w := range src.writers {
-			if w.isHint() && w.wrote >= max(since, agents[shard][w.ID].Wrote) {
-				agents[shard][w.ID] = header.Agent{Writer: w.Writer, Wrote: w.wrote}
+			if w.isHint() && w.wrote >= max(since, known[w.ID].Wrote) {
+				known[w.ID] = header.Agent{Writer: w.Writer, Wrote: w.wrote}
 			}
+		}
+	}
+	for _, src := range s.state.sources.unpacked() {
+		if src.newest().Time >= since {
+			count(src.home.shard, src.home.region)
+			noteAgents(src)
+		}
+	}
+	// Controllers ask every few seconds while pods come and go. Of those with the same one writer, only the newest tells anything.
+	type kind struct {
+		shape *shape
+		shard int
+	}
+	newest := map[kind]int64{}
+	for name, p := range s.state.sources.packed.all() {
+		if !p.shape.idle {
+			continue
+		}
+		o := p.outline()
+		if o.wrote < since {
+			continue
+		}
+		count(o.shard, p.shape.home.region)
+		if len(p.shape.writers) > 1 || o.wrote > newest[kind{p.shape, o.shard}] {
+			newest[kind{p.shape, o.shard}] = o.wrote
+			noteAgents(p.unpack(name))
 		}
 	}
 	shards := map[int]header.ShardWriters{}

@@ -84,6 +84,15 @@ type Room struct {
 	Shard      int
 	Bytes      int64
 	Aggregator string
+	// ListedFor, unless it is 0, is how many milliseconds after its last record and its last sample a source stops counting.
+	ListedFor int64 `cbor:",omitempty"`
+}
+
+// Past covers the samples of the sources that a reply has left out.
+type Past struct {
+	Times pane.Span
+	// Empty Metrics stand for all metrics.
+	Metrics pane.Metrics
 }
 
 // Shard is a fixed set of one log's sources.
