@@ -50,10 +50,14 @@ func (t truth) isActive(name string, from, to time.Time) bool {
 	return t.active[name].Covers(pane.Span{From: from.UnixMilli(), To: to.UnixMilli()})
 }
 
-// groupOfAlert returns the installed group that has the alerts with a name.
+// groupOfAlert returns the installed group that has the alerts with a name, or nil.
 func (w *world) groupOfAlert(name string) *definition {
 	defined := w.engines["0"].definitions()
-	return defined[slices.IndexFunc(defined, func(d *definition) bool { return strings.Contains(d.installed.Text, name) })]
+	i := slices.IndexFunc(defined, func(d *definition) bool { return strings.Contains(d.installed.Text, name) })
+	if i < 0 {
+		return nil
+	}
+	return defined[i]
 }
 
 // usersNotices returns those of the installed rules' alerts whose labels pass a test.

@@ -173,10 +173,10 @@ func (f *fleet) isBesideLoss(name string) bool {
 	alert, _, _ := strings.Cut(rest, `"`)
 	_, rest, hasHost := strings.Cut(name, `host="`)
 	host, _, _ := strings.Cut(rest, `"`)
-	if !hasHost || isInUS(host) || alert == "" {
+	d := f.groupOfAlert(alert)
+	if !hasHost || isInUS(host) || d == nil {
 		return false
 	}
-	d := f.groupOfAlert(alert)
 	s := d.specs[slices.IndexFunc(d.specs, func(s *spec) bool { return s.Alert == alert })]
 	return !slices.ContainsFunc(d.feeds[s.id], func(f feed) bool { return !f.isOfOneHost(plan.SourceLabels{"host"}) })
 }
