@@ -342,3 +342,13 @@ func TestAnAlertOnRecordedSeriesPagesWhileOtherMendsArePaused(t *testing.T) {
 		require.NotContains(t, w.samples()[`{__name__="unread", host="1"}`], " 1\n", "other mends are paused")
 	})
 }
+
+func TestASlowGroupPagesForALateSampleBeforeItsNextEvaluation(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.install(0, groupOf("g, interval: 10m", `{alert: A, expr: errors > 0}`))
+		at := w.engines["0"].definitions()[0].timeUpTo(time.Now().Add(15 * time.Minute))
+		w.sendLate(time.Minute, during(at.Add(-30*time.Second), time.Hour), "__name__", "errors", "host", "0")
+		time.Sleep(time.Until(at) + 3*time.Minute)
+		w.requirePagedAfter("A", 0, time.Minute+lookAgainEvery+prompt)
+	})
+}
