@@ -59,7 +59,7 @@ func (h ruleHistory) AsOf() int64 {
 	return h.asOf
 }
 
-func (h ruleHistory) PanesLate() bool { return max(h.currentLag(), h.laggingPanes()) > readyLag }
+func (h ruleHistory) PanesLate() bool { return h.livePanesLate() }
 
 func (h ruleHistory) ChangesSince(ctx context.Context, since int64) (pane.Changes, int64, error) {
 	changed, asOf, isWhole := h.keptSince(since)

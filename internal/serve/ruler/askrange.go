@@ -10,7 +10,20 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
+
+// requestFor returns that for a rule's expression, without its times.
+func (d *definition) requestFor(ctx context.Context, s *spec, writesBefore time.Time) query.Request {
+	request := query.Request{
+		Query: dialect.Text(s.expr), Punctual: true, WritesBefore: writesBefore.UnixMilli(),
+		Deferrable: schedule.PriorityOf(ctx) == schedule.Background,
+	}
+	if !s.chained && !d.readsOthers[s.id] { // A lag of 0 is for raw, which has what was written a moment ago.
+		request.MaxLag = query.DefaultMaxLag
+	}
+	return request
+}
 
 // askRange returns the results of a rule's expression at some consecutive times of its group. It charges them to the hold of ctx.
 func (r *Ruler) askRange(ctx context.Context, d *definition, s *spec, times []time.Time, writesBefore time.Time) (results []promql.Vector, _ error) {
@@ -30,13 +43,8 @@ func (r *Ruler) askRange(ctx context.Context, d *definition, s *spec, times []ti
 
 // askSteps makes one range query, and returns the results of the steps that it has evaluated.
 func (r *Ruler) askSteps(ctx context.Context, d *definition, s *spec, times []time.Time, writesBefore time.Time) ([]promql.Vector, error) {
-	request := query.Request{
-		Query: dialect.Text(s.expr), Start: times[0].UnixMilli(), End: times[len(times)-1].UnixMilli(), Step: d.interval.Milliseconds(),
-		Punctual: true, WritesBefore: writesBefore.UnixMilli(),
-	}
-	if !s.chained && !d.readsOthers[s.id] {
-		request.MaxLag = query.DefaultMaxLag
-	}
+	request := d.requestFor(ctx, s, writesBefore)
+	request.Start, request.End, request.Step = times[0].UnixMilli(), times[len(times)-1].UnixMilli(), d.interval.Milliseconds()
 	hold := memory.HoldOf(ctx)
 	ctx, release := r.charged(ctx)
 	defer release()

@@ -199,8 +199,15 @@ func (o outputs) recordersOf(reader *spec) (all []*recorder) {
 	return all
 }
 
-// since returns the first time of its oldest version. Earlier points are of versions that the catalog no longer has.
-func (r *recorder) since() int64 { return r.versions[0].spec.times.From }
+// since returns its first time. Earlier points are of versions that the catalog no longer has.
+// That need not be the oldest version's, which an edit may have ended before its own first time.
+func (r *recorder) since() int64 {
+	first := int64(math.MaxInt64)
+	for _, v := range r.versions {
+		first = min(first, v.spec.times.From)
+	}
+	return first
+}
 
 // until returns the last time at which it has a point or a marker.
 func (r *recorder) until() (last int64) {

@@ -149,12 +149,15 @@ func (b *mendBacklog) nextTasks(l *lineage, agenda map[*recorder]pane.Spans) (ta
 }
 
 // complete takes in a task that has succeeded, and the drafts that it has left.
-func (b *mendBacklog) complete(t *task, left *drafts) {
+func (b *mendBacklog) complete(t *task, left stored) {
 	own := b.of(t.recorder)
 	own.stale = own.stale.Subtract(pane.Spans{t.span})
 	own.steps, own.settledAt = min(2*own.steps, mendSteps), time.Now()
-	for _, at := range slices.Concat(t.timesIn(t.span), left.timesIn(t.span)) {
-		own.settled[at] = left.digestAt(at)
+	for _, at := range slices.Concat(t.timesIn(t.span), left.of(t.id).timesIn(t.span)) {
+		own.settled[at] = t.digestAt(left, at)
+	}
+	for _, ended := range t.ends(t.span) { // Its markers depend on what any rival has open.
+		delete(own.settled, ended.end)
 	}
 	// Only the digests of the last few mends are of use.
 	if len(own.settled) > 2*mendSteps {

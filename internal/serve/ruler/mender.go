@@ -307,7 +307,7 @@ func (t turn) mendOnce(ctx context.Context, urgent, ordinary []*task) error {
 	for _, one := range slices.Concat(urgent, ordinary) {
 		switch {
 		case one.err == nil:
-			t.backlog.complete(one, m.stored.of(one.id))
+			t.backlog.complete(one, m.stored)
 		case !errors.Is(one.err, errPaused) && !errors.Is(one.err, errOutOfTime) && !errors.Is(one.err, errOvertaken):
 			t.backlog.of(one.recorder).steps = fewerSteps(t.lineage, one.span)
 		}
@@ -358,6 +358,9 @@ func (t turn) evaluate(ctx context.Context, m *mend, lane *mendLane, tasks []*ta
 				defer lane.queries.Leave()
 				m.evaluate(ctx, one)
 			}()
+		}
+		if one.err != nil && lane == &t.ruler.mends.ordinary && t.ruler.env.History.PanesLate() { // Its query has given way.
+			one.err = errPaused
 		}
 	}
 	m.finish(ctx)
