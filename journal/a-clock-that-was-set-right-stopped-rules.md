@@ -1,5 +1,7 @@
 # A clock that was set right left rules stopped (17.5)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) and [mends of recorded points](drafts-of-recorded-points.md) replaced the wait for senders that this describes.
+
 **Found by** a model checking a record of requests under faults.
 
 **How it showed.** The cluster's clock was an hour ahead for 30 s. Rules recorded zeros in the future and paged, and then rested for an hour.

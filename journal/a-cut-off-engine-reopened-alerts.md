@@ -1,5 +1,7 @@
 # A cut-off engine reopened resolved alerts (the rest of 4.11)
 
+In 0.5.0, [a voucher in Alertmanager](vouchers-in-alertmanager.md) closed what this left open.
+
 **Found by** a model testing rules.
 
 **How it showed.** An engine that reached only Alertmanager paged every 30 s for an alert that another had resolved.

@@ -1,5 +1,7 @@
 # A host that died just before an outage got no page (11.5)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** A host died 3 minutes before 20 of 100 were retired. Only `TerraceDataMissing` paged.

@@ -1,5 +1,7 @@
 # A host with no `up` was held by another region's outage (11.15)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) replaced how an alert waits. Outages are still counted as below.
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** Its alert was still held 150 s after it had mended.

@@ -1,5 +1,7 @@
 # A lost region resolved the alerts of targets that were down (15.2)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model testing the fix of 11.3, which caused it.
 
 **How it showed.** With scrapes 60 s apart, `max_over_time(up[90s]) == 0` was resolved after a region was cut off.

@@ -1,5 +1,7 @@
 # A lost region resolved an alert about no one host (11.8)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** `sum by (region) (rate(errors_total[1m])) > 18`, at a steady 20, was resolved 15 to 17 s after a cut.

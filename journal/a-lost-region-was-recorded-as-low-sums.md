@@ -1,5 +1,7 @@
 # A lost region was recorded as low sums (4.15)
 
+Replaced in 0.5.0 by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing rules.
 
 **How it showed.** During a cut of 105 s, a steady 40 was recorded as `40 38 32 28 20 20 20 20 40`, for good.

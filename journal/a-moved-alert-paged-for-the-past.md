@@ -1,5 +1,7 @@
 # An alert that moved to a late group paged for the past (15.3)
 
+Replaced in 0.5.0 by versions of rules in the catalog, and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing earlier fixes of the ruler.
 
 **How it showed.** An alert moved to a group with a `query_offset`, and paged again for an incident that it had resolved.

@@ -1,5 +1,7 @@
 # A rule that moved stopped its new group (11.2)
 
+Replaced in 0.5.0 by versions of rules in the catalog, and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** A recording rule moved into a group with `query_offset: 2m`. Another rule of that group had 135 s between points,

@@ -1,5 +1,7 @@
 # An engine that took over a group guessed what was recorded (11.9, 11.13)
 
+Replaced in 0.5.0 by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** A series that ended during a pause of 20 s got no staleness marker, and paged falsely. After a crash,

@@ -1,5 +1,7 @@
 # A page that was put off was lost (11.1)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** Of 6 targets that hung for 45 s, 2 and 5 never paged in two runs. Prometheus and 0.4.0 paged.

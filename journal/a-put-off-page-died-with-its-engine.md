@@ -1,5 +1,7 @@
 # A page that was put off died with its engine (the rest of 11.1)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** the model that made the first fix.
 
 **How it showed.** An engine restarted while a page waited for a late `up`. The condition had ended, and nothing paged.

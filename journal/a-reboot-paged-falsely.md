@@ -1,5 +1,7 @@
 # A reboot paged falsely, and recorded zeros (4.4)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing rules.
 
 **How it showed.** After 75 s with the whole cluster down, a steady 20 was recorded as 0 twice, and `NoTraffic` paged.

@@ -1,5 +1,7 @@
 # A recorded point lacked some of its series
 
+Replaced in 0.5.0 by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model checking a record of requests under faults, as a lead with no script.
 
 **How it showed.** Twice, near a fault of the store, a recorded time had only some of its series.

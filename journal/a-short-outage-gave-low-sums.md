@@ -1,5 +1,7 @@
 # A short outage of the store gave low sums and false pages (20.16, open in part)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing rules, and by one seed of the random test, which then gained an allowance for it.
 
 **How it showed.** With a real vmagent, 7 restarts of the store that took 5 to 8 s gave 3 low points and 3 false pages.

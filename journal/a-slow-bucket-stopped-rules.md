@@ -1,5 +1,7 @@
 # A slow bucket stopped rules, with no page (20.14)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the fixes to rules. The fix of 17.4 caused it.
 
 **How it showed.** Each write to the bucket took 7 s for 2 minutes. Of 20 hosts with an incident, 0 to 7 paged, and from two to all of the points were lost.

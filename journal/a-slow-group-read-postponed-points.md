@@ -1,5 +1,7 @@
 # A slow group did not wait for postponed points (20.18)
 
+Replaced in 0.5.0 by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the fixes to rules. The fix of 11.17 caused it.
 
 **How it showed.** An engine restarted just after one of three pushers had ended. A roll-up in a group of 2m lacked the point of the live ones, for good.

@@ -1,5 +1,7 @@
 # A short stall started every `for` again (4.3)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) replaced how an alert waits. Outages are still counted as below.
+
 **Found by** a model testing rules.
 
 **How it showed.** A link stalled for 55 s in each 90. An alert with `for: 90s` never paged, and nor did anything else.

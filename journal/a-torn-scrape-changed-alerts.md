@@ -1,5 +1,7 @@
 # A scrape that an outage tore changed alerts (11.16)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model checking a test that failed now and then.
 
 **How it showed.** If only `up` arrived of a host's last scrape, a real alert was resolved and a false one paged.

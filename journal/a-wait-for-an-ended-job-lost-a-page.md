@@ -1,5 +1,7 @@
 # A wait for an ended job lost a page (20.17)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the fixes to rules. The fix of 15.1 caused it.
 
 **How it showed.** An engine restarted just after a pushing job had ended. In 4 of 5 runs, an alert that read the job's metric missed an incident of 90 s.

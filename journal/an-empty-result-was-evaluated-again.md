@@ -1,5 +1,7 @@
 # A time with an empty result was evaluated again (the rest of 11.13)
 
+Replaced in 0.5.0 by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** the model that made the first fix.
 
 **How it showed.** After a crash, a late sample gave a point for a time that had been recorded as empty.

@@ -1,5 +1,7 @@
 # An install with a time in the future ended the wait for backlogs (17.6)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) and [mends of recorded points](drafts-of-recorded-points.md) replaced the wait for senders that this describes.
+
 **Found by** a model checking a record of requests under faults.
 
 **How it showed.** A controller's clock was once a day ahead. After a later reboot, rules recorded zeros and paged falsely.

@@ -1,5 +1,7 @@
 # An outage held the wrong hosts (15.4, the rests of 11.5 and 11.15)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) replaced how an alert waits. Outages are still counted as below.
+
 **Found by** a model testing earlier fixes of the ruler.
 
 **How it showed.** After a restart in a region's outage, a host that had died earlier got no page, nor did one whose `up` had ended long ago. A sending host with no `up` had its resolves held.

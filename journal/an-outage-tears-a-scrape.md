@@ -1,5 +1,7 @@
 # An outage that tears a scrape changes alerts (11.16, open)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model tracing an unsteady test.
 
 **How it showed.** Of the last scrape before an outage, `up` was stored and a counter was not. One alert on its rate was resolved, and another paged.

@@ -1,5 +1,7 @@
 # Jobs that had finished stopped all rules after a restart (15.1)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the fix of 11.14 and 4.4, which caused it.
 
 **How it showed.** Three jobs with no `up` ended just before a lone engine restarted. Rules stopped for 2 minutes,

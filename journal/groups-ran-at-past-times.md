@@ -1,5 +1,7 @@
 # Groups ran at past times, or on the wrong engine (4.8, 4.11 to 4.13)
 
+Since 0.5.0 a time may be evaluated again, by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing rules, and one testing hand-written files.
 
 | How it showed | Cause | Fix | Test |

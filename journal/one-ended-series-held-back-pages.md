@@ -1,5 +1,7 @@
 # One ended series held back the pages of healthy hosts (4.2, 4.9, 4.10)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) replaced how an alert waits. Outages are still counted as below.
+
 **Found by** a model testing rules.
 
 **How it showed.** A sender was restarted with one more external label. `TerraceDataMissing` said that 20 of 20 hosts had stopped, and a real page took 266 s.

@@ -1,5 +1,7 @@
 # Past pods stopped rules after a restart (21.9)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) and [mends of recorded points](drafts-of-recorded-points.md) replaced the wait for senders that this describes.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A raw node of 256 MiB had 130,000 imported pods. An engine's restart stopped all rules for 2 minutes, and an incident got no alert.

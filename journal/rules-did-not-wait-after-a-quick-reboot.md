@@ -1,5 +1,7 @@
 # Rules did not wait after a quick reboot, or for senders with no `up` (11.14, 4.4)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** After a reboot of 18 s behind vmagent, a steady 20 was recorded as 18.8 to 19.4. Rules never waited for senders with no `up`.

@@ -1,5 +1,7 @@
 # The fine rules of operation
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) and [mends of recorded points](drafts-of-recorded-points.md) replaced what this says of missing data.
+
 [The manual's tasks](../docs/README.md) have the steps. These are the cases and thresholds behind them, as of release 0.4.0.
 The code has the last word.
 

@@ -1,5 +1,7 @@
 # Rules run on the engines
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) and [mends of recorded points](drafts-of-recorded-points.md) replaced what this says of missing data.
+
 ## The problem
 
 Every peer evaluates rules, and Terrace did not. A dead target paged through vmalert in 64 s, where Prometheus takes 15. Each of vmalert's requests also

@@ -1,5 +1,7 @@
 # Rules run without the hosts of a stalled log (21.3, open)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model reviewing the guarantees. It is the rest of [17.4](rules-ran-over-a-store-that-took-no-writes.md).
 
 **How it shows.** On real processes, a bucket answered 503 to the writes of 1 log in 16 for 2 minutes. Of 20 hosts that kept sending, 3 paged as quiet. `TerraceRawStoreDown` did not fire.

@@ -1,5 +1,7 @@
 # A slow group runs before a region's outage shows (21.2, open)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md).
+
 **Found by** a model reviewing the guarantees. It is the rest of [4.9](one-ended-series-held-back-pages.md).
 
 **How it shows.** In the ruler's test world, a region is lost beside a group that runs every 2 minutes. At 2 of 30 evenly spaced moments of the loss, a firing alert is resolved and a false one pages.

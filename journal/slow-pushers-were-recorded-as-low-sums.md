@@ -1,5 +1,7 @@
 # Ended jobs stopped all rules, and slow ones gave low sums (11.17, the rest of 15.1)
 
+Replaced in 0.5.0 by [one rule for missing data](one-rule-for-missing-data.md), and by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model testing earlier fixes of the ruler.
 
 **How it showed.** After a long break, jobs that had ended stopped every rule for 2 minutes. After a short one, a slow sender with no `up` was not awaited, and one with no source label never was.

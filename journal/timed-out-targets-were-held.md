@@ -1,5 +1,7 @@
 # Targets whose scrapes timed out were held (11.3)
 
+In 0.5.0, [one rule for missing data](one-rule-for-missing-data.md) replaced how an alert waits. Outages are still counted as below.
+
 **Found by** a model testing the rebuilt ruler.
 
 **How it showed.** Of 60 targets that hung, 18 and 21 had no `up == 0` page after 330 s, and `TerraceDataMissing` fired.

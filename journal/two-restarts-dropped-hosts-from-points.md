@@ -1,5 +1,7 @@
 # Two restarts dropped hosts from recorded points (21.8)
 
+Replaced in 0.5.0 by [mends of recorded points](drafts-of-recorded-points.md).
+
 **Found by** a model checking a record of requests under faults.
 
 **How it showed.** On 8 of 20 hosts with no `up`, one of two series ended, and the engine restarted then and 100 s later. Recorded points lacked those hosts for good. Two outages of the store did the same (21.21).
