@@ -12,10 +12,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
 )
 
 func TestLeadersServeATopKWhoseGroupsDoNotFit(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	requireLeaders(t, 10_000, "--engine-memory=256MiB", "--engine-disk=256MiB")
 }

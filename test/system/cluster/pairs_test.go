@@ -147,6 +147,7 @@ func readRemotely(t *testing.T, base, metric string, at time.Time, hints *prompb
 }
 
 func TestStatusAndAnswersNameTheTargetThatTwoPairsShare(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const shared, other = `sum(recorded)`, `sum(scraped)`
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, shared, other)}, Agents: 2}), pastMinute()

@@ -106,6 +106,7 @@ func TestSummariesCountManyDirectSources(t *testing.T) {
 }
 
 func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c, at := Start(t, rig.Config{}), pastMinute()
 	c.Write(0, one(at, at, "host", "a"))
