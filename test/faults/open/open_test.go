@@ -38,6 +38,7 @@ func environment(t *testing.T) []string {
 	require.NoError(t, err)
 	env := append(os.Environ(),
 		"TERRACE="+cluster.Binary(t, "terrace"), "TERRACE_FLEET="+cluster.Binary(t, "terrace-fleet"), "TERRACE_SRC="+root,
+		"PYTHONPATH="+filepath.Join(root, "test/faults/open/testdata"),
 		"AWS_EC2_METADATA_DISABLED=true", "MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off", "PYTHONDONTWRITEBYTECODE=1")
 	for name, program := range map[string]peers.Program{
 		"RELEASE1": peers.FirstRelease, "RELEASE2": peers.SecondRelease, "RELEASE3": peers.ThirdRelease, "RELEASE4": peers.FourthRelease, "RELEASE5": peers.FifthRelease,
