@@ -2,6 +2,7 @@ package drafts
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
@@ -208,5 +210,26 @@ func TestASenderCannotHideOrReplaceARecordedPoint(t *testing.T) {
 		)
 		want := series.Series{Labels: names[0], Samples: []series.Sample{{T: at, F: 1}, {T: at + 1, F: math.NaN()}, {T: at + 2, F: math.NaN()}}}
 		require.Equal(t, lines([]series.Series{want}), lines(remoteRead(t, s, pane.Span{From: at, To: at + 2}, recorded)))
+	})
+}
+
+func TestTheDraftsOfAReadAreChargedToMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.Start(t, store.Config{})
+		var all []series.Series
+		for number := range 5000 {
+			all = append(all, series.Series{Labels: replica.Draft(names[0], "a1", number), Samples: []series.Sample{{T: now()}}})
+		}
+		s.Write(all...)
+		for _, matchers := range [][]*labels.Matcher{{recorded}, {recorded, eachReplica}} {
+			ctx, cancel := context.WithCancelCause(t.Context())
+			hold := memory.New(1<<30).Open(memory.Query, cancel)
+			q, err := replica.View(s.Admin()).Querier(0, now())
+			require.NoError(t, err)
+			require.True(t, q.Select(memory.With(ctx, hold), false, nil, matchers...).Next())
+			require.Greater(t, hold.Bytes(), int64(400*len(all)))
+			require.NoError(t, q.Close())
+			hold.Close()
+		}
 	})
 }
