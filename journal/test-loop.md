@@ -40,7 +40,8 @@ It found no race in `./internal/...`. The first try had all seeds, and was stopp
 The plain tests take 2,090, and the slowest packages about 200 each, mostly on one core.
 
 One test failed, because it times a query by the real clock. It and its twin are now long tests, so CI runs them with the same limits and without the detector.
-The rest passed at the lowest priority beside other tests, so the stage runs in the background.
+The rest passed at the lowest priority on four cores, so the stage first ran in the background, beside the other tests. That was a wrong guess.
+On 32 cores, at a load of over 200, two packages were starved for long enough that a probe fired, and their fakes did not expect one. The stage now runs before the other tests, at full priority.
 
 ## Conformance on raw nodes
 
