@@ -290,6 +290,8 @@ func heapBytes() int64 {
 }
 
 func TestFormulasPredictMetersAndMetersTheHeap(t *testing.T) {
+	// With many processors the collector may start a thread in mid-measurement, and a thread takes 6 KiB of the heap.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, kind := range kinds {
 		if kind == plan.Stddev || kind == plan.Stdvar {
 			continue // No plan has these, so nothing predicts them.
