@@ -50,7 +50,7 @@ It takes the contributors of one state of the table, asks the store for all sour
 A source that returns brings its whole extent from the store, or merges would pass it over as listed and then find that it has no old samples.
 A plan with a longer window starts the shard again, since live panes must not come from the store each round.
 
-The price is one call for each batch of history that is over 50 hours old, and stand-ins for ended sources there even if an agent keeps that history. Neither was timed apart.
+The price is one call for each batch of history that is over 50 hours old, and stand-ins for ended sources there even if an agent keeps that history.
 
 ## Numbers
 
@@ -60,6 +60,12 @@ The failing script takes all 4,500 pods, with markers and without.
 all with default ceilings, on 4 shared cores. Cuts came every 100 s, by an edit of that constant. No pod was refused. Each minute's count from summaries was exact after
 the cut, after a raw node was killed, after a restore that lost 5,100 pods' samples, and after a rebuild on emptied aggregators and engines, which took 53 s.
 `sources_silent` was 99,950, since 50 had returned. In the end each raw node had under 120 MiB of anonymous memory, and the aggregator 717, of which about 250 were live.
+
+With 200,000 imported pods over four weeks, and an aggregator that had restarted, a month's history was exact. The aggregator then had 64 MiB, against 246 and 282 before.
+It was built in 14 and 16 s, against 18, 18 and 52 s, on busy cores. A first version took 31 s, and read the times of every shard's sources for each call.
+
+The simulation's sources never get 50 hours old. So it was run once with sources unlisted after 8 s and packed after 2, and cuts every 15 s. All 300 seeds passed,
+and a merge that left out the past was caught within 12.
 
 ## Wrong guesses
 

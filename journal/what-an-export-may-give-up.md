@@ -57,7 +57,7 @@ In simulated time, from the package's tests:
 | 1,000 series that are refused for good, in their second ten minutes | 80,000 by arithmetic, if the words were unknown | about 7,100, and fewer later |
 
 So a small refusal costs more than before, about three requests a sample, and a lasting one less. The script for 23.4 passes because
-other hosts no longer wait for the search. Its 2,000 samples still cost some thousands of requests afterwards.
+other hosts no longer wait for the search. Its 2,000 samples had cost 4,662 requests 40 s later, against 4,000 before.
 
 ## Wrong guesses
 

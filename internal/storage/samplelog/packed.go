@@ -155,7 +155,6 @@ func (h history) withSpans(replace func(pane.Spans) pane.Spans) history {
 
 // outline is what a search of the table can know of a source without unpacking it.
 type outline struct {
-	shard int
 	// seq and wrote are of its newest record.
 	seq   uint64
 	wrote int64
@@ -164,7 +163,7 @@ type outline struct {
 }
 
 func (s *source) outline() outline {
-	o := outline{shard: s.home.shard, seq: s.newest().Seq, wrote: s.newest().Time, times: pane.Span{From: math.MaxInt64, To: math.MinInt64}}
+	o := outline{seq: s.newest().Seq, wrote: s.newest().Time, times: pane.Span{From: math.MaxInt64, To: math.MinInt64}}
 	for i := range s.history {
 		for _, change := range s.history[i].written {
 			o.cover(change.Spans.Hull())
@@ -186,12 +185,9 @@ func (p packedSource) outline() outline {
 	// An outline is at most four numbers, and copying no more keeps this off the heap.
 	var buffer [4 * binary.MaxVarintLen64]byte
 	if p.shape.idle {
-		o := readOutline(&varint.Reader{Rest: buffer[:copy(buffer[:], p.own)]})
-		o.shard = int(p.shard)
-		return o
+		return readOutline(&varint.Reader{Rest: buffer[:copy(buffer[:], p.own)]})
 	}
 	o := p.shape.outline()
-	o.shard = int(p.shard)
 	for own := (&varint.Reader{Rest: []byte(p.own)}); len(own.Rest) > 0; {
 		o.cover(readSpans(own).Hull())
 	}

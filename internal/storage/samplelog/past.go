@@ -13,8 +13,7 @@ import (
 // SourcesSince returns the sources of some shards, or of all if none is given, that have a sample from some time on.
 // The past covers the others, and is nil if they have no samples.
 func (s *Snapshot) SourcesSince(from int64, shards ...int) (rows []header.Source, past *header.Past) {
-	inShard := amongShards(shards)
-	for src := range s.sourcesWhere(func(o outline) bool { return inShard(o.shard) }) {
+	for src := range s.sourcesWhere(amongShards(shards), func(outline) bool { return true }) {
 		row := s.row(src)
 		switch {
 		case len(row.Spans) == 0:
@@ -33,8 +32,7 @@ func (s *Snapshot) SourcesSince(from int64, shards ...int) (rows []header.Source
 // SourcesDuring returns the sources of some shards, or of all if none is given, that may have samples within a span.
 // Each row has only a name and one span.
 func (s *Snapshot) SourcesDuring(span pane.Span, shards ...int) (rows []header.Source) {
-	inShard := amongShards(shards)
-	for src := range s.sourcesWhere(func(o outline) bool { return inShard(o.shard) && !o.times.Intersect(span).Empty() }) {
+	for src := range s.sourcesWhere(amongShards(shards), func(o outline) bool { return !o.times.Intersect(span).Empty() }) {
 		rows = append(rows, header.Source{Source: src.name, Spans: pane.Spans{src.outline().times}})
 	}
 	return sortedByName(rows)

@@ -149,15 +149,15 @@ func (s *Snapshot) sourcesAfter(seq uint64, inShard func(int) bool) iter.Seq[*so
 	}
 }
 
-// sourcesWhere yields the sources whose outlines pass a test, in no fixed order.
-func (s *Snapshot) sourcesWhere(passes func(outline) bool) iter.Seq[*source] {
+// sourcesWhere yields the sources of some shards whose outlines pass a test, in no fixed order.
+func (s *Snapshot) sourcesWhere(inShard func(int) bool, passes func(outline) bool) iter.Seq[*source] {
 	return func(yield func(*source) bool) {
 		if !s.confined {
-			s.state.sources.where(passes)(func(_ plan.Source, src *source) bool { return yield(src) })
+			s.state.sources.whereIn(inShard, passes)(func(_ plan.Source, src *source) bool { return yield(src) })
 			return
 		}
 		for src := range s.candidates() {
-			if passes(src.outline()) && !yield(src) {
+			if inShard(src.home.shard) && passes(src.outline()) && !yield(src) {
 				return
 			}
 		}

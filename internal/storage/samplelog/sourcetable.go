@@ -148,14 +148,19 @@ func (t *sourceTable) after(seq uint64, inShard func(int) bool) iter.Seq2[plan.S
 
 // where yields the sources whose outlines pass a test.
 func (t *sourceTable) where(passes func(outline) bool) iter.Seq2[plan.Source, *source] {
+	return t.whereIn(anyShard, passes)
+}
+
+// whereIn is where for some shards. It spares the others' outlines.
+func (t *sourceTable) whereIn(inShard func(int) bool, passes func(outline) bool) iter.Seq2[plan.Source, *source] {
 	return func(yield func(plan.Source, *source) bool) {
 		for name, src := range t.whole.all() {
-			if passes(src.outline()) && !yield(name, src) {
+			if inShard(src.home.shard) && passes(src.outline()) && !yield(name, src) {
 				return
 			}
 		}
 		for name, p := range t.packed.all() {
-			if passes(p.outline()) && !yield(name, p.unpack(name)) {
+			if inShard(int(p.shard)) && passes(p.outline()) && !yield(name, p.unpack(name)) {
 				return
 			}
 		}

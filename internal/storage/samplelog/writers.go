@@ -46,13 +46,13 @@ func (s *Snapshot) Writers(within time.Duration) map[int]header.ShardWriters {
 		if !p.shape.idle {
 			continue
 		}
-		o := p.outline()
+		o, shard := p.outline(), int(p.shard)
 		if o.wrote < since {
 			continue
 		}
-		count(o.shard, p.shape.home.region)
-		if len(p.shape.writers) > 1 || o.wrote > newest[kind{p.shape, o.shard}] {
-			newest[kind{p.shape, o.shard}] = o.wrote
+		count(shard, p.shape.home.region)
+		if len(p.shape.writers) > 1 || o.wrote > newest[kind{p.shape, shard}] {
+			newest[kind{p.shape, shard}] = o.wrote
 			noteAgents(p.unpack(name))
 		}
 	}
