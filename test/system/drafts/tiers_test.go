@@ -12,12 +12,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/model/summary"
-	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
+	"github.com/pellucid-freight/terrace/test/support/panetest"
 )
 
 // exactly returns Prometheus's result on what the twin shows.
@@ -34,22 +33,6 @@ func (w *twin) exactly(t *testing.T, expr string, at int64) map[string]float64 {
 	values := map[string]float64{}
 	for _, sample := range vector {
 		values[sample.Metric.String()] = sample.F
-	}
-	return values
-}
-
-// valuesIn returns each series' value in the one pane of a result.
-func valuesIn(t *testing.T, panes *columns.Store, s *plan.Summary, result pull.Result) map[string]float64 {
-	t.Helper()
-	require.Nil(t, result.Err, s.Input)
-	require.NoError(t, panes.Put(s, [][]*summary.Block{result.Blocks}))
-	read, err := panes.Read(plan.Read{Summary: s, Grouping: s.Grouping}, result.Blocks[0].Times)
-	require.NoError(t, err)
-	values := map[string]float64{}
-	for i, v := range read.Values[0] {
-		if !table.IsAbsent(v) {
-			values[read.Series[i].String()] = v
-		}
 	}
 	return values
 }
@@ -105,8 +88,8 @@ func TestAgentsAndStandInsEvaluateTheNewestDrafts(t *testing.T) {
 			ofStandIn := standIn.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: marked.Current()}, sources, wants)
 			for i, s := range p.Summaries {
 				want := w.exactly(t, s.Input, now)
-				require.Equal(t, want, valuesIn(t, panes, s, ofAgent[i]), "the agent's %s at %d", s.Input, now)
-				require.Equal(t, want, valuesIn(t, panes, s, ofStandIn[i]), "the stand-in's %s at %d", s.Input, now)
+				require.Equal(t, want, panetest.Values(t, panes, s, ofAgent[i]), "the agent's %s at %d", s.Input, now)
+				require.Equal(t, want, panetest.Values(t, panes, s, ofStandIn[i]), "the stand-in's %s at %d", s.Input, now)
 			}
 		}
 	})
