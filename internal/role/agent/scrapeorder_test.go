@@ -61,6 +61,24 @@ func TestAResendNeverShowsAPartOfAScrape(t *testing.T) {
 	}
 }
 
+func TestSamplesOfOneTimeThatCameInManyWritesAreResentInMany(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m, at := w.machine("a"), ago(time.Minute)
+		m.maxCallBytes.Store(16 << 10)
+		restore := w.store.Backup()
+		for write := range 30 {
+			var some []series.Series
+			for i := range 100 {
+				some = append(some, point("c", "one", at, w.rng.Float64(), "n", strconv.Itoa(100*write+i)))
+			}
+			m.write(some...)
+		}
+		restore()
+		pass(idleCall)
+		require.Len(t, w.stored("one"), 3000)
+	})
+}
+
 // seriesByTime counts the lines of a dump at each time.
 func seriesByTime(lines []string) map[string]int {
 	counts := map[string]int{}

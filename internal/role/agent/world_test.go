@@ -86,6 +86,8 @@ type machine struct {
 	binding    *storeapi.Binding
 	// skew is how far its wall clock is ahead.
 	skew atomic.Int64
+	// maxCallBytes, unless it is 0, is the size above which the store finds its calls too large.
+	maxCallBytes atomic.Int64
 
 	mu sync.Mutex
 	// diskFault may fail a change of the disk. intercept stands between the agent and the store.
@@ -140,6 +142,9 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 	i.machine.mu.Lock()
 	intercept := i.machine.intercept
 	i.machine.mu.Unlock()
+	if limit := i.machine.maxCallBytes.Load(); limit > 0 && r.ContentLength > limit {
+		return refusalWith(wire.Errorf(wire.TooLarge, "the call is too large"))
+	}
 	if intercept == nil {
 		return i.next.RoundTrip(r)
 	}
@@ -158,11 +163,15 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 	if err == nil {
 		return resp, failure
 	}
+	return refusalWith(wire.Errorf(wire.Unavailable, "%v", err))
+}
+
+func refusalWith(cause error) (*http.Response, error) {
 	refusal := httptest.NewRecorder()
 	refusal.Header().Set("Content-Type", "application/cbor")
 	refusal.WriteHeader(http.StatusInternalServerError)
-	failure = cbor.NewEncoder(refusal).Encode(wire.Errorf(wire.Unavailable, "%v", err))
-	return refusal.Result(), failure
+	err := cbor.NewEncoder(refusal).Encode(cause)
+	return refusal.Result(), err
 }
 
 func (m *machine) boot() {
