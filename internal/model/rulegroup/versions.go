@@ -11,8 +11,9 @@ import (
 const (
 	// MendedFor is how long a recorded point is mended, and so how long a version is kept after its end.
 	MendedFor = 50 * time.Hour
-	// endedBytes bounds the texts of one owner's ended versions. The points of those that do not fit stay as they are.
-	endedBytes = 4 << 20
+	// The texts of an owner's ended versions may take endedBytes, or endedShare times those of its groups if that is more.
+	// Every engine keeps them parsed. The points of those that do not fit stay as they are.
+	endedBytes, endedShare = 1 << 20, 4
 )
 
 // Undrafted returns the versions of an install that a release up to 0.4 has made. Nothing is known of those before it.
@@ -54,7 +55,7 @@ func Revise(before []plan.RuleVersion, groups []plan.RuleGroup, now int64) []pla
 		}
 	}
 	ended = slices.DeleteFunc(ended, func(v plan.RuleVersion) bool { return v.Since == v.Until })
-	return append(newestOf(ended, now), current...)
+	return append(newestOf(ended, now, max(endedBytes, endedShare*bytesOf(current), bytesOf(Current(before)))), current...)
 }
 
 type versionKey struct {
@@ -65,15 +66,22 @@ type versionKey struct {
 func keyOf(group plan.RuleGroup) versionKey { return versionKey{group.ID, group.Text} }
 
 // newestOf leaves out the ended versions that are too old or too many.
-func newestOf(ended []plan.RuleVersion, now int64) []plan.RuleVersion {
+func newestOf(ended []plan.RuleVersion, now int64, mostBytes int) []plan.RuleVersion {
 	bytes := 0
 	for i, version := range slices.Backward(ended) {
 		bytes += len(version.Text)
-		if bytes > endedBytes || now-version.Until > MendedFor.Milliseconds() {
+		if bytes > mostBytes || now-version.Until > MendedFor.Milliseconds() {
 			return ended[i+1:]
 		}
 	}
 	return ended
+}
+
+func bytesOf(versions []plan.RuleVersion) (bytes int) {
+	for _, version := range versions {
+		bytes += len(version.Text)
+	}
+	return bytes
 }
 
 // Current returns the versions that have not ended.

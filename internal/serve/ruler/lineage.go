@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -267,6 +268,19 @@ func (r *recorder) reading(changed pane.Changes) pane.Spans {
 // reaching returns the times whose points, or whose inputs, lie in some spans.
 func (r *recorder) reaching(spans pane.Spans) pane.Spans {
 	return r.reading(pane.OfAll(spans...)).Union(spans)
+}
+
+// hasSums reports whether a version that has times in a span adds up series, which nodes may do in any order.
+func (r *recorder) hasSums(span pane.Span) (found bool) {
+	for _, v := range r.versions {
+		parser.Inspect(v.spec.expr, func(node parser.Node, _ []parser.Node) error {
+			aggregate, isAggregate := node.(*parser.AggregateExpr)
+			adds := isAggregate && slices.Contains([]parser.ItemType{parser.SUM, parser.AVG, parser.STDDEV, parser.STDVAR}, aggregate.Op)
+			found = found || adds && !span.Intersect(v.spec.times).Empty()
+			return nil
+		})
+	}
+	return found
 }
 
 // rivals returns other rules that may give one of its series. Its successors come first, and then the rest by precedence.

@@ -381,3 +381,34 @@ func TestARuleIsMendedFromItsFirstTimeThoughItsFirstVersionNeverRan(t *testing.T
 		require.Equal(w.t, map[float64]int{2: 8}, w.recordedIn("total", from, from.Add(2*time.Minute)))
 	})
 }
+
+func TestARuleIsMendedThoughNoRangeOfItsTimesIsWithinTheLimits(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.set(faults{refusesRanges: true})
+		w.scrape(1, "x", one)
+		w.install(10*time.Minute, groupOf("g", sumRule))
+		from := w.installed.Add(time.Minute)
+		w.sendBacklog("late", from, from.Add(5*time.Minute))
+		time.Sleep(2 * mendEvery)
+		require.Equal(w.t, map[float64]int{2: 20}, w.recordedIn("total", from, from.Add(5*time.Minute)))
+	})
+}
+
+func TestAGroupThatWasInACycleIsMendedAtTheTimesThatItHadThen(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "x", one)
+		a := groupOf("a", `{record: a, expr: sum(x)}`, `{record: of_b, expr: b}`)
+		w.install(10*time.Minute, a, groupOf("b", `{record: b, expr: sum(x)}`, `{record: of_a, expr: a}`))
+		from, to := w.installed.Add(time.Minute), w.installed.Add(5*time.Minute)
+		before := w.pointsBetween(from, to, func(name string) bool { return name == `{__name__="a"}` || name == `{__name__="b"}` })
+		w.install(time.Minute, a, groupOf("b", `{record: b, expr: sum(x)}`))
+		w.sendBacklog("late", from, to.Add(time.Minute))
+		time.Sleep(3 * mendEvery)
+		for _, metric := range []string{"a", "b"} {
+			require.Equal(w.t, map[float64]int{2: 16}, w.recordedIn(metric, from, to), metric)
+		}
+		after := w.pointsBetween(from, to, func(name string) bool { return name == `{__name__="a"}` || name == `{__name__="b"}` })
+		require.Contains(w.t, before, "001 1\n")
+		require.Equal(w.t, before, strings.ReplaceAll(after, " 2\n", " 1\n"))
+	})
+}

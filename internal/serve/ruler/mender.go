@@ -104,6 +104,13 @@ func (r *Ruler) tendMenders(ctx context.Context, v view) {
 		m.stop()
 		delete(r.mends.menders, key)
 	}
+	var lag time.Duration
+	for _, m := range r.mends.menders {
+		if through := m.through.Load(); through != 0 {
+			lag = max(lag, v.clock.Sub(time.UnixMilli(through))-m.lineage.Load().newest().settle)
+		}
+	}
+	r.metrics.mendLag.Set(lag.Seconds())
 }
 
 // stopMenders has the next ones go by what the store says.
@@ -217,6 +224,7 @@ func (m *mender) collect(ctx context.Context, l *lineage, isWhole bool) (Losses,
 			return losses, err
 		}
 		m.backlog = newMendBacklog(m.saved, losses)
+		m.through.Store(m.saved.through)
 	}
 	horizon := m.backlog.horizon
 	if isWhole {
@@ -276,7 +284,7 @@ func (t turn) mendAll(ctx context.Context, agenda map[*recorder]pane.Spans, isRe
 		for _, one := range tasks {
 			if one.err != nil {
 				failure = cmp.Or(failure, one.err)
-				delete(agenda, one.recorder)
+				delete(agenda, t.lineage.byID[one.id])
 			}
 		}
 	}
@@ -352,6 +360,7 @@ func (t turn) read(ctx context.Context, lane *mendLane, tasks []*task) (*mend, e
 // evaluate gives up its place after each task, so that groups take turns.
 func (t turn) evaluate(ctx context.Context, m *mend, lane *mendLane, tasks []*task) {
 	for _, one := range tasks {
+		m.prepare(ctx, one) // A log that is slow to take writes must not keep the place.
 		one.err = t.enter(ctx, lane, lane.queries)
 		if one.err == nil {
 			func() {

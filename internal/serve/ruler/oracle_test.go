@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 	"github.com/prometheus/prometheus/storage"
@@ -34,10 +36,11 @@ func (f *fleet) prometheus() (*world, map[episode]time.Time) {
 	defer f.lock.Unlock()
 	theirs, episodes := newWorld(f.t), map[episode]time.Time{}
 	_, _ = theirs.store.Write(f.t.Context(), f.final)
+	final := &finalAppender{appender: appender{world: theirs}}
 	load := func(text string, ask rules.QueryFunc, old *rules.Group) *rules.Group {
 		loaded, errs := rules.NewManager(&rules.ManagerOptions{
 			QueryFunc: ask, NotifyFunc: func(context.Context, string, ...*rules.Alert) {},
-			AppendableV2: appendable{theirs}, GroupLoader: textLoader{}, NameValidationScheme: model.UTF8Validation, Logger: discard,
+			AppendableV2: final, GroupLoader: textLoader{}, NameValidationScheme: model.UTF8Validation, Logger: discard,
 		}).LoadGroups(time.Minute, labels.EmptyLabels(), "", nil, false, text)
 		require.Empty(f.t, errs)
 		group := slices.Collect(maps.Values(loaded))[0]
@@ -52,7 +55,9 @@ func (f *fleet) prometheus() (*world, map[episode]time.Time) {
 		if old := running[turn.place]; old == nil || old.File() != turn.text {
 			// Prometheus ends a removed rule's series after the group's other rules have run. They are to see the final samples,
 			// so a group whose rules all fail writes those markers first.
+			final.isEarly = true
 			load(turn.text, refuse, old).Eval(f.t.Context(), turn.at)
+			final.isEarly = false
 			running[turn.place] = load(turn.text, rules.EngineQueryFunc(dialect.NewEngine(promql.EngineOpts{}), theirs), old)
 		}
 		group := running[turn.place]
@@ -67,6 +72,29 @@ func (f *fleet) prometheus() (*world, map[episode]time.Time) {
 		}
 	}
 	return theirs, episodes
+}
+
+// finalAppender lets a value replace a marker that was written early. In Prometheus's own order the value would have been first.
+type finalAppender struct {
+	appender
+	isEarly bool
+	early   []string
+}
+
+func (a *finalAppender) AppenderV2(context.Context) storage.AppenderV2 { return a }
+
+func (a *finalAppender) Append(ref storage.SeriesRef, set labels.Labels, start, at int64, v float64,
+	h *histogram.Histogram, fh *histogram.FloatHistogram, options storage.AOptions,
+) (storage.SeriesRef, error) {
+	switch key := fmt.Sprint(set, at); {
+	case a.isEarly:
+		a.early = append(a.early, key)
+	case !value.IsStaleNaN(v) && slices.Contains(a.early, key):
+		a.store.lose(func(_ int64, name labels.Labels, point series.Sample) bool {
+			return point.T == at && labels.Equal(name, set)
+		})
+	}
+	return a.appender.Append(ref, set, start, at, v, h, fh, options)
 }
 
 // oracleTurn is an evaluation of the group that has some place among the files.

@@ -33,6 +33,8 @@ type revision struct {
 	inScope func(key string, t int64) bool
 	// isLeftOut, if it is set, is true for a point or a marker that must not show, for another rule's sake.
 	isLeftOut func(key string, point series.Sample) bool
+	// hasSums lets a stored value stay that differs only as the order of a sum can make it.
+	hasSums bool
 	// alsoOpen has series that are open before the span, though the rule's drafts may not show that.
 	alsoOpen seriesSet
 }
@@ -57,7 +59,7 @@ func (c *corrections) revise(stored *drafts, to revision) {
 				point = replica.Withdrawn(t)
 			}
 			old, has := stored.at[t][key]
-			if has && isAlike(old.Sample, point) || !has && replica.IsWithdrawn(point) {
+			if has && to.accepts(old.Sample, point) || !has && replica.IsWithdrawn(point) {
 				continue
 			}
 			next := draft{Sample: point}
@@ -68,6 +70,11 @@ func (c *corrections) revise(stored *drafts, to revision) {
 			c.add(replica.Draft(stored.names[key], to.id, next.number), point)
 		}
 	}
+}
+
+// accepts asks for the very same bits where it can, since a rule that reads the point may compare it with a threshold.
+func (to revision) accepts(stored, wanted series.Sample) bool {
+	return stored.Same(wanted) || to.hasSums && isAlike(stored, wanted)
 }
 
 // wantedAt returns the sample that each series in scope is to have at a time, and brings the open series past that time.

@@ -32,6 +32,7 @@ func (r *Ruler) mendInputs(ctx context.Context, d *definition, s *spec, span pan
 		return err
 	}
 	for _, t := range tasks {
+		m.prepare(ctx, t)
 		m.evaluate(ctx, t)
 	}
 	m.finish(ctx)

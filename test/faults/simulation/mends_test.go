@@ -77,11 +77,14 @@ func TestRecordedPointsAreMendedAfterTheStoreGoesBack(t *testing.T) {
 func TestRecordedPointsOutlastTheSamplesThatWereGivenUp(t *testing.T) {
 	longtest.Skip(t)
 	withRulesOn(t, layout{nodes: 1, logs: 4}, func(s *ruled) {
+		for _, r := range s.rulers {
+			installRules(r, "other", []plan.RuleGroup{{Text: `groups: [{name: g, interval: 15s, rules: [{record: scrapes, expr: "sum(count_over_time(up[30s]))"}]}]`}}, time.Now())
+		}
 		time.Sleep(2 * time.Minute)
 		backup := s.copyStore()
 		time.Sleep(4 * time.Minute)
 		s.severAll(true, s.all("raw")[0], s.all("agent")...)
-		before := s.stored("sum_over_time(fleet:up[3m])")
+		before := s.stored("sum_over_time(scrapes[3m])")
 		lostAt := time.Now()
 		// The log of the recorded series keeps all that it has.
 		layout := storeapi.Layout{Logs: s.layout.logs}
@@ -94,7 +97,23 @@ func TestRecordedPointsOutlastTheSamplesThatWereGivenUp(t *testing.T) {
 		}
 		time.Sleep(4 * time.Minute)
 		offset := time.Since(lostAt).Milliseconds()
-		require.NotEqual(s.t, before, s.stored(fmt.Sprintf("sum_over_time(sum(count_over_time(up[15s]))[3m:15s] offset %dms)", offset)))
-		require.Equal(s.t, before, s.stored(fmt.Sprintf("sum_over_time(fleet:up[3m] offset %dms)", offset)))
+		require.NotEqual(s.t, before, s.stored(fmt.Sprintf("sum_over_time(sum(count_over_time(up[30s]))[3m:15s] offset %dms)", offset)))
+		require.Equal(s.t, before, s.stored(fmt.Sprintf("sum_over_time(scrapes[3m] offset %dms)", offset)))
+	})
+}
+
+// Rules once waited for backlogs after any break, and in one run had not gone on 145 s after this one.
+func TestRulesGoOnAsSoonAsAPausedStoreDoes(t *testing.T) {
+	longtest.Skip(t)
+	withRules(t, func(s *ruled) {
+		for range 3 {
+			s.pause(true, s.all("raw")...)
+			time.Sleep(45 * time.Second)
+			s.pause(false, s.all("raw")...)
+			time.Sleep(50 * time.Second)
+			require.Equal(s.t, map[string]float64{"": 1}, s.stored("count_over_time(fleet:up[15s])"))
+			time.Sleep(2*time.Minute + upTo(s.rng, 15*time.Second))
+			s.requireFleetUp(0)
+		}
 	})
 }
