@@ -22,13 +22,16 @@ None is built. The figures are those of [the earlier trial](sums-on-a-tie.md#opt
 |---|---|---|
 | Delete the rule | Every operator | Summaries and raw differ again at 44 of 4,344 points of quiet services' quantiles, and at 267 of 4,858 comparisons. That brings back two closed reports. |
 | Carry each sum's compensation, and delete the rule | Float sums that are read as they were stored, of one series or many | 26 to 44% more bytes, and a merge of 43 ms for 28. Regrouped sums, native histograms and memos still need the rule. |
-| One bit in each cell, for "more than one term" | An operator directly above the sum | A new format for blocks, patches and tiles. The Prometheus engine has no place for the bit, so its path would count the terms in a second aggregation. |
+| One bit in each cell, for "more than one term" | An operator directly above the sum. It is not complete even there: a sum of two terms has no order either. | A new format for blocks, patches and tiles. The Prometheus engine has no place for the bit, so its path would count the terms in a second aggregation. |
 | One such bit in each pane | Queries in which no group has two series | A service with one host, beside others with many, stays as it is. |
 | No rule for a sum within one source | Panels for one host | The same, and such a sum would differ between raw and a summary that is regrouped. |
 | Go to raw whenever the rule changes a result | Every operator | A day's graph of 500 services nearly always has such a step, and on a large fleet that read is refused. |
 
 ## State
 
-Open, and waiting for a decision on the contract. Each fix costs the main path, and its only effect is to replace the true quantile by Prometheus's rounding error.
-We recommend that limit D cover every sum, whatever its number of terms. If the answer must be Prometheus's, the bit in each cell is the cheapest
-fix for quantiles, and should be built together with the next change to the format of sums.
+Open, and waiting for a decision on the contract. A model that reviewed this entry found no cheap and complete fix either.
+It is a choice, and not a limit that no code could lift: compensation matched Prometheus on stored sums. But each fix costs the main path,
+and its only effect is to replace the true quantile by Prometheus's rounding error.
+
+We recommend that "exact" mean what Prometheus returns for sums that are moved by up to 1e-9 of their size, whatever their number of terms. That is how the rule was first justified.
+If the answer must be Prometheus's to the digit, compensation is the option to build, together with the next change to the format of sums.

@@ -118,13 +118,15 @@ type warningsOf struct {
 	overdue int
 }
 
-var overdueWarning = regexp.MustCompile(`^Terrace: (\d+) of \d+ sources.* are overdue together`)
+var overdueWarning = regexp.MustCompile(`^Terrace: (\d+) of (\d+) sources.* are overdue together`)
 
 func (d *Diary) readWarnings(r *check.Result) (w warningsOf) {
 	for _, text := range r.Envelope.Warnings {
 		if match := overdueWarning.FindStringSubmatch(text); match != nil {
 			sources, _ := strconv.Atoi(match[1]) // The pattern has only digits.
+			of, _ := strconv.Atoi(match[2])
 			w.overdue += sources
+			w.other = w.other || sources < 10 || 10*sources <= of // So few are no outage.
 			continue
 		}
 		l, gap := d.lossOf(r, text)
