@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -351,4 +352,30 @@ func TestASlowGroupPagesForALateSampleBeforeItsNextEvaluation(t *testing.T) {
 		time.Sleep(time.Until(at) + 3*time.Minute)
 		w.requirePagedAfter("A", 0, time.Minute+lookAgainEvery+prompt)
 	})
+}
+
+func TestTimesThatAreSkippedDoNotCountTowardsKeepFiringFor(t *testing.T) {
+	start := time.Unix(0, 0)
+	seen := map[uint64]*sighting{0: {labels: labels.FromStrings("alertname", "A")}}
+	moments := []moment{{at: start, found: seen}, {at: start.Add(time.Minute)}, {at: start.Add(2 * time.Minute)}, {at: start.Add(3 * time.Minute)}}
+	paths := new(tracker).walk(moments, periods{keepFiring: time.Minute}, func(c change) verdict {
+		if c.at.Equal(moments[2].at) {
+			return skipped
+		}
+		return counts
+	})
+	require.NotNil(t, paths[0].to, "its condition may have held at the time that was skipped")
+}
+
+// The store lacks the end, since it took no writes then. Only the mirror has it.
+func TestAnAlertThatEndedLongAgoDoesNotBeginAgainWhileItsTimesAreOpen(t *testing.T) {
+	start := time.Unix(0, 0)
+	ended := &alert{Alert: rules.Alert{State: rules.StateInactive, ActiveAt: start, ResolvedAt: start.Add(2 * time.Minute)}}
+	state := &tracker{alerts: alertSet{0: ended}, echoes: alertSet{}, moved: map[uint64]time.Time{}, judging: judging{open: start}}
+	moments := []moment{{at: start.Add(time.Minute), found: map[uint64]*sighting{0: {}}}, {at: start.Add(10 * time.Minute)}}
+	for range 2 {
+		paths := state.walk(moments, periods{}, func(change) verdict { return counts })
+		require.Empty(t, paths[0].moves)
+		state.commit(paths, moments[1].at, moments[1].at)
+	}
 }

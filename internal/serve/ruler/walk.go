@@ -135,6 +135,9 @@ func (way *path) step(key uint64, m moment, p periods, judge func(change) verdic
 		return
 	}
 	way.last = judge(c)
+	if way.last == skipped && old != nil { // Its condition may have held then, so `keep_firing_for` starts again.
+		old.KeepFiringSince = time.Time{}
+	}
 	if way.last != counts {
 		return
 	}
