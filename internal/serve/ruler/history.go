@@ -35,9 +35,6 @@ func (h *history) bytes() (total int64) {
 
 // add takes in paths that begin at some time. If times since then were not evaluated, no active alert is stored at those.
 func (h *history) add(paths map[uint64]*path, from time.Time, hasHoles bool) {
-	if h.moves == nil {
-		h.moves = map[uint64][]move{}
-	}
 	for key, way := range paths {
 		if (hasHoles || h.hasHoles) && way.from != nil && h.moves[key] == nil {
 			h.moves[key] = []move{{later(way.moved, from), way.from}}
@@ -47,6 +44,13 @@ func (h *history) add(paths map[uint64]*path, from time.Time, hasHoles bool) {
 		}
 	}
 	h.hasHoles = false
+}
+
+// addEnd takes in that of an alert which the store last has as active, unless the history already has that alert.
+func (h *history) addEnd(key uint64, stored, end move) {
+	if h.moves[key] == nil {
+		h.moves[key] = []move{stored, end}
+	}
 }
 
 // noteStored takes in the outcome of an evaluation's own write.

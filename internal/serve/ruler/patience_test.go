@@ -379,3 +379,19 @@ func TestAnAlertThatEndedLongAgoDoesNotBeginAgainWhileItsTimesAreOpen(t *testing
 		state.commit(paths, moments[1].at, moments[1].at)
 	}
 }
+
+func TestAnEndThatTheStoreRefusedIsStoredByTheNextEngine(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.hasController.Store(true)
+		w.scrape(1, "errors", oneFor(65*time.Second, 0))
+		w.install(time.Minute+10*time.Second, groupOf("g", `{alert: A, expr: errors > 0}`))
+		w.set(faults{writeErr: errDown})
+		time.Sleep(5 * time.Minute)
+		w.requirePages("A 0 resolved")
+		resolved := w.noticesOf("A")[len(w.noticesOf("A"))-1].EndsAt
+		w.stop(w.status("g").Engine)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		require.Contains(t, w.samples()[`{__name__="ALERTS", alertname="A", alertstate="firing", host="0"}`], fmt.Sprint(resolved.UnixMilli(), " NaN"))
+	})
+}
