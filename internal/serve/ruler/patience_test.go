@@ -358,7 +358,10 @@ func TestTimesThatAreSkippedDoNotCountTowardsKeepFiringFor(t *testing.T) {
 	start := time.Unix(0, 0)
 	seen := map[uint64]*sighting{0: {labels: labels.FromStrings("alertname", "A")}}
 	moments := []moment{{at: start, found: seen}, {at: start.Add(time.Minute)}, {at: start.Add(2 * time.Minute)}, {at: start.Add(3 * time.Minute)}}
-	paths := new(tracker).walk(moments, periods{keepFiring: time.Minute}, func(c change) verdict {
+	for i := range moments {
+		moments[i].periods.keepFiring = time.Minute
+	}
+	paths := new(tracker).walk(moments, func(c change) verdict {
 		if c.at.Equal(moments[2].at) {
 			return skipped
 		}
@@ -374,7 +377,7 @@ func TestAnAlertThatEndedLongAgoDoesNotBeginAgainWhileItsTimesAreOpen(t *testing
 	state := &tracker{alerts: alertSet{0: ended}, echoes: alertSet{}, moved: map[uint64]time.Time{}, judging: judging{open: start}}
 	moments := []moment{{at: start.Add(time.Minute), found: map[uint64]*sighting{0: {}}}, {at: start.Add(10 * time.Minute)}}
 	for range 2 {
-		paths := state.walk(moments, periods{}, func(change) verdict { return counts })
+		paths := state.walk(moments, func(change) verdict { return counts })
 		require.Empty(t, paths[0].moves)
 		state.commit(paths, moments[1].at, moments[1].at)
 	}
@@ -394,4 +397,28 @@ func TestAnEndThatTheStoreRefusedIsStoredByTheNextEngine(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Contains(t, w.samples()[`{__name__="ALERTS", alertname="A", alertstate="firing", host="0"}`], fmt.Sprint(resolved.UnixMilli(), " NaN"))
 	})
+}
+
+func TestAPageThatWaitsOutlivesAnEditOfItsRule(t *testing.T) {
+	for name, edited := range map[string]plan.RuleGroup{
+		"expression": groupOf("g", `{alert: A, expr: sum(errors) > 5}`),
+		"for":        groupOf("g", `{alert: A, expr: sum(errors) > 0, for: 10m}`),
+		"interval":   groupOf("g, interval: 1m", `{alert: A, expr: sum(errors) > 0}`),
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", restarts), func(t *testing.T) {
+				inWorld(t, 1, func(w *world) {
+					w.withALateHost(30 * time.Second)
+					w.install(2*time.Minute, groupOf("g", `{alert: A, expr: sum(errors) > 0}`))
+					w.requirePages()
+					w.install(0, edited)
+					if restarts {
+						w.restartAfter("0", 0)
+					}
+					time.Sleep(4 * time.Minute)
+					w.requirePages("A resolved")
+				})
+			})
+		}
+	}
 }

@@ -24,6 +24,8 @@ type sighting struct {
 type moment struct {
 	at    time.Time
 	found map[uint64]*sighting
+	// periods are the rule's at that time.
+	periods periods
 	// isOld marks one from an earlier evaluation, which stands in for a time that could not be evaluated again.
 	isOld bool
 }
@@ -78,7 +80,7 @@ type path struct {
 }
 
 // walk returns the path of each alert that is active, or that some moment has. It changes nothing.
-func (t *tracker) walk(moments []moment, p periods, judge func(change) verdict) map[uint64]*path {
+func (t *tracker) walk(moments []moment, judge func(change) verdict) map[uint64]*path {
 	paths := t.setOut(moments)
 	newest := moments[len(moments)-1].at
 	for key, way := range paths {
@@ -86,7 +88,7 @@ func (t *tracker) walk(moments []moment, p periods, judge func(change) verdict) 
 			// If a clock that was ahead dated the last change, the alert goes on from the newest moment.
 			isNew := m.at.After(way.moved) || m.at.Equal(newest) && way.moved.After(newest)
 			if isNew && way.last != waits {
-				way.step(key, m, p, judge)
+				way.step(key, m, judge)
 			}
 		}
 	}
@@ -114,13 +116,13 @@ func (t *tracker) setOut(moments []moment) map[uint64]*path {
 	return paths
 }
 
-func (way *path) step(key uint64, m moment, p periods, judge func(change) verdict) {
+func (way *path) step(key uint64, m moment, judge func(change) verdict) {
 	way.last, way.reached = counts, m.at
 	old, seen := way.to, m.found[key]
 	if old == nil && seen == nil {
 		return
 	}
-	next := old.after(m.at, seen, p)
+	next := old.after(m.at, seen, m.periods)
 	c := change{key: key, labels: next.Labels, at: m.at, isOld: m.isOld, isFiring: old != nil && old.State == rules.StateFiring}
 	turns := old == nil || old.KeepFiringSince.IsZero() != next.KeepFiringSince.IsZero()
 	switch {
