@@ -25,9 +25,15 @@ Only if an alert would change does the engine read the senders' series behind it
 |---|---|
 | A host died, or its link is cut. | Prometheus's behaviour, after the patience |
 | A host stopped alone, or with 10,000 others. Its own series are the same, yet only the first should page. | One count is unavoidable. That of `TerraceDataMissing` stays. It now has the patience in which to answer. |
-| Most clocks jumped an hour ahead, or they were an hour behind with the senders' and were set right (17.5). | Prometheus's behaviour, after the patience. Shift true time by an hour, and every reading is the same. |
 
-A fourth pair, a cut-off engine and the death of everything else, [turned out not to be one](vouchers-in-alertmanager.md).
+The study listed two more pairs, and proposed to state them as limits. Neither needs different answers.
+
+- A cut-off engine, and the death of everything else, [differ to Alertmanager](vouchers-in-alertmanager.md).
+- Most clocks jumped an hour ahead, or were an hour behind with the senders' and were set right (17.5). These do look alike. But a model reviewing the
+  argument saw that in both the samples keep arriving, an hour behind, and that one page which says so is right in both. So a jump is now a break
+  that lasts while the middle host's `up` advances over 2 minutes behind the clock, and `TerraceDataMissing` names it after 90 s (jump.go).
+  To treat every break so was set aside: senders that are always late would be held for good after any restart. If no engine saw the jump, or no host sends
+  `up`, the senders count as later than the patience, and alerts follow Prometheus.
 
 ## The options
 
@@ -71,6 +77,7 @@ to 5,350, and the study guessed 5,400 when finished. That guess was wrong: with 
 | Paged `TerraceDataMissing` for hosts that were 10 s overdue for 45 s | A store that made all hosts 25 s late raised it. | Holds still go by 10 s, since they must be known within the patience. The page needs hosts that are 50 s overdue. |
 | Took a host to be catching up if the store had lately taken a write of it | Rules write a host's series too, so a dead host's own alert would have held it. | Two looks at the series itself |
 | Kept only the last break, in memory | An engine that restarted just after an outage of the store would not have waited for backlogs. | Engines keep 90 minutes of breaks on disk, by log, and tell each other. |
+| Gave up an alerting rule's open times at an edit of its expression, `for` or interval | A page that was waiting was lost (21.25). | Each time is judged by its own version. |
 | Held all hosts while one log was stalled | A host of another log that died did not page. | [Only that log's hosts, and those of their senders](a-hung-log-hid-behind-its-takeovers.md) |
 | Expanded all templates at every open time | Nine times the work | Labels are made once for a series unless they can vary, and annotations once an evaluation. |
 
@@ -90,3 +97,5 @@ to 5,350, and the study guessed 5,400 when finished. That guess was wrong: with 
 | 2 of about 160 | As late senders returned, the count passed through just 10 missing hosts, one of which had died minutes before. The outage's times then reached back to that death, and its alerts were held. | The times come from runs of half an outage's worth of stops. |
 | 5 of 185 | An engine restarted while the aggregators were lost too. It took an old census for a count, and resolved `TerraceDataMissing`. With no census at all, it would have paged for every host. | An old census is no count. The roll call goes back to the page's start. No alert ends, and no host's begins, until a new engine has counted. |
 | 1 of 185 | In a group of 2m, a late sample began an alert of which nothing showed before. It waited for the next evaluation, which a reboot put off. | A group slower than 1m looks again every 30 s while its last time is open. |
+| 1 of 241 | An alert ended just as the store filled up. The next engine had that end only from the mirror, dropped it after 4 minutes though its times were still open, and paged again. Nor did it store the end. | The time of an end is kept while it is open, and an end that only the mirror has is stored. |
+| 1 of 241 | `keep_firing_for` ran on through a lost region's skipped times, so the first time after them resolved the alert. | A skipped time starts it again. |

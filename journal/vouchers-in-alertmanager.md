@@ -23,6 +23,9 @@ An engine that reaches the store, and has missed another for 3 s or hears that i
 lacks both the store and a peer looks every second. While each Alertmanager that answers shows a voucher of an absent engine that is under 15 s old,
 it gives up all groups, its built-in one too, and so sends nothing. Age is by Alertmanager's own clock.
 
+The first version had to find the voucher within 2 s, before groups move, or the old race was open. Now an engine repeats nothing in the first 18 s
+of a cut, which covers a request that takes all the time that Prometheus allows by default.
+
 A real silence of `TerraceRawStoreDown` would have been simpler, but would also silence another cluster's true page. The voucher names the store.
 To drop the notices on their way out was the first plan. But the engine would have mirrored them, and another would have sent them on its return.
 
@@ -39,5 +42,4 @@ was marked as an expected failure, and passes.
 ## What is left
 
 - If Alertmanager refuses the silences, engines do as in 0.4. Tests of that remain.
-- The voucher must be found within about 2 s, before groups move. If Alertmanager is slower at the very start of a cut, the old race is open until it answers.
 - If no engine that reaches the store also reaches that Alertmanager, the cut-off engine pages. That Alertmanager then hears just what it would if the store and the other engines had died.

@@ -13,9 +13,9 @@ import (
 // A break is a time in which the store or one of its logs took no writes, or in which no engine could have known.
 // Senders cannot be blamed for it, so the wait for their samples begins again when it ends.
 
-// These stand for a log's number. wholeStore is for breaks of all logs, and noEngine for those that nobody watched.
-// someLog is no key of Breaks, and asks for those of any log.
-const wholeStore, noEngine, someLog = -1, -2, -3
+// These stand for a log's number. wholeStore is for breaks of all logs, noEngine for those that nobody watched, and
+// clockJump for those of jump.go. someLog is no key of Breaks, and asks for those of any log.
+const wholeStore, noEngine, clockJump, someLog = -1, -2, -3, -4
 
 const (
 	// recovery is how long after a break or an outage senders may still be returning, and windows may still lack samples.
@@ -30,7 +30,7 @@ type Breaks map[int]pane.Spans
 // failuresOf returns the breaks in which a log is known to have taken no writes.
 func (b Breaks) failuresOf(log int) (failures pane.Spans) {
 	for own, spans := range b {
-		if own != noEngine && (own == log || own == wholeStore || log == someLog) {
+		if own == wholeStore || own >= 0 && (own == log || log == someLog) {
 			failures = failures.Union(spans)
 		}
 	}
@@ -38,13 +38,16 @@ func (b Breaks) failuresOf(log int) (failures pane.Spans) {
 }
 
 // of returns the breaks in which a log may have taken no writes.
-func (b Breaks) of(log int) pane.Spans { return b.failuresOf(log).Union(b[noEngine]) }
+func (b Breaks) of(log int) pane.Spans { return b.failuresOf(log).Union(b.blind()) }
+
+// blind returns the breaks in which no engine could tell what the store had.
+func (b Breaks) blind() pane.Spans { return b[noEngine].Union(b[clockJump]) }
 
 // horizon returns the newest moment that a log has outlasted by a whole patience with no break. The wait for every sample
 // that was due by then is over. Only a failure prolongs a wait twice, so an engine that keeps crashing still pages.
 func (b Breaks) horizon(log int, now time.Time, patience time.Duration) time.Time {
 	horizon := horizonOf(b.failuresOf(log), now, patience)
-	for _, span := range b[noEngine] {
+	for _, span := range b.blind() {
 		horizon = earlier(horizon, horizonOf(pane.Spans{span}, now, patience))
 	}
 	return horizon

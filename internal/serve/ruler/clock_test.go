@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
@@ -14,7 +16,7 @@ const totalRule = `{record: total, expr: "round(sum(rate(work[1m]))) or vector(0
 func TestRulesGoOnOnceAClockThatWasAheadIsSetRight(t *testing.T) {
 	for lasts, pages := range map[time.Duration][]string{
 		time.Minute:     {"Broken 0"},
-		5 * time.Minute: {"Broken 0", "Gone resolved"},
+		5 * time.Minute: {"Broken 0", "TerraceDataMissing resolved"},
 	} {
 		inWorld(t, 2, func(w *world) {
 			w.work(4)
@@ -27,6 +29,34 @@ func TestRulesGoOnOnceAClockThatWasAheadIsSetRight(t *testing.T) {
 			w.requirePages(pages...)
 		})
 	}
+}
+
+func TestAClockThatStaysAheadGivesOnePageThatSaysSo(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.work(4)
+		w.install(time.Minute, groupOf("g, interval: 1m", busyAlert, `{alert: Gone, expr: absent(work)}`))
+		w.ahead.Store(int64(time.Hour))
+		time.Sleep(5 * time.Minute)
+		for id := range w.engines {
+			w.restartAfter(id, 10*time.Second)
+		}
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, 1, w.pagesOf(dataMissingAlert))
+		require.Contains(t, w.noticesOf(dataMissingAlert)[0].Annotations.Get("summary"), "are 1h0m0s behind it")
+		require.Empty(t, w.noticesOf("Gone"))
+		require.Contains(t, w.firing(time.Now().Add(time.Hour)), `{alertname="Busy", host="0"}`)
+	})
+}
+
+func TestHostsThatStopAsTheClockJumpsStillPage(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.work(4)
+		w.install(time.Minute, groupOf("g", `{alert: Gone, expr: absent(work)}`))
+		w.set(faults{stalled: true})
+		w.ahead.Store(int64(time.Hour))
+		time.Sleep(3 * time.Minute)
+		w.requirePages("Gone")
+	})
 }
 
 func TestRulesWaitForBacklogsThoughTheirInstallIsInTheFuture(t *testing.T) {

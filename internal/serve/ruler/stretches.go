@@ -28,7 +28,8 @@ func (g *group) stretchesOf(s *spec, span pane.Span) []stretch {
 			break
 		}
 		own := pane.Span{From: g.ruler.firstTime(earlier.group, earlier.spec).UnixMilli(), To: min(earlier.spec.times.To, all[0].span.From-1)}
-		if own = own.Intersect(span); len(earlier.group.times(own)) > 0 {
+		own = own.Intersect(span)
+		if len(earlier.group.times(own)) > 0 {
 			all = slices.Insert(all, 0, stretch{earlier, own})
 		}
 		next = earlier

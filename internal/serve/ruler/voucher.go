@@ -22,6 +22,9 @@ const (
 	vouchEvery = 5 * time.Second
 	// voucherFresh is how long after its last renewal a voucher counts, by Alertmanager's clock.
 	voucherFresh = 3 * vouchEvery
+	// voucherDue is how long after a cut the other side's voucher is in, if its request takes all the 10 s that Prometheus allows.
+	// Until then an engine that is alone repeats no alert, since that one may be resolving it.
+	voucherDue = missedAfter + 10*time.Second + vouchEvery
 	// voucherLasts only keeps the silence from expiring between renewals.
 	voucherLasts = time.Minute
 	// voucherLabel has the id of the store, since clusters may share an Alertmanager.

@@ -71,3 +71,25 @@ func TestEnginesThatHearEachOtherDoNotGoByVouchers(t *testing.T) {
 		w.requirePages("Watchdog", "TerraceRawStoreDown")
 	})
 }
+
+func TestACutOffEngineRepeatsNothingWhileAVoucherMayBeOnItsWay(t *testing.T) {
+	eachSeed(t, 6, func(w *world, random *rand.Rand) {
+		w.start("spare")
+		groups, _ := alwaysFiring()
+		w.install(time.Minute+upTo(random, resendEvery), groups...)
+		refuse := func(refuses bool) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.refusesSilences = refuses
+		}
+		refuse(true)
+		cutOff := w.engines["0"]
+		cutOff.alone.Store(true)
+		time.Sleep(missedAfter + step)
+		sent := cutOff.sent.Load()
+		time.Sleep(9 * time.Second)
+		refuse(false)
+		time.Sleep(time.Minute)
+		require.Equal(w.t, sent, cutOff.sent.Load())
+	})
+}
