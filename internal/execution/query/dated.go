@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -84,8 +85,8 @@ func (r *request) knownRefusal() error {
 	return nil
 }
 
-// answerDated answers a request from summaries of any age, or returns nil. The refusal is why nothing fresh could be had.
-func (e *Answerer) answerDated(ctx context.Context, req Request, began time.Time, refusal error) *Answer {
+// answerDated answers a request from summaries of any age. The refusal is why nothing fresh could be had, and stands if they have no answer.
+func (e *Answerer) answerDated(ctx context.Context, req Request, began time.Time, refusal error) (*Answer, error) {
 	patient := req
 	patient.MaxLag, patient.Origin = anyLag, FromSummary
 	var r *request
@@ -102,17 +103,20 @@ func (e *Answerer) answerDated(ctx context.Context, req Request, began time.Time
 	})
 	if err != nil {
 		r.answer.Close()
-		return nil
+		if r.prepared != nil && len(r.prepared.Leaves) > 0 && !strings.Contains(refusal.Error(), err.Error()) {
+			refusal = fmt.Errorf("%w. There is no older answer either, because %s", refusal, err.Error())
+		}
+		return nil, refusal
 	}
 	lag := r.answer.lag(req, r.arrival)
 	// If the caller forbade raw and the summaries are fresh, nothing is down: the request wants what no summary has.
 	if !r.lastResort.triedRaw && lag <= req.MaxLag {
 		r.answer.Close()
-		return nil
+		return nil, refusal
 	}
 	r.warnOfDating(lag, refusal)
 	e.outdated.Inc()
-	return r.answer
+	return r.answer, nil
 }
 
 // lag returns how far an answer is behind the arrival of its request: by as_of, by the oldest of the last steps that it lacks,
