@@ -107,3 +107,56 @@ func TestARolloutWaitsForLatePanesButNotForEver(t *testing.T) {
 		require.Greater(s.t, holder.engine.Active().Generation, old)
 	})
 }
+
+func TestAfterAnOutageTheNewestPaneComesFirstAndTheRestFollows(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, _, _ := s.threeEngines()
+		s.pause(true, s.all("raw")...)
+		time.Sleep(4 * time.Minute)
+		// A pull takes a third as long as the time that its panes cover.
+		s.meddle(func(m message) fate {
+			var longest int64
+			for _, want := range pulled(m).Wants {
+				longest = max(longest, want.Span.To-want.Span.From)
+			}
+			return fate{delay: time.Duration(longest/3) * time.Millisecond}
+		})
+		s.pause(false, s.all("raw")...)
+		time.Sleep(25 * time.Second)
+		now := time.Now().UnixMilli()
+		table := query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: time.Minute, Origin: query.FromSummary}
+		require.NoError(s.t, s.answer(asker, shapes[0], table, s.sent))
+
+		time.Sleep(3 * time.Minute)
+		graph := lastHalfHour()
+		graph.Origin, graph.Draw = query.FromSummary, false
+		require.NoError(s.t, s.answer(asker, shapes[0], graph, s.sent))
+	})
+}
+
+// The first round after an outage marks panes as stale, with the as_of from before it. Whether two summaries' panes may
+// be joined then depends on landings that are older than those which are usually kept.
+func TestARatioKeepsThePanesThatAnOutagesBacklogHasMadeStale(t *testing.T) {
+	const ratio = `sum(sum_over_time(g[1m])) / sum(count_over_time(g[1m]))`
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{{Name: "ratio", Expr: ratio, History: time.Hour.Milliseconds()}})
+		at := time.Now().Truncate(time.Minute).UnixMilli()
+		s.writeOne(s.all("agent")[0], sample{0, at})
+		time.Sleep(2 * time.Minute)
+		engine := s.all("engine")[0].engine
+		s.withholdPanes(engine.Active().Generation, func(message) {})
+		s.pause(true, s.all("aggregator")...)
+		time.Sleep(4 * time.Minute)
+		s.writeOne(s.all("agent")[0], sample{0, at + interval})
+		s.pause(false, s.all("aggregator")...)
+		time.Sleep(time.Minute)
+
+		r := lastHalfHour()
+		r.Query, r.Origin = ratio, query.FromSummary
+		a, err := engine.Queries.Query(s.ctx, r)
+		require.NoError(s.t, err)
+		defer a.Close()
+		require.Empty(s.t, a.LeftOut)
+		require.Len(s.t, points(a), 4)
+	})
+}
