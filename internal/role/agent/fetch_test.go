@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -299,5 +300,23 @@ func TestAHoldingThatIsDroppedDuringACatchUpDoesNotPassForWhole(t *testing.T) {
 		m.write(point("x", "one", now(), 1))
 		pass(time.Second)
 		m.requireGives("one", then)
+	})
+}
+
+func TestAFetchOfRecentRecordsGoesBeforeStandInsAndOneOfHistoryDoesNot(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(3*time.Hour), now()))
+		m.steady("one", time.Minute)
+		priorityOfFetch := func(at int64) schedule.Priority {
+			w.store.Write(point("c", "one", at+1, 7)) // So the store has a write whose reply was lost.
+			m.askSince("one", at)
+			pass(time.Second)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			return m.readPriorities[len(m.readPriorities)-1]
+		}
+		require.Equal(t, schedule.Urgent, priorityOfFetch(ago(2*time.Minute)))
+		require.Greater(t, priorityOfFetch(ago(2*time.Hour)), schedule.Urgent)
 	})
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -93,6 +94,8 @@ type machine struct {
 	// diskFault may fail a change of the disk. intercept stands between the agent and the store.
 	diskFault func(operation string) error
 	intercept func(method string, call func() error) error
+	// readPriorities has that of each read of the store.
+	readPriorities []schedule.Priority
 
 	agent    *agent.Agent
 	registry *prometheus.Registry
@@ -141,6 +144,9 @@ type intercepted struct {
 func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure error) {
 	i.machine.mu.Lock()
 	intercept := i.machine.intercept
+	if strings.HasSuffix(r.URL.Path, storeapi.ReadMethod) {
+		i.machine.readPriorities = append(i.machine.readPriorities, schedule.PriorityOf(r.Context()))
+	}
 	i.machine.mu.Unlock()
 	if limit := i.machine.maxCallBytes.Load(); limit > 0 && r.ContentLength > limit {
 		return refusalWith(wire.Errorf(wire.TooLarge, "the call is too large"))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
@@ -40,6 +41,19 @@ func TestASlowAgentThatAnswersPingsIsNotSilent(t *testing.T) {
 		a.write(sample("x", "h", w.at, 1))
 		w.round()
 		require.Empty(w, w.late())
+	})
+}
+
+func TestAnAgentThatSaysItIsCatchingUpIsNotSilent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.agent("a")
+		pull.AgentProgress.Handle(a.handlers, func(context.Context, pull.ProgressRequest) (pull.ProgressReply, error) {
+			return pull.ProgressReply{}, wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
+		})
+		a.write(sample("x", "h", w.at, 1))
+		w.round()
+		require.Empty(w, w.late())
+		require.Equal(w, []string{"a"}, w.evaluators())
 	})
 }
 
