@@ -142,7 +142,7 @@ var rareBugs = []bug{
 		"internal/execution/query/opened.go", "	excludeTorn(leaves)\n", "",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_an_offset", []edit{{
-		"internal/execution/query/torn.go", "if eval.ShiftedApart(a.Leaf.Leaf, b.Leaf.Leaf) {", "if false {",
+		"internal/execution/query/torn.go", "if eval.ShiftedApart(", "if false && eval.ShiftedApart(",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_parts", []edit{{
 		"internal/execution/query/torn.go", "return p != nil && p.JoinsParts", "return false",
