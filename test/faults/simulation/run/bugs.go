@@ -183,6 +183,8 @@ var missingPartition = []edit{{
 	"internal/role/engine/view.go", "type remoteView struct {", `
 type nothing struct{ now int64 }
 
+func (nothing) Gaps() []query.Gap { return nil }
+
 func (n nothing) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Spans{{To: n.now}}, AsOf: n.now}}}
 }
