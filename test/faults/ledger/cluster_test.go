@@ -41,7 +41,7 @@ var shorterTimers = map[string][][2]string{
 	"storage/objectlog/log.go":     {{"o.DeleteAfter, 5*time.Minute)", "o.DeleteAfter, 3*time.Second)"}},
 	"storage/objectlog/sweep.go":   {{"pinLifetime = 15 * time.Minute", "pinLifetime = 15 * time.Second"}},
 	"storage/objectlog/history.go": {{"pageDigests = 4096", "pageDigests = 64"}},
-	"role/store/takeover.go":       {{"takeoverAfter = 10 * time.Second", "takeoverAfter = 2 * time.Second"}, {"mostDoublings = 2", "mostDoublings = 0"}},
+	"role/store/takeover.go":       {{"takeoverAfter = 10 * time.Second", "takeoverAfter = 2 * time.Second"}, {"mostDoublings = 1", "mostDoublings = 0"}},
 }
 
 // plantedBugs show that the tests of faults can fail.
