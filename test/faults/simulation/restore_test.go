@@ -82,6 +82,7 @@ func TestAnAgentMendsWhatOnlyItHas(t *testing.T) {
 			s.writeOne(agent, s.late(0, 1))
 			s.pause(true, agent)
 			goBack(before)
+			time.Sleep(interval * time.Millisecond) // The next sample must be from after the loss, or it waits for the paused agent.
 			s.writeNow(1, 0)
 			time.Sleep(40 * time.Minute)
 			s.pause(false, agent)
