@@ -67,7 +67,7 @@ func (l *Log) NoteDisplaced(ctx context.Context, values []DisplacedValue) (unlis
 		}
 	}
 	l.mu.Unlock()
-	return values, l.saveGapsIf(ctx, l.hasUnsavedGap)
+	return values, l.SaveGaps(ctx)
 }
 
 // Displaced returns the list of a gap. The caller must not change it.

@@ -13,13 +13,16 @@ type Roster struct {
 	Owing  []string `cbor:",omitempty"`
 	// Wrote has, for some of Silent, the sorted hashes of the sources that each wrote to a store that a restore has replaced.
 	Wrote map[string][]uint32 `cbor:",omitempty"`
+	// Ahead has the first and last times of the samples that were held back while they lay in the future, by the hash of their source.
+	Ahead map[uint32][2]int64 `cbor:",omitempty"`
 	// Begun says that an owner has added the writers that the log itself knows.
 	Begun bool `cbor:",omitempty"`
 }
 
 // equal does not compare Wrote, which changes only with Silent.
 func (r Roster) equal(other Roster) bool {
-	return r.Begun == other.Begun && slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Owing, other.Owing)
+	return r.Begun == other.Begun && slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Owing, other.Owing) &&
+		maps.Equal(r.Ahead, other.Ahead)
 }
 
 // Roster returns that of a gap. The caller must not change its lists.
@@ -48,6 +51,9 @@ func (l *Log) SetRoster(gapID string, roster Roster, mended bool) bool {
 func (l *Log) SaveDebt(ctx context.Context, writer string) error {
 	return l.saveGapsIf(ctx, func() bool { return l.hasUnsavedDebt(writer) })
 }
+
+// SaveGaps returns once every later owner will know the gaps, with their rosters, as they are now.
+func (l *Log) SaveGaps(ctx context.Context) error { return l.saveGapsIf(ctx, l.hasUnsavedGap) }
 
 // saveGapsIf returns once the manifest in force has a change of the gaps. isUnsaved reports whether it lacks that.
 func (l *Log) saveGapsIf(ctx context.Context, isUnsaved func() bool) error {

@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"context"
 	"math"
 	"slices"
 	"sync"
@@ -38,12 +39,16 @@ type doubt struct {
 	// ahead covers the times of the samples that were refused while they lay in the future, by the hash of their source.
 	// Their senders repeat them until they no longer do, and they must not then pass for fresh.
 	ahead map[uint32]pane.Span
+	// isChanged says that the roster has yet to take a change of ahead.
+	isChanged bool
 }
 
-// newDoubt takes the hashes of the sources that each agent wrote to a replaced store.
-func newDoubt(gap objectlog.Gap, wrote map[string][]uint32) *doubt {
+func newDoubt(gap objectlog.Gap, stored objectlog.Roster) *doubt {
 	d := &doubt{gap: gap, replacedSources: map[uint32]bool{}, ahead: map[uint32]pane.Span{}}
-	for _, hashes := range wrote {
+	for hash, times := range stored.Ahead {
+		d.ahead[hash] = pane.Span{From: times[0], To: times[1]}
+	}
+	for _, hashes := range stored.Wrote {
 		for _, hash := range hashes {
 			d.replacedSources[hash] = true
 		}
@@ -113,5 +118,42 @@ func (d *doubt) noteRefused(name plan.Source, row *source, refused []keptSeries)
 		case len(d.ahead) < maxAheadSources:
 			d.ahead[hash] = times
 		}
+		d.isChanged = d.isChanged || d.ahead[hash] != before
 	}
+}
+
+// takeChange reports whether ahead has changed since the last call.
+func (d *doubt) takeChange() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isChanged := d.isChanged
+	d.isChanged = false
+	return isChanged
+}
+
+func (d *doubt) hasAhead() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.ahead) > 0
+}
+
+// storedAhead returns ahead as a roster stores it.
+func (d *doubt) storedAhead() map[uint32][2]int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	stored := map[uint32][2]int64{}
+	for hash, times := range d.ahead {
+		stored[hash] = [2]int64{times.From, times.To}
+	}
+	return stored
+}
+
+// saveDoubts returns once every later owner will know the future samples that this one has refused.
+func (l *Log) saveDoubts(ctx context.Context) error {
+	hasAhead := false
+	l.reviewGaps(func(r *roster) { hasAhead = hasAhead || r.doubt.hasAhead() })
+	if !hasAhead {
+		return nil
+	}
+	return l.objects.SaveGaps(ctx)
 }

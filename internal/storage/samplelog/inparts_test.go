@@ -63,5 +63,10 @@ func TestTheRepeatOfAWriteThatOnlyJustFittedIsAcknowledged(t *testing.T) {
 		require.NoError(w.t, err)
 		require.Len(w.t, reply.Receipts, 1, "a write is stored whole or not at all")
 		require.EqualValues(w.t, 2, w.Stats().Appended)
+
+		w.restart()
+		_, err = send(slices.Concat(pods("more", 0, 1, now()), sent, pods("more", 1, 20_000, now())))
+		require.ErrorIs(w.t, err, memory.ErrShort)
+		require.Zero(w.t, w.Stats().Appended, "a write is stored whole or not at all")
 	})
 }
