@@ -412,3 +412,14 @@ func TestAGroupThatWasInACycleIsMendedAtTheTimesThatItHadThen(t *testing.T) {
 		require.Equal(w.t, before, strings.ReplaceAll(after, " 2\n", " 1\n"))
 	})
 }
+
+func TestASeriesThatALateSampleAddsToARemovedRuleIsEnded(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.install(5*time.Minute, groupOf("g", `{record: copy, expr: "last_over_time(x[10s])"}`))
+		last := w.engines["0"].definitions()[0].due(time.Now())
+		w.install(5*time.Minute, groupOf("renamed, interval: 2m", `{record: copy, expr: "last_over_time(x[10s])"}`))
+		w.put(labels.FromStrings("__name__", "x"), last.UnixMilli(), 1)
+		time.Sleep(2 * mendEvery)
+		require.Equal(w.t, map[float64]int{1: 1, -1: 1}, w.recordedIn("copy", last, time.Now()))
+	})
+}
