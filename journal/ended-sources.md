@@ -57,9 +57,10 @@ The price is one call for each batch of history that is over 50 hours old, and s
 The failing script takes all 4,500 pods, with markers and without.
 
 200,000 pods came at 1,000 a second, with two samples each, and every other one ended with no marker. There were two raw nodes on MinIO, and one of each other role,
-all with default ceilings, on 4 shared cores. Cuts came every 100 s, by an edit of that constant. No pod was refused. Each minute's count from summaries was exact after
-the cut, after a raw node was killed, after a restore that lost 5,100 pods' samples, and after a rebuild on emptied aggregators and engines, which took 53 s.
-`sources_silent` was 99,950, since 50 had returned. In the end each raw node had under 120 MiB of anonymous memory, and the aggregator 717, of which about 250 were live.
+all with default settings, on 4 shared cores. No pod was refused. Each minute's count from summaries was exact after the cut, after a raw node was killed,
+after a restore that lost 5,100 pods' samples, and after a rebuild on emptied aggregators and engines, which took 23 s. New pods waited 11 s for the takeover, and 49 s after the restore.
+`sources_silent` was 99,950, since 50 had returned. Before the cut each raw node had about 570 MiB of anonymous memory, and in the end under 170. The aggregator had 558 and 429.
+A run with cuts every 100 s was exact too. Its aggregator reached 717 MiB, of which about 250 were live.
 
 With 200,000 imported pods over four weeks, and an aggregator that had restarted, a month's history was exact. The aggregator then had 64 MiB, against 246 and 282 before.
 It was built in 14 and 16 s, against 18, 18 and 52 s, on busy cores. A first version took 31 s, and read the times of every shard's sources for each call.

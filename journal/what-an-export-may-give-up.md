@@ -44,6 +44,7 @@ part of a refused request, and counts repeats twice, gets repeats from any searc
 - Past 10,000 lone refusals, a series that keeps being refused is tested alone at ever longer intervals, and sent with others of its kind between.
   There each sample is an entry of its own, so Cortex loses nothing.
 - If the outbox is full and nothing new can be sent, the export repeats one sample that was taken, to see whether any is.
+  Failing that, it offers one real sample from each later half hour, and the oldest held one just before each. These tries come ever more rarely.
 
 ## Numbers
 
@@ -53,24 +54,27 @@ In simulated time, from the package's tests:
 |---|---|---|
 | 1,000 samples that are too old | under 100, and sound samples among them were lost | about 2,350, in two minutes |
 | 6,000 samples that are too old | under 2,000 | about 19,500 |
-| 54,000 samples that are too old | not measured | about 41,000 |
-| 1,000 series that are refused for good, in their second ten minutes | 80,000 by arithmetic, if the words were unknown | about 7,100, and fewer later |
+| 54,000 samples that are too old | not measured | about 34,000 |
+| 1,000 series that are refused for good, in their second ten minutes | 80,000 by arithmetic, if the words were unknown | about 3,500 |
 
 So a small refusal costs more than before, about three requests a sample, and a lasting one less. The script for 23.4 passes because
 other hosts no longer wait for the search. Its 2,000 samples had cost 4,662 requests 40 s later, against 4,000 before.
 
 ## Wrong guesses
 
-- I first let any sample that was over an hour old count as too old once the export was stuck. A test with an outage of 20 minutes showed that fresh
-  samples grow old in the wait. Now they must have been old when first refused.
+- I held that a receiver which finds a backlog too old looks like one that refuses everything, and gave old samples up after five minutes. A model reviewing that
+  argument broke it: only the first takes a newer sample. My test had a backlog of 55 minutes, and with five hours it lost over 29,000 of 30,000 sound samples. Age now decides nothing.
+- Sixteen walks could each spend the allowance's last refusal, so a lasting refusal cost three times what I had reckoned.
 - A refused group of streaks was first tested by its oldest sample. At the end of a time that is too old, that is the one most likely to be bad, and five sound minutes
   went with it. It is now tested by a newest one.
 - One seed in 1,500 lost a sample to an outage of 30 ms. The walk had counted on a success from two requests before.
 
 ## Left
 
-The manual states both exceptions. Beyond those:
+The loss in streaks is a choice of requests over samples, and the manual states it. Beyond that:
 
+- The first sample that is taken from ahead puts up to half an hour of its series out of order. A receiver that is mended between that offer and the one before it
+  moves its clock ahead of the backlog.
 - A receiver that insists on order, refuses all samples while it takes empty requests, and is mended in the middle of a walk, loses the beginning of the
   series that are being walked. That looks just like a series whose beginning is too old.
 - A receiver that refuses empty requests looks like a wrong address until it has taken a sample. If all that is held is bad, the export waits and warns.

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,6 @@ const (
 	receiverWindow = time.Hour
 	// maxLead is how far the export goes ahead of a held sample that the receiver may yet take.
 	maxLead = receiverWindow / 2
-	// patience is how long the export waits for a sign that the receiver takes any samples, before it blames the age of old ones.
-	patience = 5 * time.Minute
 )
 
 // outbox sends batches, and holds the samples of those that are refused until a search has found which are to blame.
@@ -46,12 +45,9 @@ type outbox struct {
 	// parts has each suspect once, in the order in which they are searched.
 	parts   []part
 	streaks streaks
-	// stuck is when the export began to wait for a sign that the receiver takes samples, and stuckAt the ticket of that moment.
-	stuck   time.Time
-	stuckAt ticket
-
-	// blamesAge says that this wait is for samples that were old when they were first refused, and did not just grow old in it.
-	blamesAge atomic.Bool
+	scout   *scout
+	// skippedAt is the ticket at which samples of streaks were last offered together.
+	skippedAt ticket
 
 	bytes atomic.Int64
 	// changes counts the samples that have come, been refused alone, and gone, and saved is its value at the last save.
@@ -230,15 +226,14 @@ func (o *outbox) searchWhile(ctx context.Context, waiting func() bool) error {
 		}
 		// No new sample can show that the receiver takes any, since all of them wait too.
 		taken, err := o.to.repeatKnown(ctx)
+		if err == nil && !taken {
+			taken, err = o.scoutAhead(ctx)
+		}
 		if err != nil {
 			return err
 		}
 		if taken {
 			continue
-		}
-		if o.stuck.IsZero() || o.to.tookSince(o.stuckAt) {
-			o.stuck, o.stuckAt = time.Now(), o.to.now()
-			o.blamesAge.Store(false)
 		}
 		last := o.to.latestRefusal()
 		return fmt.Errorf("the receiver refuses every sample: %d %q", last.status, last.reason)
@@ -246,19 +241,10 @@ func (o *outbox) searchWhile(ctx context.Context, waiting func() bool) error {
 	return nil
 }
 
-// witnessed reports whether the receiver has shown, since it refused a suspect's samples, that it does not refuse all.
-//
-// A receiver that others have fed while the export was away finds hours of a backlog too old. Only a jump ahead could show that,
-// and would make those hours too old for any other receiver. So after a long wait, the age of such samples stands for a witness.
-func (o *outbox) witnessed(s *suspect) bool {
-	if o.to.tookSince(s.refusedAt) {
-		return true
-	}
-	outOfPatience := !o.stuck.IsZero() && time.Since(o.stuck) >= patience && !o.to.tookSince(o.stuckAt)
-	if outOfPatience && s.Samples[0].T < s.since.Add(-receiverWindow).UnixMilli() {
-		o.blamesAge.Store(true)
-	}
-	return outOfPatience && o.blamesAge.Load() && s.Samples[0].T < time.Now().Add(-receiverWindow).UnixMilli()
+// scoutAhead reports whether the receiver has taken the oldest held sample, or one from after it. The outbox must not be empty.
+func (o *outbox) scoutAhead(ctx context.Context) (bool, error) {
+	oldest := slices.MinFunc(slices.Concat(o.parts...), func(a, b *suspect) int { return cmp.Compare(a.Samples[0].T, b.Samples[0].T) })
+	return o.scout.try(ctx, o.to, oldest.Samples[0].T, func() (bool, error) { return o.offerRun(ctx, oldest, 0, 1) })
 }
 
 // save writes the held samples as the body of a Remote Write request. What the search has learned of them is not kept.

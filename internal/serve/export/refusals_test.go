@@ -248,11 +248,15 @@ func many(count int, from, to time.Duration, more ...string) (all []series.Serie
 }
 
 func TestAReceiverThatRefusesEverythingLosesNoBacklog(t *testing.T) {
-	for _, takesEmpty := range []bool{false, true} {
+	for _, c := range []struct {
+		takesEmpty bool
+		series     int
+		age        time.Duration
+	}{{false, 300, 55 * time.Minute}, {true, 300, 55 * time.Minute}, {true, 100, 5 * time.Hour}} {
 		inScene(t, func(s *scene) {
-			r := &moody{bad: hasLabel("bad"), outageAt: 1, outageFor: 20 * time.Minute, takesEmpty: takesEmpty}
+			r := &moody{bad: hasLabel("bad"), outageAt: 1, outageFor: 20 * time.Minute, takesEmpty: c.takesEmpty}
 			s.sendTo(r)
-			written := many(300, 55*time.Minute, 0, "host", "h")
+			written := many(c.series, c.age, 0, "host", "h")
 			s.raw.Write(written...)
 			s.start()
 			s.beat(23 * time.Minute)
@@ -310,7 +314,7 @@ func TestABacklogThatIsTooOldForHoursEndsWithWhatIsNot(t *testing.T) {
 		written := many(100, 10*time.Hour, 0, "host", "h")
 		s.raw.Write(written...)
 		s.start()
-		s.beat(patience + 2*time.Minute)
+		s.beat(7 * time.Minute)
 		r.requireArrived(s, written)
 		require.Less(s, r.count(), 54_000, "the number of samples that are too old")
 	})

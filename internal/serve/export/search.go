@@ -38,8 +38,7 @@ func (o *outbox) search(ctx context.Context, within bounds) error {
 		return nil
 	}
 	defer o.report()
-	// While nothing else is sent, this notices a receiver that was mended.
-	_, err := o.offerRun(ctx, anyOf(slices.Concat(due...)), 0, 1)
+	err := o.offerAny(ctx, slices.Concat(due...))
 	if err == nil {
 		err = o.to.checkOpen(ctx)
 	}
@@ -59,6 +58,16 @@ func (o *outbox) search(ctx context.Context, within bounds) error {
 			o.parts = append(o.parts, p)
 		}
 	}
+	return err
+}
+
+// offerAny offers alone the oldest sample of a random series. While nothing else is sent, that notices a receiver that was mended.
+func (o *outbox) offerAny(ctx context.Context, among part) error {
+	s := anyOf(among)
+	if len(s.Samples) == 0 { // A scout has just sent its last.
+		return nil
+	}
+	_, err := o.offerRun(ctx, s, 0, 1)
 	return err
 }
 
@@ -150,9 +159,9 @@ func (o *outbox) walk(ctx context.Context, s *suspect, within bounds) error {
 				wasOpen = true
 				continue
 			}
+			o.charge(s)
 			s.refused++
 			s.refusedAt = o.to.now()
-			o.allowance.Allow()
 			o.changes.Add(1)
 		}
 		if within.over() {
@@ -165,7 +174,7 @@ func (o *outbox) walk(ctx context.Context, s *suspect, within bounds) error {
 // confirm offers once more each sample that was refused alone, if the receiver has since taken others. A second refusal is final.
 // One outage cannot explain both refusals, wherever it begins or ends.
 func (o *outbox) confirm(ctx context.Context, s *suspect) error {
-	for s.refused > 0 && o.witnessed(s) {
+	for s.refused > 0 && o.to.tookSince(s.refusedAt) {
 		taken, err := o.offerRun(ctx, s, 0, 1)
 		if err != nil || taken {
 			return err

@@ -77,16 +77,25 @@ func (s *streaks) end(hash seriesHash) {
 
 // mayWalk reports whether a suspect has a sample that is to be offered alone now.
 func (o *outbox) mayWalk(s *suspect) bool {
-	if s.refused == len(s.Samples) {
-		return false
-	}
-	if o.allowance.Tokens() >= 1 {
-		return true
-	}
+	return s.refused < len(s.Samples) && (o.allowance.Tokens() >= 1 || o.needsTest(s))
+}
+
+// needsTest reports whether a suspect's next sample is offered alone even without an allowance.
+func (o *outbox) needsTest(s *suspect) bool {
 	return o.streaks.get(s.hash).skips == 0 && s.refused == s.passed
 }
 
+// charge counts the refusal of a suspect's next sample. Several walks may have counted on the allowance's last one, so that can go into debt.
+func (o *outbox) charge(s *suspect) {
+	if o.needsTest(s) {
+		o.allowance.Allow()
+	} else {
+		o.allowance.Reserve()
+	}
+}
+
 // skipStreaks offers together the samples that may be skipped, once the allowance is used up.
+// It waits until the receiver has taken a sample since the last time, so an outage can cost streaks only what was held at its start.
 func (o *outbox) skipStreaks(ctx context.Context, walked []*suspect) error {
 	byOrigin := map[origin]part{}
 	for _, s := range walked {
@@ -94,6 +103,10 @@ func (o *outbox) skipStreaks(ctx context.Context, walked []*suspect) error {
 			byOrigin[originOf(s.Labels)] = append(byOrigin[originOf(s.Labels)], s)
 		}
 	}
+	if len(byOrigin) == 0 || !o.to.tookSince(o.skippedAt) {
+		return nil
+	}
+	defer func() { o.skippedAt = o.to.now() }()
 	var group errgroup.Group
 	group.SetLimit(searchesAtOnce)
 	for _, p := range byOrigin {
