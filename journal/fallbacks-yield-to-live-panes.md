@@ -28,6 +28,8 @@ late, since it has no panes before those that it lacks. So after a restore or th
 A rollout's history waits while any summary that serves is late, and `auto` takes up no new query. The wait is bounded, since the rollout
 may be the edit that removes a summary which is too heavy.
 
+The figures are in [the entry on what followed](newest-pane-first.md#measured).
+
 ## What still takes from live panes
 
 - Unplanned queries. They have no dated answer, and a summary that stayed late would refuse them for good. Their lanes bound them.
