@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,6 +22,8 @@ type feed struct {
 	// carried are the labels that reach an alert unchanged, and that no operator mixes on the way.
 	// A series whose value for one of them differs from an alert's cannot affect that alert.
 	carried nameSet
+	// until, unless it is zero, is the last time that reads it. A version of a rule that has ended does.
+	until time.Time
 }
 
 // nameSet is a set of label names. The zero value is empty.
@@ -76,7 +79,7 @@ func (o outputs) feedsOf(alerting *spec) []feed {
 			if before, isKnown := feeds[text]; isKnown {
 				carried = carried.intersect(before.carried)
 			}
-			feeds[text] = feed{sent, carried}
+			feeds[text] = feed{selector: sent, carried: carried}
 		})
 	}
 	visit(alerting, allBut())
@@ -85,6 +88,15 @@ func (o outputs) feedsOf(alerting *spec) []feed {
 		all = append(all, feeds[text])
 	}
 	return all
+}
+
+// endingAt returns copies of some feeds that no time after one reads.
+func endingAt(until time.Time, feeds []feed) []feed {
+	feeds = slices.Clone(feeds)
+	for i := range feeds {
+		feeds[i].until = until
+	}
+	return feeds
 }
 
 // keptLabels returns those that the rule's output has as its result had them.

@@ -21,6 +21,8 @@ import (
 type history struct {
 	// moves has those of each alert since the first that may not be stored, by the alert's key.
 	moves map[uint64][]move
+	// restored has the last stored state of the alerts that the store has as active, until the next evaluation.
+	restored map[uint64]move
 	// hasHoles is set if the last evaluation's state was not stored.
 	hasHoles bool
 }
@@ -39,18 +41,16 @@ func (h *history) add(paths map[uint64]*path, from time.Time, hasHoles bool) {
 		if (hasHoles || h.hasHoles) && way.from != nil && h.moves[key] == nil {
 			h.moves[key] = []move{{later(way.moved, from), way.from}}
 		}
+		// Another engine has ended the alert, and could not store that.
+		if stored, isActive := h.restored[key]; isActive && way.from == nil && way.moved.After(stored.ActiveAt) && h.moves[key] == nil {
+			h.moves[key] = []move{{earlier(stored.at, way.moved), stored.alert}, {way.moved, &alert{Alert: rules.Alert{State: rules.StateInactive}}}}
+		}
 		if len(way.moves) > 0 {
 			h.moves[key] = append(h.moves[key], way.moves...)
 		}
 	}
 	h.hasHoles = false
-}
-
-// addEnd takes in that of an alert which the store last has as active, unless the history already has that alert.
-func (h *history) addEnd(key uint64, stored, end move) {
-	if h.moves[key] == nil {
-		h.moves[key] = []move{stored, end}
-	}
+	clear(h.restored)
 }
 
 // noteStored takes in the outcome of an evaluation's own write.
@@ -86,10 +86,8 @@ func (g *group) storeHistory(ctx context.Context, r *rule) error {
 	for _, moves := range a.history.moves {
 		first := later(moves[0].at, a.tracked.Add(-restoreWithin)).UnixMilli()
 		span.From = min(span.From, first)
-		for _, state := range []rules.AlertState{rules.StatePending, rules.StateFiring} {
-			for _, s := range a.samplesOf(&alert{Alert: rules.Alert{Labels: moves[0].Labels, State: state}}) {
-				since[string(s.Metric.Bytes(nil))] = first
-			}
+		for _, key := range a.seriesKeys(moves[0].Labels) {
+			since[key] = first
 		}
 	}
 	wanted, err := a.statesAt(ctx, g.times(span))
@@ -110,6 +108,16 @@ func (g *group) storeHistory(ctx context.Context, r *rule) error {
 		r.written.add(s.Metric)
 	}
 	return nil
+}
+
+// seriesKeys returns the bytes of the labels of each series that an alert can have.
+func (a *alerting) seriesKeys(own labels.Labels) (keys []string) {
+	for _, state := range []rules.AlertState{rules.StatePending, rules.StateFiring} {
+		for _, s := range a.samplesOf(&alert{Alert: rules.Alert{Labels: own, State: state}}) {
+			keys = append(keys, string(s.Metric.Bytes(nil)))
+		}
+	}
+	return keys
 }
 
 // statesAt returns the samples that the history has at each of some times, and charges them to the hold of ctx.

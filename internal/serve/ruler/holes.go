@@ -30,6 +30,8 @@ var errTooManySeries = errors.New("too many series")
 type hole struct {
 	series labels.Labels
 	source plan.Source
+	// until is that of its feed.
+	until time.Time
 	// last is the time of the sample before it, and due that of the first which it lacks. next is that of the sample after it, or zero.
 	last, due, next time.Time
 }
@@ -100,7 +102,7 @@ func (f *feedHoles) read(ctx context.Context, fleet Fleet, read Read, dueBy time
 			return err
 		}
 		for _, h := range holes {
-			h.series, h.source = series, source
+			h.series, h.source, h.until = series, source, f.until
 		}
 		f.all = append(f.all, holes...)
 		series.Range(func(l labels.Label) {

@@ -102,7 +102,7 @@ func (o outputs) watch(d *definition, alerting *spec) {
 // An edit or a removal does not end the wait for what the earlier version read.
 func (d *definition) inputsOf(alerting *spec, from time.Time) (_ []feed, isIndirect bool) {
 	if former, found := d.formerInputs[alerting.id]; found && !from.After(former.until) {
-		return former.feeds, true
+		return slices.Concat(d.feeds[alerting.id], endingAt(former.until, former.feeds)), true
 	}
 	return d.feeds[alerting.id], len(d.upstream[alerting.id]) > 0
 }
