@@ -422,3 +422,17 @@ func TestAPageThatWaitsOutlivesAnEditOfItsRule(t *testing.T) {
 		}
 	}
 }
+
+// The mirror may be a second behind the store.
+func TestAnAlertThatIsReadFromTheStoreHasItsValue(t *testing.T) {
+	w, at := newWorld(t), time.Unix(1_500_000_000, 0)
+	takeOver := func() *group {
+		return w.takeOver(func() time.Time { return at }, groupOf("g", `{alert: A, expr: vector(2), annotations: {text: "{{ $value }}"}}`))
+	}
+	takeOver().evaluate(t.Context(), at, at)
+	g := takeOver()
+	require.True(t, g.restoreState(t.Context()))
+	restored := g.rules[0].status().Alerts[0]
+	require.Equal(t, "2e+00", restored.Value)
+	require.Equal(t, map[string]string{"text": "2"}, restored.Annotations)
+}
