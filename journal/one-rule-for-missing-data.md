@@ -99,3 +99,6 @@ to 5,350, and the study guessed 5,400 when finished. That guess was wrong: with 
 | 1 of 185 | In a group of 2m, a late sample began an alert of which nothing showed before. It waited for the next evaluation, which a reboot put off. | A group slower than 1m looks again every 30 s while its last time is open. |
 | 1 of 241 | An alert ended just as the store filled up. The next engine had that end only from the mirror, dropped it after 4 minutes though its times were still open, and paged again. Nor did it store the end. | The time of an end is kept while it is open, and an end that only the mirror has is stored. |
 | 1 of 241 | `keep_firing_for` ran on through a lost region's skipped times, so the first time after them resolved the alert. | A skipped time starts it again. |
+| 10 of about 850 | A group moved just as an alert ended, or as the store refused that end. `ALERTS` got a second marker, or one too late. | The next engine stores an end that the store lacks, and none that it has. |
+| 1 of about 850 | An edit of a recording rule had an alert wait for the old version's hosts at times that no longer read them. | An ended version's feeds have a last time. |
+| 1 of about 850 | After an outage, a group of 1m looked for the backlog only at its next evaluation, which a second outage put off. | After a break, every group looks again within 15 s. |
