@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -219,5 +220,23 @@ func TestAnEngineThatReturnsAloneRepeatsItsAlertsToAnAlertmanagerThatHasRestarte
 		w.start("1")
 		time.Sleep(2 * time.Minute)
 		w.requirePages("Watchdog", "TerraceRawStoreDown")
+	})
+}
+
+func TestAGroupThatMovesKeepsItsHealthUntilItsNextEvaluation(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.hasController.Store(true)
+		w.install(3*time.Minute, groupOf("g, interval: 1m", `{record: one, expr: "1"}`, watchdog, `{alert: Never, expr: one > 1}`))
+		before := w.status("g")
+		w.engines[before.Engine].mute.Store(true)
+		for range 300 {
+			time.Sleep(step)
+			for _, rule := range w.status("g").Rules {
+				require.Equal(t, rules.HealthGood, rule.Health, rule.Name)
+			}
+			require.Equal(t, "inactive", w.status("g").Rules[2].State)
+			require.Len(t, w.status("g").Rules[1].Alerts, 1)
+		}
+		require.NotContains(t, []string{"", before.Engine}, w.status("g").Engine)
 	})
 }

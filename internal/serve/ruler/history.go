@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -35,15 +36,17 @@ func (h *history) bytes() (total int64) {
 	return total
 }
 
-// add takes in paths that begin at some time. If times since then were not evaluated, no active alert is stored at those.
-func (h *history) add(paths map[uint64]*path, from time.Time, hasHoles bool) {
+// add takes in the paths through some moments. If times since the first were not evaluated, no active alert is stored at those.
+func (h *history) add(paths map[uint64]*path, moments []moment, hasHoles bool) {
 	for key, way := range paths {
-		if (hasHoles || h.hasHoles) && way.from != nil && h.moves[key] == nil {
-			h.moves[key] = []move{{later(way.moved, from), way.from}}
-		}
-		// Another engine has ended the alert, and could not store that.
-		if stored, isActive := h.restored[key]; isActive && way.from == nil && way.moved.After(stored.ActiveAt) && h.moves[key] == nil {
-			h.moves[key] = []move{{earlier(stored.at, way.moved), stored.alert}, {way.moved, &alert{Alert: rules.Alert{State: rules.StateInactive}}}}
+		if h.moves[key] == nil {
+			start := h.unstoredEnd(key, way, moments)
+			if (hasHoles || h.hasHoles) && way.from != nil {
+				start = append(start, move{later(way.moved, moments[0].at), way.from})
+			}
+			if len(start) > 0 {
+				h.moves[key] = start
+			}
 		}
 		if len(way.moves) > 0 {
 			h.moves[key] = append(h.moves[key], way.moves...)
@@ -51,6 +54,26 @@ func (h *history) add(paths map[uint64]*path, from time.Time, hasHoles bool) {
 	}
 	h.hasHoles = false
 	clear(h.restored)
+}
+
+// unstoredEnd returns the moves that end an alert which the store has as active, if another engine has ended it and
+// could not store that. If the alert has begun again since, only the moments show when it ended.
+func (h *history) unstoredEnd(key uint64, way *path, moments []moment) []move {
+	stored, isActive := h.restored[key]
+	if !isActive || !way.moved.After(stored.ActiveAt) {
+		return nil
+	}
+	ended := way.moved
+	if way.from != nil {
+		i := slices.IndexFunc(moments, func(m moment) bool {
+			return m.at.After(stored.ActiveAt) && m.at.Before(way.from.ActiveAt) && m.found[key] == nil
+		})
+		if i < 0 {
+			return nil
+		}
+		ended = moments[i].at
+	}
+	return []move{{earlier(stored.at, ended), stored.alert}, {ended, &alert{Alert: rules.Alert{State: rules.StateInactive}}}}
 }
 
 // noteStored takes in the outcome of an evaluation's own write.

@@ -99,20 +99,68 @@ func (r *Ruler) Groups(ctx context.Context) ([]GroupStatus, error) {
 	var bytes int64
 	for _, reply := range replies {
 		for key, status := range reply {
-			known[key] = status
+			known[key] = status.join(known[key])
 			bytes += status.bytes()
 		}
 	}
 	groups := []GroupStatus{}
 	for _, d := range r.definitions() {
-		status, runs := known[d.key]
-		if !runs {
-			status = r.mirroredStatus(d)
+		status := known[d.key]
+		if status.Engine == "" {
+			status = r.mirroredStatus(d).withHealthOf(status)
 			bytes += status.bytes()
 		}
 		groups = append(groups, status)
 	}
 	return groups, memory.HoldOf(ctx).Add(bytes)
+}
+
+// join takes two reports of one group. The alerts are those of an engine that runs it.
+func (g GroupStatus) join(other GroupStatus) GroupStatus {
+	if g.Engine == "" && other.Rules != nil {
+		return other.withHealthOf(g)
+	}
+	return g.withHealthOf(other)
+}
+
+// withHealthOf gives the rules that have not been evaluated since the group moved the outcomes that another engine had.
+func (g GroupStatus) withHealthOf(other GroupStatus) GroupStatus {
+	isSame := func(a, b RuleStatus) bool { return a.Type == b.Type && a.Name == b.Name && a.Query == b.Query }
+	if !slices.EqualFunc(g.Rules, other.Rules, isSame) {
+		return g
+	}
+	for i, last := range other.Rules {
+		rule := &g.Rules[i]
+		if rule.Health != rules.HealthUnknown || last.Health == rules.HealthUnknown {
+			continue
+		}
+		g.EvaluationTime += last.EvaluationTime - rule.EvaluationTime
+		rule.Health, rule.LastError, rule.EvaluationTime, rule.LastEvaluation = last.Health, last.LastError, last.EvaluationTime, last.LastEvaluation
+		g.LastEvaluation = g.Rules[0].LastEvaluation
+		if rule.AlertingStatus != nil && len(rule.Alerts) == 0 {
+			rule.State = rules.StateInactive.String()
+		}
+	}
+	return g
+}
+
+// remember keeps the outcomes of a group's rules on show until the next engine should have its own.
+func (r *Ruler) remember(g *group) {
+	outcomes := &group{definition: g.definition}
+	for _, own := range g.rules { // An evaluation that has begun may yet set them. The alerts are let go.
+		outcomes.rules = append(outcomes.rules, &rule{Rule: own.Rule, spec: own.spec})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.released[g.key] = outcomes
+	key := g.key
+	time.AfterFunc(g.interval+listTimeout, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.released[key] == outcomes {
+			delete(r.released, key)
+		}
+	})
 }
 
 // askStatus tries until the engine answers, or is gone.
@@ -170,12 +218,15 @@ func (r *Ruler) isGone(peer wire.Peer) bool {
 	return time.Since(r.heard[peer.ID].at) >= goneAfter
 }
 
-// tellStatus leaves out a group whose alerts the engine has yet to read.
+// tellStatus leaves out a group whose alerts the engine has yet to read. One that it has released has no engine and no alerts.
 func (r *Ruler) tellStatus(ctx context.Context, _ wire.Empty) (map[string]GroupStatus, error) {
 	r.mu.Lock()
-	running := maps.Clone(r.running)
+	running, released := maps.Clone(r.running), maps.Clone(r.released)
 	r.mu.Unlock()
 	groups := map[string]GroupStatus{}
+	for key, g := range released {
+		groups[key] = g.status(g.rules)
+	}
 	for key, g := range running {
 		var bytes int64
 		for _, a := range alertingOf(g.rules) {
@@ -189,7 +240,7 @@ func (r *Ruler) tellStatus(ctx context.Context, _ wire.Empty) (map[string]GroupS
 		if begun || g.restored.Load() {
 			status := g.status(g.rules)
 			status.Engine = r.env.ID
-			groups[key] = status
+			groups[key] = status.withHealthOf(groups[key])
 		}
 	}
 	return groups, nil
@@ -215,8 +266,10 @@ func (r *rule) status() RuleStatus {
 	if err != nil {
 		status.LastError = err.Error()
 	}
-	if r.alerting != nil {
+	if r.spec.Alert != "" {
 		status.Type = "alerting"
+	}
+	if r.alerting != nil {
 		status.AlertingStatus = r.alerting.status()
 	}
 	return status
