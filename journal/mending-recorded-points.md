@@ -57,3 +57,26 @@ We planted 25 bugs, one at a time, and each failed a test. The seeded test caugh
 because the resent samples make nearly the same times stale. A rule with no inputs shows that one. A story in the simulation at first missed a mender that ignores final losses:
 its `sum(up)` looked back over the whole loss.
 
+In seeds 10000 to 10499, one recorded series differed: the marker above. Eight other seeds failed a check of alerts.
+
+## What it costs
+
+`test/fleet/rules/cost-of-rules.py` ran 5,000 rules in 500 groups, each minute, on 250 full hosts with 1% always late. 500 rules read recorded series, and 500 need the hosts' raw samples.
+All nodes and the senders shared 4 cores of a busy machine, with the store in a folder. Each release ran once. The figures are for each minute after the first.
+
+| | 0.4.1 | With mends |
+|---|---|---|
+| Queries of rules | 5,000 | 10,000 |
+| Points mended | | 1,070 |
+| Processor time of two engines | 5 to 6 s | 11 to 13 s |
+| Of the raw node | 7 to 9 s | 12 to 15 s |
+| Of ten agents | 8 to 10 s | 9 to 12 s |
+| Resident memory of the larger engine | 344 to 417 MiB | 359 to 427 MiB |
+| Sampled points that differ from the raw store's result | 40 of 360 | 0 of 600 |
+
+So a rule costs about twice what it did, since each time is evaluated twice. A turn could skip the times whose inputs no header has changed since their first evaluation,
+by comparing the stored points with what the runner wrote. That was not built. Headers name metrics and not labels, so one late host makes every rule of its metrics stale anyway.
+
+Then every node was stopped for 33 minutes, and the hosts sent their backlogs when it ended. 219,000 points were mended in the first two minutes. No evaluation failed or was missed, and a planned
+table came from summaries at the end of each minute. The raw node took 42, 41, 32 and 17 s in the first four minutes, and the larger engine up to 835 MiB. None of 9,636 sampled points differed.
+An outage of a whole hour was run only on a fake clock, in `TestMendsAfterAnOutageTakeTurnsAndDelayNoEvaluation`. Nothing was run on a bucket, or with more hosts.

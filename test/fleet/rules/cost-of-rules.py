@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures 5,000 recording rules on 250 full hosts, of which 1% are always 30 to 120 s late.
 
-    cost-of-mending.py BIN DIR
+    cost-of-rules.py BIN DIR
 
 BIN has terrace and terrace-fleet. The first run in a DIR installs the rules, and takes about 10 minutes. A later run there is the return
 from an outage of every node: the hosts send all that they have scraped since. Each prints a line a minute, and at the end how many
@@ -61,6 +61,11 @@ def counters(endpoints):
             name = re.sub(r'_total|{source=|["}]', lambda m: ' ' * (m[0] == '{source='), name)
             total[name] = total.get(name, 0) + float(value)
     return total
+
+
+def mend_lag(endpoints):
+    lags = [lag for engine in endpoints['query'] for lag in re.findall(r'^terrace_rule_mend_lag_seconds (\S+)$', get(engine + '/metrics'), re.M)]
+    return max(map(float, lags), default=0)
 
 
 def resident_mib(endpoints, role):
@@ -123,7 +128,7 @@ def main():
             time.sleep(60)
             after = counters(endpoints)
             spent = ', '.join(f'{name} {after[name] - before.get(name, 0):.0f}' for name in sorted(after))
-            print(f'{minute + 1}: {spent}; engine {resident_mib(endpoints, "engine")} MiB; panel {panel(endpoints)}', flush=True)
+            print(f'{minute + 1}: {spent}; mend lag {mend_lag(endpoints):.0f} s; engine {resident_mib(endpoints, "engine")} MiB; panel {panel(endpoints)}', flush=True)
             before = after
         print(compare(endpoints, since, int(time.time()) - 270))  # The latest host, a round and a turn take that long.
     finally:
