@@ -240,3 +240,17 @@ func TestAGroupThatMovesKeepsItsHealthUntilItsNextEvaluation(t *testing.T) {
 		require.NotContains(t, []string{"", before.Engine}, w.status("g").Engine)
 	})
 }
+
+// Two engines run a group for a moment when the store returns, and one may still be waiting for what the other has seen.
+func TestAnEngineDoesNotRepeatAnAlertThatAnotherHasResolved(t *testing.T) {
+	w, at := newWorld(t), time.Unix(1_500_000_000, 0)
+	installed := groupOf("g", `{alert: A, expr: vector(time()) == 1500000000}`)
+	quick, slow := w.takeOver(func() time.Time { return at }, installed), w.takeOver(func() time.Time { return at }, installed)
+	slow.evaluate(t.Context(), at, at)
+	at = at.Add(scrapeInterval)
+	quick.evaluate(t.Context(), at, at)
+	_, err := slow.ruler.mirror.hear(t.Context(), quick.ruler.mirror.takeUnsaved())
+	require.NoError(t, err)
+	slow.sendFiring()
+	require.Empty(t, w.firing(at))
+}

@@ -339,3 +339,13 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 	}
 	return expires
 }
+
+// wasResolvedElsewhere reports whether another engine has found the end of an alert that this one still has as firing.
+// Engines may differ on a built-in alert for good reason, since each goes by what it reaches.
+func (a *alerting) wasResolvedElsewhere(own *alert) bool {
+	m := &a.ruler.mirror
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sent := m.byRule[a.id][own.Labels.Hash()]
+	return !a.isBuiltIn && sent != nil && sent.State == rules.StateInactive && !sent.ended.IsZero() && sent.ActiveAt.Unix() == own.ActiveAt.Unix()
+}
