@@ -102,3 +102,14 @@ to 5,350, and the study guessed 5,400 when finished. That guess was wrong: with 
 | 10 of about 850 | A group moved just as an alert ended, or as the store refused that end. `ALERTS` got a second marker, or one too late. | The next engine stores an end that the store lacks, and none that it has. |
 | 1 of about 850 | An edit of a recording rule had an alert wait for the old version's hosts at times that no longer read them. | An ended version's feeds have a last time. |
 | 1 of about 850 | After an outage, a group of 1m looked for the backlog only at its next evaluation, which a second outage put off. | After a break, every group looks again within 15 s. |
+| 1 of 328 | An alert ended and began again while the store was full, and its group then moved. `ALERTS` lacked the end. | The next engine finds it in the open times. |
+
+A model testing on real processes found two more. A takeover took a lost host's pending alert for firing, since its `for` had passed, so the state is now read
+from `ALERTS`. And while two engines ran a group, one repeated an alert that the other had just resolved.
+
+## What is left
+
+- Two of 201 later seeds fail, and `TestSeedsInWhichAlertsDiffer` has them. In 40142, an alert on a chain of four rules in groups of 2m, edited while the store was full,
+  ends an interval late. That was not traced. In 40159 a page comes 8 s past its bound after two reboots: an engine that takes a slow group over
+  judges its waiting alerts only at the next evaluation.
+- Two episodes of one alert within one wait give one page, with the second's start.
