@@ -1,3 +1,5 @@
+What was left here is fixed: [an import names a replica](pairs-grade-short-rounds.md#two-pairs-and-imports).
+
 # An import doubled a pair's slow series (18.4)
 
 **Found by** a model testing the clients. Cortex kept one replica without its label, while the other wrote to Terrace. After Cortex's blocks were imported, series sampled over 90 s apart showed twice.

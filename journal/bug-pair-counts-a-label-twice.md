@@ -1,3 +1,5 @@
+What was left at intervals of minutes is [fixed](pairs-grade-short-rounds.md#wrong-guesses).
+
 # A pair's changed label counted twice (3.9)
 
 **Found by** a model testing HA pairs. A label changed while the leader restarted between two scrapes, or while its queue was late. Both labels showed for up to an interval.

@@ -1,3 +1,5 @@
+Values are now held [only for readers of counters](pairs-grade-short-rounds.md).
+
 # A pair held a gauge's spike, and let a recorded counter fall (3.7)
 
 **Found by** a model testing the clients, and one testing HA pairs. After a leader stopped, 8 of 10 targets showed a spike of one sample in five or more.

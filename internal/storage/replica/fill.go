@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
 
 // fill returns the samples of other replicas that are shown where the leaders' samples, led, lack a series.
 // Of several copies that could fill in, the first by name does.
@@ -44,10 +48,30 @@ func (o offer) isTaken() bool {
 		return o.isAloneSince(o.t - lag)
 	case leading.replica == o.copy.replica || len(o.run) < 2 || o.failedAlone(leading):
 		return false
-	case o.interval() > fillReach || copyIn(o.all, o.copy.line, leading.replica).hidesAny(o.t-o.interval(), o.t):
+	case o.replacesNextRound(leading):
+		return true
+	case o.interval() > fillReach || o.followsPassedOver(leading) || copyIn(o.all, o.copy.line, leading.replica).hidesAny(o.t-o.interval(), o.t):
 		return o.isAloneInRound(o.interval())
 	}
 	return o.wasMissedIn(leading) || o.hasLasted()
+}
+
+// replacesNextRound reports whether the sample is of the same round as a later one of the leader's that is passed over.
+func (o offer) replacesNextRound(leading term) bool {
+	half := o.run.intervalAt(o.t) / 2
+	isPassedOver := o.copy.line.witness(leading.replica).isPassedOverIn(pane.Span{From: o.t, To: o.t + min(half, backdate)})
+	return isPassedOver && o.wasLed() && o.isAloneSince(o.t-half)
+}
+
+// followsPassedOver reports whether a round of the leader's that would have had the series was passed over in the last interval.
+func (o offer) followsPassedOver(leading term) bool {
+	return o.copy.line.witness(leading.replica).isPassedOverIn(pane.Span{From: o.t - o.interval(), To: o.t}) && o.wasLed()
+}
+
+// wasLed reports whether the leaders have lately shown the series, and not ended it.
+func (o offer) wasLed() bool {
+	last, found := o.led.newest(o.t-longestRound, o.t)
+	return found && isLive(last)
 }
 
 // failedAlone reports whether the sample is of a scrape that failed, while the leader's last ones did not.

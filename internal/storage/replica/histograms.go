@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
@@ -101,10 +102,31 @@ func (h *classicHistogram) hiddenTimes(replica string, line *timeline) ([]int64,
 	return times, err
 }
 
+// absentCopies returns an empty copy for each replica that lacks a bucket, and has rounds of its histogram left out.
+// A longer read might find that replica's copy, and a merge must not depend on that.
+func (h *classicHistogram) absentCopies(found []*copyOf) (absent []*copyOf, _ error) {
+	if h == nil || len(found) == 0 {
+		return nil, nil
+	}
+	first := found[0]
+	for _, w := range first.line.witnesses {
+		if slices.ContainsFunc(found, func(c *copyOf) bool { return c.replica == w.replica }) {
+			continue
+		}
+		hidden, err := h.hiddenTimes(w.replica, first.line)
+		if err != nil {
+			return nil, err
+		}
+		if len(hidden) > 0 {
+			absent = append(absent, &copyOf{replica: w.replica, line: first.line, acrossTargets: first.acrossTargets, hidden: hidden})
+		}
+	}
+	return absent, nil
+}
+
 // hidesAny reports whether a round is left out of the copy from one time to another.
 func (c *copyOf) hidesAny(from, to int64) bool {
-	i, _ := slices.BinarySearch(c.hidden, from)
-	return i < len(c.hidden) && c.hidden[i] <= to
+	return anyIn(c.hidden, pane.Span{From: from, To: to})
 }
 
 // bucket has each replica's times and markers, with no values. Buckets that are alike in those count as one.

@@ -35,6 +35,9 @@ func (p pick) lagsBehind(before pick) bool {
 	if before.borrowed && !before.copy.wasAbove(p.Sample) {
 		since = before.T // The leader's own fall was not shown.
 	}
+	if !before.borrowed && before.copy != nil && !before.copy.between(since, before.T).onlyRise() {
+		since = before.T // Both have had a reset, and it has been shown.
+	}
 	return c.between(since, p.T).onlyRise() && !before.wasSpike(p)
 }
 

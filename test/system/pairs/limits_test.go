@@ -1,0 +1,229 @@
+package pairs
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// These are more histories that look alike, as in alike_test.go. Each test is a limit or a choice that docs/formats/replicas.md states.
+
+const hour = 60 * minute
+
+// page returns the series that a target has at a time, with their values.
+type page func(t int64) map[string]float64
+
+// scraper is a server that scrapes one target.
+type scraper struct {
+	name            string
+	phase, interval int64
+	// downIn has the times at which it does not run. It forgets its series in each, so it ends none of them.
+	downIn []pane.Span
+	// loses, unless it is nil, says which samples never arrive.
+	loses func(metric string, t int64) bool
+}
+
+// play returns what the server stores of a target until some time.
+func (s scraper) play(target page, until int64) (sent []Sent) {
+	var before map[string]float64
+	for t := s.phase; t < until; t += s.interval {
+		if slices.ContainsFunc(s.downIn, func(down pane.Span) bool { return down.From <= t && t-s.interval < down.To }) {
+			before = nil
+		}
+		if slices.ContainsFunc(s.downIn, func(down pane.Span) bool { return down.Has(t) }) {
+			continue
+		}
+		send := func(metric string, v float64) {
+			if s.loses == nil || !s.loses(metric, t) {
+				sent = append(sent, Sent{Labels: labels.FromStrings("__name__", "x", "m", metric), Replica: s.name, Sample: series.Sample{T: t, F: v}, At: t})
+			}
+		}
+		now := target(t)
+		for metric, v := range now {
+			send(metric, v)
+		}
+		for metric := range before {
+			if _, still := now[metric]; !still {
+				send(metric, math.Float64frombits(value.StaleNaN))
+			}
+		}
+		before = now
+	}
+	return sent
+}
+
+func traceOf(sent ...[]Sent) Trace {
+	all := slices.Concat(sent...)
+	slices.SortStableFunc(all, func(a, b Sent) int { return cmp.Compare(a.At, b.At) })
+	return Trace{Sent: all}
+}
+
+// requireAlike checks that two traces store the same samples and beats.
+func requireAlike(t *testing.T, one, other Trace) {
+	t.Helper()
+	require.NotEmpty(t, one.Sent)
+	contents := func(tr Trace) shown {
+		all := shown{}
+		for _, s := range newStore(tr.stored()).byName[""] {
+			for _, sample := range s.Samples {
+				all[s.Labels.String()] = append(all[s.Labels.String()], bits{sample.T, math.Float64bits(sample.F)})
+			}
+		}
+		return all
+	}
+	require.Equal(t, contents(one), contents(other))
+}
+
+func steady(int64) map[string]float64 { return map[string]float64{"steady": 1} }
+
+// healthyAnswer returns what a lone server with no fault answers about a target.
+func healthyAnswer(t *testing.T, s scraper, target page, expr string, at int64) float64 {
+	t.Helper()
+	s.downIn, s.loses = nil, nil
+	answer, err := traceOf(s.play(target, at+1)).Alone(s.name)(t.Context(), expr, at, at)
+	require.NoError(t, err)
+	require.Len(t, answer, 1)
+	return answer[0].Floats[0].F
+}
+
+// This is a choice. The same two histories exist at any interval, and Terrace takes the pair for healthy as far back as an election looks.
+func TestADailyPairLooksLikeTwoReplicasThatFailInTurn(t *testing.T) {
+	const days, count = 6 * 24 * hour, "count_over_time(x[4d])"
+	daily := scraper{name: "a", interval: 24 * hour}
+	healthy := traceOf(daily.play(steady, days), scraper{name: "b", phase: 12 * hour, interval: 24 * hour}.play(steady, days))
+
+	twiceDaily := scraper{name: "a", interval: 12 * hour, loses: func(_ string, t int64) bool { return t%(24*hour) != 0 }}
+	partner := scraper{name: "b", interval: 12 * hour, loses: func(_ string, t int64) bool { return t%(24*hour) == 0 }}
+	requireAlike(t, healthy, traceOf(twiceDaily.play(steady, days), partner.play(steady, days)))
+	require.InDelta(t, 4, healthyAnswer(t, daily, steady, count, days-1), 0)
+	require.InDelta(t, 8, healthyAnswer(t, twiceDaily, steady, count, days-1), 0)
+}
+
+// Terrace keeps the leader, and shows the follower's series after a delay. This is a choice, since the follower's whole target would suit both.
+func TestASeriesThatTheLeaderNeverSentLooksLikeOneThatTheFollowersSettingsAdd(t *testing.T) {
+	const begins = 20 * minute
+	grows := func(t int64) map[string]float64 {
+		has := steady(t)
+		if t >= begins {
+			has["new"] = 1
+		}
+		return has
+	}
+	a, b := scraper{name: "a", interval: 15 * second}, scraper{name: "b", phase: 7 * second, interval: 15 * second}
+	late := a
+	late.loses = func(metric string, _ int64) bool { return metric == "new" }
+	requireAlike(t, traceOf(late.play(grows, hour), b.play(grows, hour)), traceOf(a.play(steady, hour), b.play(grows, hour)))
+	require.InDelta(t, 2, healthyAnswer(t, a, grows, "count(x)", begins+minute), 0)
+	require.InDelta(t, 1, healthyAnswer(t, a, steady, "count(x)", begins+minute), 0)
+}
+
+// Terrace fills the series in from the follower.
+func TestASeriesThatTheLeaderDropsWithNoMarkerLooksLikeALateQueue(t *testing.T) {
+	const from = 20 * minute
+	lasts := func(int64) map[string]float64 { return map[string]float64{"steady": 1, "other": 1} }
+	dropped := func(t int64) map[string]float64 {
+		if t < from {
+			return lasts(t)
+		}
+		return steady(t)
+	}
+	a, b := scraper{name: "a", interval: 15 * second}, scraper{name: "b", phase: 7 * second, interval: 15 * second}
+	late, unmarked := a, a
+	late.loses = func(metric string, t int64) bool { return metric == "other" && t >= from }
+	unmarked.loses = func(metric string, t int64) bool { return metric == "other" && t == from } // That is its marker.
+	requireAlike(t, traceOf(late.play(lasts, hour), b.play(lasts, hour)), traceOf(unmarked.play(dropped, hour), b.play(lasts, hour)))
+	require.InDelta(t, 2, healthyAnswer(t, a, lasts, "count(x)", 30*minute), 0)
+	require.InDelta(t, 1, healthyAnswer(t, a, dropped, "count(x)", 30*minute), 0)
+}
+
+// Terrace shows the fall to a plain read, and hides it from a function of counters.
+func TestAGaugeThatFallsLooksLikeACounterThatLags(t *testing.T) {
+	const death = 20 * minute
+	counter := func(t int64) map[string]float64 { return map[string]float64{"v": float64(t / second)} }
+	lagging := func(t int64) map[string]float64 { return counter(t - minute) }
+	gauge := func(t int64) map[string]float64 {
+		if t < death {
+			return counter(t)
+		}
+		return lagging(t)
+	}
+	a := scraper{name: "a", interval: 15 * second, downIn: []pane.Span{{From: death, To: hour}}}
+	b := scraper{name: "b", interval: 15 * second, downIn: []pane.Span{{To: death - 1}}}
+	stored := traceOf(a.play(gauge, hour), b.play(gauge, hour))
+	requireAlike(t, traceOf(a.play(counter, hour), b.play(lagging, hour)), stored)
+	for expr, target := range map[string]page{"idelta(x[1m])": gauge, "resets(x[1m])": counter} {
+		answer, err := stored.Merged()(t.Context(), expr, death, death)
+		require.NoError(t, err)
+		require.InDelta(t, healthyAnswer(t, a, target, expr, death), answer[0].Floats[0].F, 0, expr)
+	}
+}
+
+// Until the leader's round is overdue, showing the follower's would count a round twice in the one history, and hiding it leaves
+// a gap of nearly two intervals in the other. That Terrace mends it only within four minutes is a choice.
+func TestALeaderThatHasStoppedLooksLikeOneWhoseRoundIsNotYetDue(t *testing.T) {
+	const interval, last = 5 * minute, 30 * minute
+	alive, b := scraper{name: "a", interval: interval}, scraper{name: "b", phase: interval - 10*second, interval: interval}
+	dead := alive
+	dead.downIn = []pane.Span{{From: last + 1, To: hour}}
+	until := func(t int64, a scraper) Trace { return traceOf(a.play(steady, t), b.play(steady, t)) }
+	requireAlike(t, until(last+interval, alive), until(last+interval, dead))
+
+	var gaps []int64
+	for _, all := range read(t, newStore(until(hour, dead).stored()), pane.Span{To: hour}, "x") {
+		for i := 1; i < len(all); i++ {
+			gaps = append(gaps, all[i].t-all[i-1].t)
+		}
+	}
+	require.Less(t, slices.Max(gaps), 2*interval)
+}
+
+// A series pauses just as the lead passes. One server always has two samples in a window of four intervals, but no choice among the pair's
+// samples has that without showing a round twice. Terrace shows the round once.
+func TestNoMergeKeepsARateAcrossAPauseAtAChangeOfPhase(t *testing.T) {
+	const window = 4 * minute
+	pausing := func(t int64) map[string]float64 {
+		if t > 880*second && t < 1005*second {
+			return nil
+		}
+		return steady(t)
+	}
+	a := scraper{name: "a", phase: 48 * second, interval: minute, downIn: []pane.Span{{From: 830 * second, To: hour}}}
+	b := scraper{name: "b", phase: 10 * second, interval: minute, downIn: []pane.Span{{To: 840 * second}}}
+	var stored []int64
+	for _, s := range traceOf(a.play(pausing, 1200*second), b.play(pausing, 1200*second)).Sent {
+		if !s.Stale() && s.T > 600*second {
+			stored = append(stored, s.T)
+		}
+	}
+	hasRates := func(times []int64) bool {
+		for at := 900 * second; at < 1200*second; at += second {
+			if len(slices.DeleteFunc(slices.Clone(times), func(t int64) bool { return t <= at-window || t > at })) < 2 {
+				return false
+			}
+		}
+		return true
+	}
+	for at := 900 * second; at < 1200*second; at += Step {
+		require.GreaterOrEqual(t, healthyAnswer(t, b, pausing, "count_over_time(x[4m])", at), 2.0)
+	}
+	require.True(t, hasRates(stored))
+	for choice := range 1 << len(stored) {
+		var times []int64
+		countsOnce := true
+		for i, at := range stored {
+			if choice>>i&1 == 1 {
+				countsOnce = countsOnce && (len(times) == 0 || at-times[len(times)-1] >= minute/2)
+				times = append(times, at)
+			}
+		}
+		require.False(t, countsOnce && hasRates(times), times)
+	}
+}
