@@ -1,3 +1,5 @@
+This has since been fixed by [grades of short rounds](pairs-grade-short-rounds.md).
+
 # A pair's buckets and `_count` can be of different replicas (20.8, open)
 
 **Found by** a model testing [the fix of 3.8](bug-late-queue-tears-a-histogram.md), which caused it. The leader's settings dropped one bucket.

@@ -1,3 +1,5 @@
+For a queue that also holds older series, this has since been fixed by [grades of short rounds](pairs-grade-short-rounds.md).
+
 # A late queue hides a pair's new label (3.6, open)
 
 **Found by** a model testing HA pairs. The leader ended the old label, and had the new one in a late queue. Neither showed for 90 s.

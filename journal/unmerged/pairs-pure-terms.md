@@ -22,5 +22,5 @@ Read witness.go, elect.go and merge.go in internal/storage/replica, and then rul
 | The package has 1,983 lines for 3,384. | The owner keeps about 15 minutes of beats in memory, which no account covers. |
 | | Some ceiling of the oracle was raised in 14 of 29 entries, and 18 tests were deleted. |
 
-**What to try next.** It has not been combined with [grades](pairs-grades.md). With ideal ones it had 196 flawed worlds of 3,000, where fa30e3c4 has 335.
+**What to try next.** It has not been combined with [grades](../../docs/formats/replicas.md#grades). With ideal ones it had 196 flawed worlds of 3,000, where fa30e3c4 has 335.
 Data without grades would still read worse than before.

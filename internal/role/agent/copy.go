@@ -21,7 +21,7 @@ var errNoRoom = errors.New("the agent's sources or its active series take a quar
 
 func (a *Agent) room() int64 { return a.opts.Account.Usage().Ceiling / roomShare }
 
-// addWritten adds to the copy the series of a write whose sources have receipts, with the beats that the logs gave them.
+// addWritten adds to the copy the series of a write whose sources have receipts, with the beats and grades that the logs gave them.
 // Those that find no room in memory go to the overflow. confirms is called for each receipt, under mu.
 // The caller holds changing.
 func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool) error {
@@ -36,6 +36,11 @@ func (a *Agent) addWritten(kept []series.Series, receipts []header.Receipt, conf
 // addPiece is addWritten but for applyReceipts. It adds to partial the sources of which it leaves samples out.
 func (a *Agent) addPiece(kept []series.Series, receipts []header.Receipt, confirms func(header.Receipt) bool, partial map[plan.Source]bool) error {
 	kept = append(slices.Clip(kept), replica.Beats(kept)...)
+	for _, receipt := range receipts {
+		for _, grades := range receipt.Grades {
+			kept = append(kept, grades.Series())
+		}
+	}
 	if slices.ContainsFunc(kept, isEmpty) {
 		kept = slices.DeleteFunc(slices.Clone(kept), isEmpty)
 	}

@@ -102,6 +102,7 @@ func (a *Agent) savePiecesToCopy(w *largeWrite, reply appended) error {
 func (a *Agent) addPieces(w *largeWrite, reply appended) error {
 	receipts := make(map[plan.Source]header.Receipt, len(reply.Receipts))
 	for _, receipt := range reply.Receipts {
+		receipt.Grades = append(receipts[receipt.Source].Grades, receipt.Grades...)
 		receipts[receipt.Source] = receipt
 	}
 	confirms := func(receipt header.Receipt) bool { return a.confirmReceipt(reply, receipt) }

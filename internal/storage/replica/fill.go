@@ -74,9 +74,10 @@ func (o offer) wasLed() bool {
 	return found && isLive(last)
 }
 
-// failedAlone reports whether the sample is of a scrape that failed, while the leader's last ones did not.
+// failedAlone reports whether the sample is of a scrape that failed or a round that is short, while the leader's last ones were sound.
 func (o offer) failedAlone(leading term) bool {
-	return o.copy.witness().failedAt(o.t) && o.copy.line.witness(leading.replica).failingAtLastBeat(o.t) == 0
+	w := o.copy.witness()
+	return (w.failedAt(o.t) || w.isShortAt(o.t)) && o.copy.line.witness(leading.replica).failingAtLastBeat(o.t) == 0
 }
 
 // isAloneSince reports whether no sample that goes before the copy's lies between a time and this one.

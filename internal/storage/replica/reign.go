@@ -14,7 +14,8 @@ const keptBeats = 16
 const firstWithTwoGaps = 2
 
 // reign is a short proof that a target's leader wins every vote from one time until just before another, whatever other
-// replicas send for those times. It holds while the leader has no failing scrape and no break. No beat is past its end.
+// replicas send for those times. It holds while the leader has no failing scrape and no break, and no round is short.
+// No beat is past its end.
 type reign struct {
 	leader   string
 	from, to int64
@@ -38,7 +39,11 @@ func reignFrom(from int64, witnesses []*witness, line *timeline) *reign {
 	}
 	leader := witnesses[slices.IndexFunc(witnesses, func(w *witness) bool { return w.replica == terms[0].replica })]
 	since := leader.beats[len(leader.beats)-1].since
-	if since >= from || leader.failingAtLastBeat(from) > 0 || slices.ContainsFunc(leader.ups, func(up samples) bool { return up.between(from, math.MaxInt64).fail() }) {
+	if since >= from || leader.failingAtLastBeat(from) > 0 || leader.failsFrom(from) {
+		return nil
+	}
+	// Any replica's beat can have another's short round passed over.
+	if slices.ContainsFunc(witnesses, func(w *witness) bool { return w.owesFrom(from) }) {
 		return nil
 	}
 
@@ -88,6 +93,9 @@ func (r *reign) continues(rival string, t int64) bool {
 func (r *reign) extend(votes []series.Series) bool {
 	firstNew := len(r.beats)
 	for _, s := range votes {
+		if IsGrade(s.Labels) {
+			return false
+		}
 		leads := replicaOf(s.Labels) == r.leader
 		if !IsBeat(s.Labels) {
 			if leads && samples(s.Samples).fail() {

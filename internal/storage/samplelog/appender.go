@@ -71,6 +71,8 @@ type appender struct {
 
 	// watch, unless it is nil, has seen each write of a replica since it was made.
 	watch *replica.Watch
+	// grader, unless it is nil, has seen each of those that was not mending.
+	grader *replica.Grader
 
 	// defined is how many series the dictionary of period has, once the queued records are applied.
 	period  uint32

@@ -39,6 +39,8 @@ type update struct {
 	written pane.Changes
 	revised pane.Spans
 
+	// grades are those of its segment that the owner added. They are not stored apart.
+	grades []header.Grades
 	// previous is the source's record before this one. Applying the record sets it.
 	previous objectlog.RecordID
 }

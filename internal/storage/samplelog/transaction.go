@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // transaction is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
@@ -48,6 +49,8 @@ type transaction struct {
 	continuedRefusals []series.Refusal
 	// withBeats, if a replica's series was kept, is all that was kept with all its beats, new or not.
 	withBeats []series.Series
+	// grades are those that the owner has added.
+	grades []header.Grades
 	// resent has the samples of replicas that a mending write repeats. A damaged block may have lost only their beats.
 	resent []series.Series
 	// displaced has the samples of a mending write that found another value in their place.
@@ -159,7 +162,8 @@ func (t *transaction) decideSeries(index int, s *series.Series) error {
 		}
 		known = new(newKnownSeries(key, s.Labels, a.othersLatest))
 	}
-	if known.isBeat && index != addedBeat {
+	isResentGrade := known.isBeat && t.rules.mending && replica.IsGrade(s.Labels)
+	if known.isBeat && index != addedBeat && !isResentGrade {
 		// An agent that mends may send back the beats that it fetched.
 		if !t.rules.mending {
 			t.refuse(index, series.KindInvalid, "its name is reserved for the raw store's own series", series.Times(s.Samples)...)
@@ -375,7 +379,7 @@ func (t *transaction) refuse(index int, kind series.RefusalKind, cause string, t
 // update returns what the transaction has kept, as the update of a record.
 func (t *transaction) update(keepsPast bool) update {
 	a := t.appender
-	u := update{source: a.name, keepsPast: keepsPast}
+	u := update{source: a.name, keepsPast: keepsPast, grades: t.grades}
 	if len(t.kept) == 0 {
 		return u
 	}

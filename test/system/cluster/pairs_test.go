@@ -181,3 +181,36 @@ func TestStatusAndAnswersNameTheTargetThatTwoPairsShare(t *testing.T) {
 	status, _ := c.Terrace("status")
 	require.Regexp(t, warning, string(status))
 }
+
+// Both replicas write to one agent, whose copy gets the grades ofly from the replies to its writes.
+func TestALateQueueHandsOverEveryMetricOnEveryTier(t *testing.T) {
+	t.Parallel()
+	const who = `max(last_over_time(who[30s]))`
+	c, end := Start(t, rig.Config{Queries: []string{QueryFile(t, who)}, Agents: 1}), pastMinute()
+	minute := func(n int) time.Time { return end.Add(time.Duration(n-20) * time.Minute) }
+	scrapes := func(metric, name string, value float64, from, to int) prompb.TimeSeries {
+		return Series(minute(from), minute(to), func(time.Duration) float64 { return value }, "__name__", metric, "__replica__", name, "host", "h")
+	}
+	requireLeader := func(want float64, at time.Time) {
+		t.Helper()
+		c.Wait()
+		for _, source := range []string{"summary", "raw", "store"} {
+			require.InDelta(t, want, c.Value(who, at, source), 0, source)
+		}
+	}
+	c.Write(0, scrapes("who", "a", 1, 0, 10), scrapes("late", "a", 0, 0, 10), scrapes("who", "b", 2, 0, 10), scrapes("late", "b", 0, 0, 10))
+	c.Write(0, scrapes("who", "a", 1, 10, 20))
+	requireLeader(1, minute(15))
+	c.Write(0, scrapes("who", "b", 2, 10, 20), scrapes("late", "b", 0, 10, 20))
+	requireLeader(1, minute(9))
+	requireLeader(2, minute(15))
+
+	c.Write(0, scrapes("late", "a", 0, 10, 16))
+	requireLeader(1, minute(15))
+	requireLeader(2, minute(19))
+
+	require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
+	c.Write(0, scrapes("late", "a", 0, 16, 17))
+	requireLeader(1, minute(15))
+	requireLeader(2, minute(19))
+}

@@ -66,7 +66,7 @@ func traceOf(sent ...[]Sent) Trace {
 	return Trace{Sent: all}
 }
 
-// requireAlike checks that two traces store the same samples and beats.
+// requireAlike checks that two traces store the same samples, beats and grades.
 func requireAlike(t *testing.T, one, other Trace) {
 	t.Helper()
 	require.NotEmpty(t, one.Sent)
@@ -125,7 +125,7 @@ func TestASeriesThatTheLeaderNeverSentLooksLikeOneThatTheFollowersSettingsAdd(t 
 	require.InDelta(t, 1, healthyAnswer(t, a, steady, "count(x)", begins+minute), 0)
 }
 
-// Terrace fills the series in from the follower.
+// Terrace hands the target to the follower, whose rounds are whole in both histories.
 func TestASeriesThatTheLeaderDropsWithNoMarkerLooksLikeALateQueue(t *testing.T) {
 	const from = 20 * minute
 	lasts := func(int64) map[string]float64 { return map[string]float64{"steady": 1, "other": 1} }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -68,7 +69,35 @@ func (tr Trace) stored() []Sent {
 			kept = append(kept, Sent{Labels: beat.Labels, Replica: s.Replica, Sample: beat.Samples[0], At: s.At})
 		}
 	}
-	return kept
+	if tr.Ungraded {
+		return kept
+	}
+	return withGrades(kept)
+}
+
+// withGrades adds those that a log's owner would. The samples that were acknowledged at one time are one write.
+func withGrades(stored []Sent) (all []Sent) {
+	var grader replica.Grader
+	for len(stored) > 0 {
+		now := stored[0].At
+		n := sort.Search(len(stored), func(i int) bool { return stored[i].At > now })
+		all = append(all, stored[:n]...)
+		for _, grades := range grader.Grade(seriesOf(stored[:n])) {
+			for _, s := range grades.Samples {
+				all = append(all, Sent{Labels: grades.Labels, Sample: s, At: now})
+			}
+		}
+		stored = stored[n:]
+	}
+	return all
+}
+
+func seriesOf(sent []Sent) []series.Series {
+	var all []series.Series
+	for _, s := range newStore(sent).byName[""] {
+		all = append(all, s.Series)
+	}
+	return all
 }
 
 func (st *store) asOf(now int64) *store { return &store{byName: st.byName, now: now} }

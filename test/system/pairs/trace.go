@@ -28,4 +28,6 @@ type Trace struct {
 	Scrape, Eval, Skew int64
 	// Before Upgrade, the store kept replica b's samples alone, with no label.
 	Upgrade int64
+	// Ungraded leaves out the grades of short rounds, as the store of an earlier release does.
+	Ungraded bool
 }

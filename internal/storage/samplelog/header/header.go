@@ -5,6 +5,7 @@ package header
 import (
 	"fmt"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -35,6 +36,23 @@ type Receipt struct {
 	Position objectlog.Position
 	// Previous is the position of the source's record before this one, or zero if this is its first.
 	Previous objectlog.Position
+	// Grades are what the owner added to the record besides beats. A writer that keeps a copy cannot work them out.
+	Grades []Grades `cbor:",omitempty"`
+}
+
+// Grades is one series of grades of an HA replica's rounds. See replica.Grader.
+type Grades struct {
+	Labels map[string]string
+	Times  []int64
+}
+
+// Series returns the grades as they are stored.
+func (v Grades) Series() series.Series {
+	s := series.Series{Labels: labels.FromMap(v.Labels)}
+	for _, t := range v.Times {
+		s.Samples = append(s.Samples, series.Sample{T: t, F: 1})
+	}
+	return s
 }
 
 // Header describes one record, or several consecutive records, of one source.

@@ -1,0 +1,328 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// account is what a Grader knows of one replica of a target.
+type account struct {
+	// beats are the labels of the replica's beats.
+	beats labels.Labels
+	// series has each that has not ended, by its hash.
+	series map[uint64]entry
+	// buckets counts those that the replica has sent of each classic histogram.
+	buckets map[uint64]int
+	// waiting counts the series that are at each turn.
+	waiting map[turn]int
+	// next has the time at which some series of a turn were next sampled. Any that still wait at that turn are due then.
+	// It and rounds go back to the oldest turn at which a series is due.
+	next   map[turn]int64
+	rounds []tally
+	// newest is the time of the last round.
+	newest int64
+	// owed has the times of the rounds that a late series has yet to come for.
+	owed []debt
+	// holes has the times that some series have passed over, by their hashes, while samples may still come for those.
+	holes map[uint64]debt
+	// sweptAt is what newest was when abandoned series were last dropped, and bytes the size that the grader last counted.
+	sweptAt, bytes int64
+}
+
+func newAccount(beats labels.Labels) *account {
+	return &account{
+		beats: beats, series: map[uint64]entry{}, buckets: map[uint64]int{}, waiting: map[turn]int{}, next: map[turn]int64{},
+		holes: map[uint64]debt{}, newest: math.MinInt64,
+	}
+}
+
+// turn is the time of a series' newest sample, and its interval in whole seconds, or 0 if it has had only one sample.
+// The series that share a turn are of one scrape or group of rules.
+type turn struct{ last, interval int64 }
+
+// entry is the state of one series. The zero value is that of one with no sample.
+type entry struct {
+	turn
+	// gap is how long after the sample before the newest was, or 0.
+	gap int64
+	// owedUntil is the last round that has been found short of the series, or 0.
+	owedUntil int64
+	// histogram is that of its arrivals.
+	histogram uint64
+}
+
+// after returns the state that follows with a sample. The interval is the shorter of the last two gaps, so a series that has
+// missed a round has its siblings' turn again at once.
+func (e entry) after(s series.Sample) entry {
+	switch {
+	case !isLive(s):
+		return entry{}
+	case e.turn == turn{}:
+		return entry{turn: turn{last: s.T}}
+	}
+	gap := s.T - e.last
+	interval := inSeconds(min(gap, cmp.Or(e.gap, gap)))
+	return entry{turn: turn{last: s.T, interval: interval}, gap: gap, owedUntil: e.owedUntil}
+}
+
+// inSeconds rounds an interval to whole seconds, and at least one, so that jitter changes none.
+func inSeconds(interval int64) int64 {
+	const second = 1000
+	return max((interval+second/2)/second, 1) * second
+}
+
+// debt is the times for which some series with one interval are overdue.
+type debt struct {
+	pane.Span
+	interval int64
+}
+
+// tally is the state of one round.
+type tally struct {
+	t int64
+	// intervals are those of its series.
+	intervals []int64
+	// earned is short or owing once a series is found overdue at the round, and given is the last grade that it got.
+	earned, given grade
+	// isLost is set once that series is no longer awaited.
+	isLost bool
+}
+
+// lacks takes in that a series with some interval is overdue at the round.
+func (t *tally) lacks(interval int64) {
+	if t.earned == short || slices.Contains(t.intervals, interval) {
+		t.earned = short
+	} else {
+		t.earned = owing
+	}
+}
+
+// takeIn moves some series on to their new turns. It leaves in each arrival the samples that are newer than any before.
+func (a *account) takeIn(sent []arrival) {
+	for i := range sent {
+		sent[i].samples = a.fillHole(sent[i])
+		e, known := a.series[sent[i].series]
+		if known {
+			sent[i].samples = samples(sent[i].samples).between(e.last+1, math.MaxInt64)
+			a.remove(sent[i].series, e)
+		}
+		sent[i].before = e
+		for _, s := range sent[i].samples {
+			if isLive(s) {
+				a.noteRound(e.turn, s.T)
+			}
+			e = e.after(s)
+		}
+		if e.turn != (turn{}) {
+			e.histogram = sent[i].histogram
+			a.add(sent[i].series, e)
+		}
+	}
+}
+
+func (a *account) add(hash uint64, e entry) {
+	a.series[hash] = e
+	a.waiting[e.turn]++
+	a.buckets[e.histogram]++
+}
+
+func (a *account) remove(hash uint64, e entry) {
+	delete(a.series, hash)
+	countDown(a.waiting, e.turn)
+	countDown(a.buckets, e.histogram)
+}
+
+func countDown[Key comparable](counts map[Key]int, key Key) {
+	counts[key]--
+	if counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+// expectBuckets has the replica owe the buckets that only another has, from its own histogram's turn on. A merge takes all the
+// buckets from that other replica, whatever the cause, so the histogram's count and sum must come from there too.
+func (a *account) expectBuckets(sent []arrival, all map[string]*account) {
+	for _, other := range all {
+		turns := map[uint64]turn{}
+		for _, one := range sent {
+			if one.histogram != 0 && other.buckets[one.histogram] > a.buckets[one.histogram] && a.series[one.series].interval > 0 {
+				turns[one.histogram] = a.series[one.series].turn
+			}
+		}
+		if len(turns) == 0 {
+			continue
+		}
+		for hash, e := range other.series {
+			_, known := a.series[hash]
+			if at, isLacking := turns[e.histogram]; isLacking && !known {
+				a.add(hash, entry{turn: at})
+			}
+		}
+	}
+}
+
+// noteRound takes in that a series which was at some turn has been sampled at a time.
+func (a *account) noteRound(before turn, t int64) {
+	isNextRound := before.interval > 0 && t-before.last > before.interval/2
+	if next, known := a.next[before]; isNextRound && (!known || t < next) {
+		a.next[before] = t
+	}
+	at, known := a.findRound(t)
+	if !known {
+		a.rounds = slices.Insert(a.rounds, at, tally{t: t})
+	}
+	if round := &a.rounds[at]; !slices.Contains(round.intervals, before.interval) {
+		round.intervals = append(round.intervals, before.interval)
+	}
+	a.newest = max(a.newest, t)
+}
+
+func (a *account) findRound(t int64) (int, bool) {
+	return slices.BinarySearchFunc(a.rounds, t, func(r tally, t int64) int { return cmp.Compare(r.t, t) })
+}
+
+func (a *account) roundsIn(span pane.Span) []tally {
+	from, _ := a.findRound(span.From)
+	to, _ := a.findRound(span.To + 1)
+	return a.rounds[from:max(from, to)]
+}
+
+// othersGoOn reports whether another replica has kept to a series' schedule past a time, and until when that speaks for the series.
+func (a *account) othersGoOn(hash uint64, own turn, due int64, all map[string]*account) (until int64, found bool) {
+	for _, other := range all {
+		e := other.series[hash]
+		if other != a && e.last >= due && e.interval == own.interval && inSeconds(e.gap) == own.interval {
+			until, found = max(until, e.last+max(2*e.gap, lookback)), true
+		}
+	}
+	return until, found
+}
+
+// findLate marks the rounds for which some series are overdue. A healthy sender's queues are a few seconds apart, so a series is
+// overdue once the replica's own rounds have moved on by more, or another's by a lag.
+func (a *account) findLate(all map[string]*account) {
+	overdueBefore := a.newest - shortestSilence
+	for _, other := range all {
+		overdueBefore = max(overdueBefore, other.newest-lag)
+	}
+	oldest, anyIsDue := a.oldestDue()
+	if !anyIsDue || a.next[oldest] >= overdueBefore && !slices.ContainsFunc(a.rounds, tally.isOpen) {
+		return
+	}
+	owed := map[debt]bool{}
+	for hash, e := range a.series {
+		due, isDue := a.next[e.turn]
+		if !isDue {
+			continue
+		}
+		if until, found := a.othersGoOn(hash, e.turn, due, all); found && due < overdueBefore {
+			e.owedUntil = max(e.owedUntil, min(until, a.newest))
+			a.series[hash] = e
+		}
+		if e.owedUntil >= due {
+			owed[debt{Span: pane.Span{From: due, To: e.owedUntil}, interval: e.interval}] = true
+		}
+	}
+	a.owed = slices.Collect(maps.Keys(owed))
+	for _, d := range a.owed {
+		a.findLacking(d)
+	}
+}
+
+func (a *account) findLacking(d debt) {
+	lacking := a.roundsIn(d.Span)
+	for i := range lacking {
+		lacking[i].lacks(d.interval)
+	}
+}
+
+// isOpen reports whether the round has been graded, and may yet be completed.
+func (t tally) isOpen() bool { return t.given != "" && t.given != completed && !t.isLost }
+
+// oldestDue returns the turn at which a series has been due for longest.
+func (a *account) oldestDue() (oldest turn, found bool) {
+	for t := range a.waiting {
+		if due, isDue := a.next[t]; isDue && (!found || due < a.next[oldest]) {
+			oldest, found = t, true
+		}
+	}
+	return oldest, found
+}
+
+// settle returns the grades that the rounds have yet to get.
+func (a *account) settle() (grades []series.Series) {
+	given, owed := map[grade][]int64{}, slices.Concat(a.owed, a.openHoles())
+	for i := range a.rounds {
+		r := &a.rounds[i]
+		switch {
+		case r.given != r.earned && r.given != completed:
+			r.given = r.earned
+		case r.isOpen() && !slices.ContainsFunc(owed, func(d debt) bool { return d.Has(r.t) }):
+			r.given = completed
+		default:
+			continue
+		}
+		given[r.given] = append(given[r.given], r.t)
+	}
+	for _, v := range allGrades {
+		if len(given[v]) > 0 {
+			grades = append(grades, v.on(a.beats, given[v]))
+		}
+	}
+	a.owed = nil
+	return grades
+}
+
+// keptRounds bounds an account's memory while a series stays due. It is over eight hours of rounds 15 s apart.
+// An older round that is short stays so, and reads go on showing another replica's.
+const keptRounds = 2048
+
+// forgetRounds drops those that no series is due for.
+func (a *account) forgetRounds() {
+	keptFrom := int64(math.MaxInt64)
+	if oldest, found := a.oldestDue(); found {
+		keptFrom = a.next[oldest]
+	}
+	for _, hole := range a.holes {
+		keptFrom = min(keptFrom, hole.From)
+	}
+	if len(a.rounds) > keptRounds {
+		keptFrom = max(keptFrom, a.rounds[len(a.rounds)-keptRounds].t)
+	}
+	maps.DeleteFunc(a.next, func(at turn, t int64) bool { return t < keptFrom && a.waiting[at] == 0 })
+	first, _ := a.findRound(keptFrom)
+	a.rounds = slices.Delete(a.rounds, 0, first)
+}
+
+// forgetAbandoned drops, once in each lookback, the series that have been neither sampled nor owed for two of the longest rounds.
+// A sender that restarts does not end the series that it no longer has, and some senders never do.
+func (a *account) forgetAbandoned() {
+	if a.newest < a.sweptAt+lookback {
+		return
+	}
+	a.sweptAt = a.newest
+	for hash, e := range a.series {
+		if max(e.last, e.owedUntil) >= a.newest-2*longestRound {
+			continue
+		}
+		if due, isDue := a.next[e.turn]; isDue {
+			a.giveUp(pane.Span{From: due, To: e.owedUntil})
+		}
+		a.remove(hash, e)
+	}
+}
+
+// recount returns by how much the account's memory has grown since the last call. Maps are at times half empty.
+func (a *account) recount() int64 {
+	const accountBytes, seriesBytes, turnBytes, roundBytes = 1024, 80, 48, 80
+	before := a.bytes
+	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.buckets)+len(a.holes)) + roundBytes*cap(a.rounds))
+	return a.bytes - before
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// A grade says how much of a replica's round has come. It is stored as a beat whose replica's name has a suffix,
+// so all that keeps, hides or fetches beats does the same for it. A healthy pair has none.
+//
+// A stored sample never changes. So a round that is found short, and then completed, gets a second grade.
+type grade string
+
+const (
+	// short says that a round lacked a series which another replica had. See Grader.
+	short grade = " (short)"
+	// owing says that a round is of another group than such a series, and was made while that was overdue.
+	owing grade = " (owing)"
+	// completed says that the overdue series have come since.
+	completed grade = " (completed)"
+)
+
+var allGrades = []grade{short, owing, completed}
+
+// IsGrade reports whether a stored series is one of grades. Unlike other beats, those cannot be made again from the samples.
+func IsGrade(stored labels.Labels) bool {
+	_, v := subjectOf(stored)
+	return v != ""
+}
+
+// IsPlainBeat reports whether a stored series is one of beats, and not of grades.
+func IsPlainBeat(stored labels.Labels) bool { return IsBeat(stored) && !IsGrade(stored) }
+
+// subjectOf returns the replica that a vote speaks of, and which grade it is, if any.
+func subjectOf(vote labels.Labels) (replica string, _ grade) {
+	name := replicaOf(vote)
+	for _, v := range allGrades {
+		if subject, found := strings.CutSuffix(name, string(v)); found && IsBeat(vote) {
+			return subject, v
+		}
+	}
+	return name, ""
+}
+
+// on returns the series that gives the grade of some rounds, given the labels of their replica's beats.
+func (v grade) on(beats labels.Labels, times []int64) series.Series {
+	s := series.Series{Labels: labels.NewBuilder(beats).Set(Label, beats.Get(Label)+string(v)).Labels()}
+	for _, t := range slices.Sorted(slices.Values(times)) {
+		s.Samples = append(s.Samples, series.Sample{T: t, F: 1})
+	}
+	return s
+}
+
+// markPassedOver finds the short rounds that are left out of every series, so that another replica's round takes their place whole.
+//
+// The lead passes only at a beat of the new leader, which on a slow target comes too late for its term to reach back to the first
+// short round. So a short round is left out if another replica was sound at its last beat, and could not yet take the lead then.
+func markPassedOver(witnesses []*witness) {
+	for _, w := range witnesses {
+		for _, round := range w.short {
+			if w.isShortAt(round.T) && slices.ContainsFunc(witnesses, func(heir *witness) bool { return heir != w && heir.succeeds(w, round.T) }) {
+				w.passedOver = append(w.passedOver, round.T)
+			}
+		}
+	}
+}
+
+// succeeds reports whether the replica is sound at a time, and has had no beat since another began to lack series.
+func (w *witness) succeeds(lacking *witness, t int64) bool {
+	n := w.beatsThrough(t - 1)
+	if n == 0 {
+		return false
+	}
+	last := w.beats[n-1]
+	return last.until() >= t && w.failing(last.t) == 0 && lacking.failing(last.t) == 0
+}
+
+// isPassedOverIn reports whether any of the replica's rounds in a span is left out.
+func (w *witness) isPassedOverIn(span pane.Span) bool { return anyIn(w.passedOver, span) }
+
+func anyIn(times []int64, span pane.Span) bool {
+	i, _ := slices.BinarySearch(times, span.From)
+	return i < len(times) && times[i] <= span.To
+}
+
+// passedOverFrom returns the times of all replicas' rounds that are left out, from a time on.
+func (l *timeline) passedOverFrom(t int64) (times []int64) {
+	for _, w := range l.witnesses {
+		first, _ := slices.BinarySearch(w.passedOver, t)
+		times = append(times, w.passedOver[first:]...)
+	}
+	return times
+}
+
+// soundUntil returns the time after which a leader's rounds may have come in part, given the last beat at which it won a vote.
+// That beat is in doubt too, unless a later round has been graded, which shows where the trouble began.
+func (w *witness) soundUntil(lastBeat, now int64) int64 {
+	next := w.beatsThrough(lastBeat)
+	if next < len(w.beats) && w.beats[next].t <= now && w.owesAt(w.beats[next].t) && !w.owesAt(lastBeat) {
+		return lastBeat + 1
+	}
+	return lastBeat - flush
+}
