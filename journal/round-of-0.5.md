@@ -30,11 +30,15 @@ Where it says *choice*, a fix exists, at a price that we do not pay.
 | 22.7 | Stated in the manual | |
 | 24.1 | Fixed | [Ended sources](ended-sources.md) |
 | 27.1 | **Open.** The cause is the rule for ties, and not `rate`. It waits for a decision on the contract. | [Its entry](a-sum-of-one-series-on-a-tie.md) |
-| 4.15, 11.17, 20.16, 21.25, 22.16 | RECORDING | [Mending](mending-recorded-points.md), [versions](versions-of-rules.md) |
+| 4.15, 11.17, 20.16, 21.25, 22.16 | Fixed. The seeded test still finds alerts that change an interval late: see above. | [Mending](mending-recorded-points.md), [versions](versions-of-rules.md) |
 | 21.2, 21.3, 21.26, 22.19 | Fixed | [One rule for missing data](one-rule-for-missing-data.md) |
 | 4.11 | Fixed, if engines may use Alertmanager's silences. The rest stands as a limit. | [Vouchers](vouchers-in-alertmanager.md) |
 | 17.5 | Fixed for a jump that an engine sees, in a fleet with `up`. It was tried only in the ruler's test world. | [One rule for missing data](one-rule-for-missing-data.md) |
-PAIRS
+| 3.5, 3.6, 20.8 | Fixed for late queues and lost requests, but for the **two open bugs** above. The gaps that are left are limit E, and some are a **choice**. | [Grades](pairs-grade-short-rounds.md) |
+| 3.7, 18.4 | Fixed. An import is right if the pair has written before it. | The same |
+| 3.9 | The label is fixed. A pair that is slower than hourly still counts twice, which is a **choice**. | The same |
+| 3.10 | Named in status and answers, after about 7 minutes. That two pairs cannot be merged stands as limit E. | The same |
+| 14.7 | Unchanged. It stands as limit E where the replicas do not overlap, and is a **choice** where they do. | The same |
 
 ## Other bugs
 
@@ -61,13 +65,24 @@ PAIRS
 
 | Target | Measured |
 |---|---|
-RULES
+| 500 fresh seeds with edits and lost regions, and no allowance | SEEDS |
+| Every script on rules passes, or has a checked successor | 43 of 43, with three successors. One of those allows 70 s where its original allowed 30. |
+| Pages with 4 of 400 hosts late | A host's after 15 s. A fleet-wide one after 130 s, or 135 s with `for: 2m`. One run. |
+| 5,000 rules on 250 full hosts, 1% late | Engines take 11 to 13 s a minute, against 5 to 6 in 0.4.1, and raw nodes 12 to 15 against 7 to 9. No sampled point of 600 differs, against 40 of 360. One run. |
+| No overload after an outage of an hour | On real processes only after 33 minutes: 219,000 points were mended in 2 minutes, and no evaluation was missed. |
+| A tester who did not write it, with a real Alertmanager, on a bucket | RULETEST |
 
 ### HA pairs
 
 | Target | Measured |
 |---|---|
-PAIRTARGETS
+| Fewer flawed worlds than 0.4.1 among 600 fresh ones | 20, against 66. Of those, 14 have a fall in a plain read of a counter. |
+| The scripts of closed bugs pass | 15 of 16. The other reads a counter plainly, which was meant to change. |
+| No more false resets, tears or doubles in 400 fresh mixes | Resets 35 for 35, and tears 604 for 675. **Missed** for doubles: 141 for 136, not traced. Failed joins rose from 66 to 77, and gaps from 3,908 to 3,981. |
+| Two real Prometheus servers, no worse than 0.4.1 | Level over 28 minutes, and with no value that nobody sent, for 14. The last two fixes came after that run. |
+
+The grades were merged in spite of the doubles. Those three conditions were set for building on pure terms, which is [not merged](unmerged/pairs-pure-terms.md), and the grades are built on the existing merge.
+Their cost in memory and time is not measured.
 
 ### Large failures
 
@@ -105,7 +120,17 @@ Only the outage of the bucket has been run: 200 agents, 200 s, 50 queries a seco
 
 ## Formats that changed since 0.4.1
 
-FORMATS
+| Format | Version | Commit |
+|---|---|---|
+| Object log and backups | 3 | 4e523a60 |
+| Sample log | Checkpoints 3, records 2 | 9483691f |
+| Replicas | 2, with drafts and grades | 9483691f, 771bac85 |
+| Agent samples | 3, once they hold a draft | 9483691f |
+| Agent journal | 5 | 3d33b313 |
+| Plans, and the names of the calls for panes | 7 | 12495abd |
+| Catalog records | Still 6, with the added versions of rules | af17af27 |
+| Certificates | 2 | 25d969be |
+| An export's state files `held`, `progress` and `withheld` | 1 | 5742d12d, fce9d11d |
 
 Older scripts that call `terrace certs` for new agents need `--sources`, and those that query a raw node after a restore need `draw=true`.
 The `terrace` object has a new field, `left_out`.
