@@ -9,13 +9,13 @@ Each fix's own entry says what it costs and what it leaves.
 - **Fixed with no Go test:** 21.21, whose cause seems to be that of 21.8, most rows of 5.15, and 8.6 and 18.5, which changed only the manual. 18.5's script still fails, since Prometheus's snapshot lacks the samples. 2.1's passes only as adapted.
 - **Fixed with a rest that has no id.** 15.1: alerts about no one host can wait 2 minutes for ended jobs. 9.11: a resend's time still grows with what is owed. 20.13: by reading, a renamed group can still lose points in the 2 minutes after a break. 17.3: `terrace wait` waits for any unmended gap. 19.2: quotas that 0.4.0 set can still be undone by three restores. 20.14: rules keep behind a slow store for 15 minutes at most. 21.6: not if the other scraper writes straight to the store. 21.12: 0.4.0 does not resend what a full agent kept on disk. 21.13: by reading, an old node can still claim a free log.
 - **Tests that are looser.** `test/fleet/check` holds a drawn answer over an unmended gap only to `max_lag`. The planted bug of takeover.go removes two guards at once. `TestBadScrapeConfig` no longer refuses an empty file. `TestARuleThatIsRemovedWhileItsEngineIsAwayIsResolved` no longer installs a successor. A failover may cost 4 more merges in simulation/regions_test.go. A plan that cannot be measured must now be rejected before it is active, and not at its install. The agent's `TestRandomFaults` retries a reserved write for 5 minutes. The seeded test of rules gained an allowance after a seed failed: it skips a rule that was edited while no engine ran, and its readers. An agent's key may read three days of a source that it writes (6.9). Two tests of quotas allow 15 s of 503 after a change of owner. The history checker lets a raw answer's `sources_silent` be 2 minutes old (3.13), and excuses a graph that is refused for its bound (21.1).
-- **The history checker and the soak** have not passed whole. [Their runs](checker-held-to-the-guarantees.md) are recorded.
+- **The history checker and the soak** have not passed whole. [Their runs](bugs/tests/checker-held-to-the-guarantees.md) are recorded.
 - **Formats.** A sketch's bucket -1 has a narrower meaning, and a gap has an optional key `LostAt`, with no new version.
 - **Open bugs with no marked test:** 3.15, 21.25, the undone resolve of 4.11, the parts of 3.13 with over 500 late hosts or one that has just caught up, and part 8. That of 6.7 has not been run.
 - **Untraced.** Once in 26 runs, rules had not run 145 s after a raw node's pause of 45 s. An `absent_over_time` of a subquery was once answered where Prometheus refuses. Generation 1 once answered just after 8 (8.8). Two of 12 seeds of `TestANodeOf256MiBKeepsEveryShapeThatItTakes` had not ended after 15 minutes. 27 of 16,000 answers differed from Prometheus's, also from the store. In the simulation, `TerraceRawStoreDown` resolved in 2 of 3 runs while one log's writes still hung. A small join beside 4,000 other sources twice got 503 with no fault. Some writes on a bucket took 22 s to get their 503. Raw nodes answer over an unmended gap with only a warning. Scraped OpenMetrics metadata is under `c_total`, where Prometheus has `c`. `promtool push` with protocol 2 gets 400.
 - **Tests not seen to fail** without their fix: those of 6.6, one of 21.7, and some of 1.6, part 2, 5.1, 5.6, 11.12 and part 4.
 - **The collapse** (5.1) passed once in each of three forms, and not five times running. CI tests only its single links.
-- **[Costs](what-the-fixes-cost.md).** Agents take 13% more processor time, and aggregators 32%, untraced. An agent's panes of a pair's buckets take about 4 times as long, and an engine with `--memory=128MiB` refuses an answer of 89 MB that it gave before.
+- **[Costs](measurements/what-the-fixes-cost.md).** Agents take 13% more processor time, and aggregators 32%, untraced. An agent's panes of a pair's buckets take about 4 times as long, and an engine with `--memory=128MiB` refuses an answer of 89 MB that it gave before.
 
 ## Known bugs
 

@@ -1,7 +1,7 @@
 # The round of 0.5.0
 
 The goal is a day's dashboards on the whole fleet, also through large failures. This page has the state of each bug, and each target beside what was measured.
-Ids up to 21 are explained in [the ledger of 0.4.0](bugs-of-0.4.md), and part 22 in [the suspicions and closings](suspicions-and-closings-of-0.5.md).
+Ids up to 21 are explained in [the ledger of 0.4.0](bugs-of-0.4.md), and part 22 in [the suspicions and closings](measurements/suspicions-and-closings-of-0.5.md).
 The first of the round's four parts is done. It borrowed no cluster, and did no work on speed. Its figures are from a busy machine, and none is a benchmark.
 
 ## What is open, worst first
@@ -10,31 +10,31 @@ OPEN
 
 ## The ids that come before speed work
 
-An id is *fixed* if it has a test that failed without the fix. [A review](review-of-changed-tests-and-limits.md) checked the changed tests, and each argument that something has no fix.
+An id is *fixed* if it has a test that failed without the fix. [A review](measurements/review-of-changed-tests-and-limits.md) checked the changed tests, and each argument that something has no fix.
 Where it says *choice*, a fix exists, at a price that we do not pay.
 
 | Id | State | Entry |
 |---|---|---|
-| 1.17 | Fixed. A flood that is still going on behind an unconfined agent is a limit, which stands. | [Ended sources](ended-sources.md) |
-| 1.19 | Limit A. The last segments stand. The unmounted volume is a **choice**. | [What no store can know](what-no-store-can-know.md) |
-| 2.5 | Fixed for down agents, new hosts and fast clocks. Three cases are left under limit A, and two of them are a **choice**: fresh samples of known hosts pass. | [Only a word ends a doubt](only-a-word-ends-a-doubt.md) |
-| 3.13 | Fixed | [The census names suspects](the-census-names-suspects.md) |
-| 3.15 | Closed as not reproduced. Its test is kept. | [Suspicions](suspicions-and-closings-of-0.5.md) |
-| 6.9 | Fixed | [Certificates list sources](certificates-list-sources.md) |
-| 17.7 | `as_of` is fixed. Future samples are limit C, and a **choice**. | [What no store can know](what-no-store-can-know.md) |
-| 18.3, 23.2, 23.3 | Fixed. Past 10,000 refusals, a series that keeps being refused is tried ever more rarely, which is a **choice**. | [What an export may give up](what-an-export-may-give-up.md) |
+| 1.17 | Fixed. A flood that is still going on behind an unconfined agent is a limit, which stands. | [Ended sources](decisions/ended-sources.md) |
+| 1.19 | Limit A. The last segments stand. The unmounted volume is a **choice**. | [What no store can know](decisions/what-no-store-can-know.md) |
+| 2.5 | Fixed for down agents, new hosts and fast clocks. Three cases are left under limit A, and two of them are a **choice**: fresh samples of known hosts pass. | [Only a word ends a doubt](decisions/only-a-word-ends-a-doubt.md) |
+| 3.13 | Fixed | [The census names suspects](decisions/the-census-names-suspects.md) |
+| 3.15 | Closed as not reproduced. Its test is kept. | [Suspicions](measurements/suspicions-and-closings-of-0.5.md) |
+| 6.9 | Fixed | [Certificates list sources](decisions/certificates-list-sources.md) |
+| 17.7 | `as_of` is fixed. Future samples are limit C, and a **choice**. | [What no store can know](decisions/what-no-store-can-know.md) |
+| 18.3, 23.2, 23.3 | Fixed. Past 10,000 refusals, a series that keeps being refused is tried ever more rarely, which is a **choice**. | [What an export may give up](decisions/what-an-export-may-give-up.md) |
 | 23.1 | EXPORT | The same |
-| 21.4, 21.17, 22.1, 22.2, 22.8 | Fixed. For 21.17, 22.1 and 22.2, the failure without the fix was seen only on the prototype's base. | [Only a word ends a doubt](only-a-word-ends-a-doubt.md) |
-| 21.5 | Fixed, unless one minute of a resend does not fit the agent's memory. Drawn answers then warn. | [Its entry](resend-shows-half-a-scrape.md) |
+| 21.4, 21.17, 22.1, 22.2, 22.8 | Fixed. For 21.17, 22.1 and 22.2, the failure without the fix was seen only on the prototype's base. | [Only a word ends a doubt](decisions/only-a-word-ends-a-doubt.md) |
+| 21.5 | Fixed, unless one minute of a resend does not fit the agent's memory. Drawn answers then warn. | [Its entry](bugs/store/resend-shows-half-a-scrape.md) |
 | 22.6 | Fixed: `TestMetadataHasTheNameThatTheTargetGaveItsFamily` | |
 | 22.7 | Stated in the manual | |
-| 24.1 | Fixed | [Ended sources](ended-sources.md) |
-| 27.1 | **Open.** The cause is the rule for ties, and not `rate`. It waits for a decision on the contract. | [Its entry](a-sum-of-one-series-on-a-tie.md) |
-| 4.15, 11.17, 20.16, 21.25, 22.16 | Fixed. The seeded test still finds alerts that change an interval late: see above. | [Mending](mending-recorded-points.md), [versions](versions-of-rules.md) |
-| 21.2, 21.3, 21.26, 22.19 | Fixed | [One rule for missing data](one-rule-for-missing-data.md) |
-| 4.11 | Fixed, if engines may use Alertmanager's silences. The rest stands as a limit. | [Vouchers](vouchers-in-alertmanager.md) |
-| 17.5 | Fixed for a jump that an engine sees, in a fleet with `up`. It was tried only in the ruler's test world. | [One rule for missing data](one-rule-for-missing-data.md) |
-| 3.5, 3.6, 20.8 | Fixed for late queues and lost requests, but for the **two open bugs** above. The gaps that are left are limit E, and some are a **choice**. | [Grades](pairs-grade-short-rounds.md) |
+| 24.1 | Fixed | [Ended sources](decisions/ended-sources.md) |
+| 27.1 | **Open.** The cause is the rule for ties, and not `rate`. It waits for a decision on the contract. | [Its entry](bugs/answers/a-sum-of-one-series-on-a-tie.md) |
+| 4.15, 11.17, 20.16, 21.25, 22.16 | Fixed. The seeded test still finds alerts that change an interval late: see above. | [Mending](decisions/mending-recorded-points.md), [versions](decisions/versions-of-rules.md) |
+| 21.2, 21.3, 21.26, 22.19 | Fixed | [One rule for missing data](decisions/one-rule-for-missing-data.md) |
+| 4.11 | Fixed, if engines may use Alertmanager's silences. The rest stands as a limit. | [Vouchers](decisions/vouchers-in-alertmanager.md) |
+| 17.5 | Fixed for a jump that an engine sees, in a fleet with `up`. It was tried only in the ruler's test world. | [One rule for missing data](decisions/one-rule-for-missing-data.md) |
+| 3.5, 3.6, 20.8 | Fixed for late queues and lost requests, but for the **two open bugs** above. The gaps that are left are limit E, and some are a **choice**. | [Grades](decisions/pairs-grade-short-rounds.md) |
 | 3.7, 18.4 | Fixed. An import is right if the pair has written before it. | The same |
 | 3.9 | The label is fixed. A pair that is slower than hourly still counts twice, which is a **choice**. | The same |
 | 3.10 | Named in status and answers, after about 7 minutes. That two pairs cannot be merged stands as limit E. | The same |
@@ -90,7 +90,7 @@ Only the outage of the bucket has been run: 200 agents, 200 s, 50 queries a seco
 
 | Target | Measured |
 |---|---|
-| `query` is untangled | It is three packages, and `request` has 41 methods for 132. [Entry](query-in-three-parts.md) |
+| `query` is untangled | It is three packages, and `request` has 41 methods for 132. [Entry](decisions/query-in-three-parts.md) |
 | No planned request for drawing is refused | 0 of 18,926, from about 6,000. The values of 1,791 answers were checked, and none was wrong. |
 | Their p99 stays under 300 ms | 235 ms over the run. **Missed** in the 80 s after the bucket's return: 376 to 750 ms. The run before had 780 ms over all. |
 | Short windows are fresh within 60 s | The fleet's rate after about 30 s, and every panel after 80 s |

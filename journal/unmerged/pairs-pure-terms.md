@@ -1,7 +1,7 @@
 # Pure terms for HA pairs: built, and not merged
 
 [pairs-pure-terms.patch](pairs-pure-terms.patch) applies to fa30e3c4. It replaces the merge by a rule of 742 lines for 2,141, which a brute-force oracle
-checks bit for bit. [The decision](../pairs-grade-short-rounds.md) has its numbers beside the other designs'. It has more flaws than the merge that it replaces, and it conflicts with drafts.
+checks bit for bit. [The decision](../decisions/pairs-grade-short-rounds.md) has its numbers beside the other designs'. It has more flaws than the merge that it replaces, and it conflicts with drafts.
 
 1. At each moment, a read shows a target as one replica sent it, the leader, and takes nothing from another.
 2. The leader is the replica furthest in time from a fault of its own: being new, missing a round, or failing more scrapes than another.

@@ -2,7 +2,7 @@
 //
 // A log's sources are cut into batches. The evaluator that agents run takes each batch in a turn at a core, and their
 // panes are merged. The first batches also show what the whole will cost, so a query that cannot end in time is refused
-// within its first moments. See journal/queries-on-raw-nodes.md.
+// within its first moments. See journal/decisions/queries-on-raw-nodes.md.
 package pushdown
 
 import (

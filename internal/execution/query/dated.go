@@ -21,7 +21,7 @@ import (
 // While the raw store is down, no round can end. A minute later every pane is past max_lag, and raw cannot stand in.
 // Nor does it while the cluster catches up afterwards. Whoever is on call is then better served by the newest true answer
 // than by a refusal. Such a dated answer comes from summaries alone, and warns of each way in which it falls short.
-// journal/dated-answers.md has the reasons.
+// journal/decisions/dated-answers.md has the reasons.
 
 const (
 	// anyLag is longer than the history of any summary. It does not reach back to 1970, the as_of of panes that no round has vouched for.

@@ -8,7 +8,7 @@ import (
 // The last digits of a sum depend on the order of its terms, which differs between raw and summaries, and even between two
 // layouts of one cluster. An operator with a jump would turn that into another answer: a p99 of 2.5 for 0.1, or an alert that
 // does not fire. So on every path, such an operator takes two values that differ only in those digits to be equal.
-// journal/sums-on-a-tie.md has the alternatives.
+// journal/decisions/sums-on-a-tie.md has the alternatives.
 
 // tolerance is far above the rounding of any sum, and a hundredth of what the definition of exact allows.
 const tolerance = 1e-11

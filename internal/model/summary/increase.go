@@ -12,7 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
-// An Increase pane bounds sum(increase(x[w])) for any window w. journal/increase-bound.md has the proof.
+// An Increase pane bounds sum(increase(x[w])) for any window w. journal/decisions/increase-bound.md has the proof.
 //
 // A pair is two neighbouring samples of a series, and its rise is what Prometheus counts for it. The rises
 // in a window are a lower bound. Prometheus then extrapolates each series to the window's edges, which adds

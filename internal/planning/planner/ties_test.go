@@ -86,7 +86,7 @@ func differing(a, b map[string]float64) (n int) {
 	return n
 }
 
-// With -v this prints the table of journal/sums-on-a-tie.md.
+// With -v this prints the table of journal/decisions/sums-on-a-tie.md.
 func TestTiesFallTheSameWayOnEveryPath(t *testing.T) {
 	const (
 		rates   = `sum by (service) (rate(calls[5m]))`

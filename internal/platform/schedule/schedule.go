@@ -9,7 +9,7 @@
 //   - Clients take turns, and one that holds several slots gives one up to a client that has none.
 //   - Work whose caller has left is dropped, and work that cannot start in time is refused at once.
 //
-// No answer depends on any of this. See journal/scheduler.md for the alternatives.
+// No answer depends on any of this. See journal/decisions/scheduler.md for the alternatives.
 package schedule
 
 import (

@@ -11,7 +11,7 @@ import (
 )
 
 // seenLabels has the valid labels of recent requests, by 128 bits of a hash of how they were sent. A sender repeats its
-// series, and checking and building their labels is most of decoding. journal/values-alone.md has the figures.
+// series, and checking and building their labels is most of decoding. journal/decisions/values-alone.md has the figures.
 type seenLabels struct {
 	// It takes no more labels past maxBytes.
 	maxBytes int

@@ -21,7 +21,7 @@ import (
 // the store for the names of its time, and gives to stand-ins those that its own contributors lack.
 //
 // Invariant 3 of docs/design.md: a merge takes its contributors, and what is left of the store's list, from one state of the table.
-// journal/ended-sources.md has the reasons.
+// journal/decisions/ended-sources.md has the reasons.
 
 const (
 	// listedMargin allows for panes that are built late, and for clocks that differ.

@@ -19,7 +19,7 @@ import (
 
 // Rounds tell which sources are live, but an agent forgets one some minutes after its last sample, and an aggregator may
 // start at any time. So how any other source ended is looked up once, and again when a write may have changed that.
-// journal/silent-sources.md has the reasons.
+// journal/decisions/silent-sources.md has the reasons.
 
 const (
 	// lookUpEvery spaces the look-ups that are unlikely to find news, and those after a failure.

@@ -15,7 +15,7 @@
 //     later position. A restore, and a position that the log turns out to lack, make gaps too.
 //
 // Start with log.go. append.go and fence.go acknowledge a record, and claim.go and replay.go take a log over.
-// docs/formats/object-log.md has the layout, and journal/object-log.md the alternatives.
+// docs/formats/object-log.md has the layout, and journal/decisions/object-log.md the alternatives.
 package objectlog
 
 import "errors"

@@ -65,7 +65,7 @@ func (l *Log) SetTeamsElsewhere(others Elsewhere) {
 
 // A metric may have metricShare times the series that its node still has room for, and a source sourceShare times.
 // So each flood stops by itself and leaves some room, however full the node was. A metric stops before its source does.
-// Neither is held to that while it has under 1/smallShare of the node. journal/no-team-hurts-another.md has the reasons.
+// Neither is held to that while it has under 1/smallShare of the node. journal/decisions/no-team-hurts-another.md has the reasons.
 const metricShare, sourceShare, smallShare = 4, 8, 16
 
 // growth is the series that a transaction makes active.

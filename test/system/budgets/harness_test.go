@@ -33,7 +33,7 @@ const mebibyte = 1 << 20
 // rawCeiling keeps the raw store of a large test from taking most of the machine. It changes no role that has a budget.
 const rawCeiling = "--max-memory=raw=7GiB"
 
-// overhead is the memory that a process has besides its budget under a heavy plan. journal/figures-of-the-parts.md states these.
+// overhead is the memory that a process has besides its budget under a heavy plan. journal/measurements/figures-of-the-parts.md states these.
 var overhead = map[string]uint64{"agent": 64 * mebibyte, "aggregator": 64 * mebibyte, "engine": 320 * mebibyte}
 
 // overheadSeries is how many series an agent takes in within its overhead.

@@ -63,7 +63,7 @@ func TestPairsThatAnAgentCannotHoldAtOnce(t *testing.T) {
 	servePairs(t, rig.Config{Agents: 1, Aggregators: 2, Args: []string{"--agent-memory=2MiB"}}, 10_000, 20*time.Minute, 0)
 }
 
-// journal/figures-of-the-parts.md has the figures of this test.
+// journal/measurements/figures-of-the-parts.md has the figures of this test.
 func TestAQuarterOfAMillionPairs(t *testing.T) {
 	if *pairAgents == 0 {
 		t.Skip("give -pairs.agents to run this measurement, which takes gigabytes of disk")

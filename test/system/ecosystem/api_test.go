@@ -100,7 +100,7 @@ func TestAPIAgreesWithPrometheus(t *testing.T) {
 		}
 	}
 
-	// These differences are deliberate, and journal/rules-of-answers.md lists them.
+	// These differences are deliberate, and journal/decisions/rules-of-answers.md lists them.
 	for _, d := range []struct {
 		request             []string
 		prometheus, terrace int

@@ -25,7 +25,7 @@ import (
 )
 
 // A query is split as the planner would split it, evaluated by the agents or the raw nodes on their own samples, and finished
-// here by the code that finishes a planned query. journal/queries-on-agents.md has the alternatives.
+// here by the code that finishes a planned query. journal/decisions/queries-on-agents.md has the alternatives.
 
 // Fleet is the nodes that one route asks. What they return reflects every write acknowledged before the Fleet was made.
 type Fleet struct {

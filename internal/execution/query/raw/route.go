@@ -76,7 +76,7 @@ const (
 // Routes lists the routes that a query may take, in the order in which they are tried.
 //
 // A route gives way to the next if it cannot evaluate the query, or if its agents fail. A refusal for overload is final,
-// so that the load does not move to a costlier route. See journal/queries-on-raw-nodes.md.
+// so that the load does not move to a costlier route. See journal/decisions/queries-on-raw-nodes.md.
 func Routes(q Query) []Route {
 	switch {
 	case q.Unsplit || len(parser.ExtractSelectors(q.Expr)) == 0:

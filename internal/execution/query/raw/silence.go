@@ -13,7 +13,7 @@ import (
 )
 
 // Raw samples can be had in two ways, from the agents and from the store. Neither has a time limit, since a healthy query may
-// be slow. Each is given up when it leaves a trivial probe unanswered. journal/slow-is-not-silent.md has the reasons.
+// be slow. Each is given up when it leaves a trivial probe unanswered. journal/decisions/slow-is-not-silent.md has the reasons.
 
 // ErrSilent is the refusal of a request that needs the raw store while that does not answer.
 var ErrSilent = eval.Fail(eval.Unavailable, storewatch.ErrSilent)

@@ -12,7 +12,7 @@ import (
 
 // A large chunk is packed for its way to another engine. Rounded values are short decimals that move by a few units from
 // step to step, which a compressor cannot see in their text. So a series of those goes as differences, and zstd codes
-// them. journal/dashboard-p99.md has the gain, and docs/formats/wire.md the format.
+// them. journal/measurements/dashboard-p99.md has the gain, and docs/formats/wire.md the format.
 
 // largestChunk bounds what a damaged chunk can make its reader allocate.
 const largestChunk = 1 << 30

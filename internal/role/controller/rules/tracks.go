@@ -18,7 +18,7 @@ import (
 //  2. A staged generation is replaced by an install only if nothing that it adds is still wanted.
 //  3. The active generations of all tracks fit in the room for one, so each track can roll out at any time.
 //
-// journal/small-and-large-plans.md has the reasons for the numbers.
+// journal/decisions/small-and-large-plans.md has the reasons for the numbers.
 
 const (
 	// Each edit builds all queries while there are only fewQueries. A plan of more leaves editRoom to the small one.

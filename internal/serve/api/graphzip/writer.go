@@ -2,7 +2,7 @@
 //
 // Nearly all of a graph is points, such as [1799145600,"0.123"]. A general compressor searches at every byte, and takes
 // many short matches among the digits. This one looks once for each point, for the last that had the same value.
-// That leaves fewer bytes to send, and fewer symbols for the client to decode. journal/wide-graphs.md compares the two.
+// That leaves fewer bytes to send, and fewer symbols for the client to decode. journal/decisions/wide-graphs.md compares the two.
 //
 // What it knows of the text only says where to look. Every match is compared, so any text comes back as it was.
 package graphzip

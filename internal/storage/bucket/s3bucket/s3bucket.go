@@ -1,4 +1,4 @@
-// Package s3bucket is a bucket.Bucket on Amazon S3, or on a server with its API. journal/s3-client.md lists what it
+// Package s3bucket is a bucket.Bucket on Amazon S3, or on a server with its API. journal/decisions/s3-client.md lists what it
 // assumes of the server.
 package s3bucket
 

@@ -1,0 +1,33 @@
+# Bugs: memory and overload
+
+Whatever an entry's title says, only the bugs in [the known issues](../../../docs/known-issues.md) are still open.
+
+- [A large scrape passed the ceiling, or kept failing (6.1, 7.5)](large-scrapes.md)
+- [Reads of long labels passed the ceiling (6.3)](long-labels-passed-the-ceiling.md)
+- [One dead agent stopped all rounds (5.2)](one-dead-agent-stops-rounds.md)
+- [One engine's full disk took queries off summaries (5.6)](one-full-disk-empties-the-plan.md)
+- [One step of huge histograms outlasted its timeout (5.13)](one-step-outlasts-its-timeout.md)
+- [Overloaded queries got no reply in 30 s (5.3)](overloaded-queries-get-no-reply.md)
+- [Queries that left summaries kept them stale (5.1)](queries-keep-summaries-stale.md)
+- [A repair started again whenever a shard moved (5.7)](repair-restarts-for-ever.md)
+- [The roll-up of one source's backlog passed the ceiling (6.4)](roll-up-of-one-source.md)
+- [A small agent refused writes with long random labels (20.10)](small-agents-refused-random-labels.md)
+- [Stand-ins passed an aggregator's ceiling (6.5, partly fixed)](stand-ins-pass-the-ceiling.md)
+- [Paths that are not charged (6.6, partly fixed)](uncharged-paths.md)
+- [Look-ups, wide reads and large repeats got 503 for good (6.8)](wide-blocks-and-large-repeats-got-503.md)
+- [Evaluations passed a small agent's budget](bug-calls-pass-a-small-budget.md)
+- [Refusals took 13 s where 5 were promised](bug-eviction-renews-the-wait.md)
+- [A planned graph was refused for memory where slices would fit](bug-graph-refused-for-memory.md)
+- [A join that copies a changing label was charged too little](bug-join-charged-too-little.md)
+- [A query of the largest histograms outlasted its timeout](bug-largest-histograms-outlast-timeout.md)
+- [An engine with a lowered `--memory` loaded the whole running plan](bug-lowered-engine-memory.md)
+- [Patterns and look-ups passed an engine's ceiling, and `format_query` did not end](bug-parsing-not-charged.md)
+- [A planned query waited behind heavy graphs, and overload was refused late](bug-planned-query-behind-heavy-ones.md)
+- [Quick installs took an engine past its budget](bug-quick-installs-pass-budget.md)
+- [A refill of native histograms took an agent past its ceiling](bug-refill-by-count.md)
+- [One help text that many metrics shared took an agent past its ceiling](bug-shared-help-passes-ceiling.md)
+- [Label values for a very long selector were refused as a failure of the store](bug-long-selector-in-a-url.md)
+- [Five kinds of memory were not charged in advance](memory-that-was-only-measured.md)
+- [A node that was short of memory closed new connections, health checks too](short-of-memory-closed-connections.md)
+- [Quick refusals under overload turned away queries that would have had their turn](short-waits-refused-on-a-guess.md)
+- [Starved controllers](starved-controllers.md)

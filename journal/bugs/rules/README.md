@@ -1,0 +1,32 @@
+# Bugs: rules and alerts
+
+Whatever an entry's title says, only the bugs in [the known issues](../../../docs/known-issues.md) are still open.
+
+- [A clock that was set right left rules stopped (17.5)](a-clock-that-was-set-right-stopped-rules.md)
+- [A comment, a new folder or another rule's label resolved alerts (4.6)](a-comment-resolved-alerts.md)
+- [A crashed engine paged for an alert that it had resolved (11.7)](a-crashed-engine-paged-again.md)
+- [A cut-off engine reopened resolved alerts (the rest of 4.11)](a-cut-off-engine-reopened-alerts.md)
+- [A host with no `up` was held by another region's outage (11.15)](a-host-with-no-up-was-held.md)
+- [Removing a namesake rule resolved an untouched alert (11.10)](a-namesake-resolved-an-alert.md)
+- [A broken rule file with no `expr:` was dropped (11.12)](a-rule-file-with-no-expr-was-dropped.md)
+- [A shorter interval paged for the past (11.11)](a-shorter-interval-paged-for-the-past.md)
+- [A slow group stretched `for` (11.4)](a-slow-group-stretched-for.md)
+- [A short stall started every `for` again (4.3)](a-stall-restarted-for.md)
+- [A storm of alerts took an engine past its ceiling (6.2, 4.14)](a-storm-of-alerts-passed-the-ceiling.md)
+- [A takeover repeated the resolve of a removed rule (11.6)](a-takeover-repeated-an-old-resolve.md)
+- [An install with a time in the future ended the wait for backlogs (17.6)](an-install-in-the-future-ended-the-wait-for-backlogs.md)
+- [An outage held the wrong hosts (15.4, the rests of 11.5 and 11.15)](an-outage-held-the-wrong-hosts.md)
+- [Broken rule files were still skipped (15.5, the rest of 11.12)](broken-rule-files-were-skipped.md)
+- [A dead man's switch outlived all engines (4.5)](dead-mans-switch-outlived-the-engines.md)
+- [Groups missed each other's points (4.1)](groups-missed-each-others-points.md)
+- [Groups ran at past times, or on the wrong engine (4.8, 4.11 to 4.13)](groups-ran-at-past-times.md)
+- [Mistyped rules were dropped, and the install exited 0 (4.7)](mistyped-rules-were-dropped.md)
+- [Namesake rules changed places in a takeover (the rest of 11.10)](namesakes-changed-places-in-a-takeover.md)
+- [One ended series held back the pages of healthy hosts (4.2, 4.9, 4.10)](one-ended-series-held-back-pages.md)
+- [Past pods stopped rules after a restart (21.9)](past-pods-stopped-rules.md)
+- [Random rules, edits and faults beside Prometheus](random-rules-beside-prometheus.md)
+- [Rules acted on the hole that a restore left (2.2, 2.10)](rules-acted-on-a-restored-hole.md)
+- [Rules ran over a store that took no writes (17.4)](rules-ran-over-a-store-that-took-no-writes.md)
+- [A stuck edit raised no alert (4.13)](stuck-edit-raises-no-alert.md)
+- [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
+- [A hung log hid behind its takeovers (21.3, 22.19)](a-hung-log-hid-behind-its-takeovers.md)
