@@ -109,7 +109,5 @@ from `ALERTS`. And while two engines ran a group, one repeated an alert that the
 
 ## What is left
 
-- Two of 201 later seeds fail, and `TestSeedsInWhichAlertsDiffer` has them. In 40142, an alert on a chain of four rules in groups of 2m, edited while the store was full,
-  ends an interval late. That was not traced. In 40159 a page comes 8 s past its bound after two reboots: an engine that takes a slow group over
-  judges its waiting alerts only at the next evaluation.
+- Four later seeds failed. [Three are fixed, and in the fourth the test's check seems wrong](../bugs/rules/seeds-in-which-alerts-differ.md). `TestSeedsInWhichAlertsDiffer` has that one.
 - Two episodes of one alert within one wait give one page, with the second's start.

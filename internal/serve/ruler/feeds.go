@@ -24,6 +24,9 @@ type feed struct {
 	carried nameSet
 	// until, unless it is zero, is the last time that reads it. A version of a rule that has ended does.
 	until time.Time
+	// recordedUntil is the last time at which a rule that has been removed wrote some of its series, or zero.
+	// No sender owes the points that such a rule left out.
+	recordedUntil time.Time
 }
 
 // nameSet is a set of label names. The zero value is empty.
@@ -95,6 +98,19 @@ func endingAt(until time.Time, feeds []feed) []feed {
 	feeds = slices.Clone(feeds)
 	for i := range feeds {
 		feeds[i].until = until
+	}
+	return feeds
+}
+
+// markRecorded returns copies of some feeds, with the last time at which a rule wrote each. It needs the ended versions too.
+func (o outputs) markRecorded(feeds []feed) []feed {
+	feeds = slices.Clone(feeds)
+	for i, f := range feeds {
+		for _, w := range o.writersOf(f.selector) {
+			if w.spec.Record != "" && w.group.hasEnded() {
+				feeds[i].recordedUntil = later(feeds[i].recordedUntil, time.UnixMilli(max(w.spec.times.To, w.spec.end)))
+			}
+		}
 	}
 	return feeds
 }

@@ -93,6 +93,7 @@ func (f *feedHoles) read(ctx context.Context, fleet Fleet, read Read, dueBy time
 			return errTooManySeries
 		}
 		holes, err := holesOf(s, dueBy)
+		holes = slices.DeleteFunc(holes, func(h *hole) bool { return !h.last.After(f.recordedUntil) })
 		if err != nil || len(holes) == 0 {
 			return err
 		}

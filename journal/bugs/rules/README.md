@@ -30,3 +30,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A stuck edit raised no alert (4.13)](stuck-edit-raises-no-alert.md)
 - [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
 - [A hung log hid behind its takeovers (21.3, 22.19)](a-hung-log-hid-behind-its-takeovers.md)
+- [Four seeds in which alerts differed from Prometheus's](seeds-in-which-alerts-differ.md)
