@@ -47,6 +47,7 @@ The first sample that it then takes makes those too old.
 
 Holding the export to its oldest held sample ended the loss in all ten cases that were tried. It also failed five tests, mostly by repeats, since a stuck
 export repeats a sample to get its witness. So it was not kept. `TestAnOrderedReceiverThatBrieflyRefusesEverySampleLosesNoBacklog` is marked to fail.
+[An unmerged patch](../unmerged/export-lead.md) narrows the loss without repeats.
 
 ### A sum of one series (27.1)
 
