@@ -109,5 +109,6 @@ from `ALERTS`. And while two engines ran a group, one repeated an alert that the
 
 ## What is left
 
-- Four later seeds failed. [Three are fixed, and in the fourth the test's check seems wrong](../bugs/rules/seeds-in-which-alerts-differ.md). `TestSeedsInWhichAlertsDiffer` has that one.
+- Four later seeds failed. [Three are fixed, and in the fourth the test's check seems wrong](../bugs/rules/seeds-in-which-alerts-differ.md). `TestSeedsInWhichAlertsDiffer` has that one,
+  and a fifth in which `TerraceDataMissing` sometimes pages twice.
 - Two episodes of one alert within one wait give one page, with the second's start.

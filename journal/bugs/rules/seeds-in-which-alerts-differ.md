@@ -50,5 +50,8 @@ an alert reaches `level`, `work`, `latency` or `up` through any version that it 
 
 ## What is left
 
+- After the fixes, 130 of 131 fresh seeds passed (60000 to 60039, 61000 to 61045 and 62000 to 62044). In 62005, `TerraceDataMissing` pages twice for one lost region,
+  in which one of three engines restarts. It depends on the order of goroutines: it failed in 2 of 9 runs before the fixes, and in 4 of 10 after.
+  It is not traced, and `TestSeedsInWhichAlertsDiffer` has it.
 - The waiting alerts of a rule that was itself edited, or of a group that was edited while no engine ran, are judged only at the group's next evaluation.
 - A marker that comes soon after a sender's last sample still shortens that series' interval, and so can make a hole of the step before. No seed has shown that.
