@@ -52,3 +52,12 @@ The checker judged the claims of every answer. In the last run it also compared 
   and queue until the first stand-in reads the store. And a graph with a hole is [evaluated whole at each refresh](dated-answers.md#what-it-does-not-do). Rendering each held stretch in parts should end the second.
 - A failed call still starts a stand-in at once, whatever the agent's state.
 - Emptied agents, a region's return, and the other failures of the study were not run. The simulation still gives work no cost.
+
+## A deadlock that it brought
+
+History first waited for the newest pane of any summary that lacked it. On a drop-down's grid of ten minutes, that pane is mostly older than the three minutes of the live lane,
+so only history brings it. If the hour before it landed first, history waited for itself until the next grid time. Four of the history checker's clusters, all begun within 40 s,
+stood at "50% done" for three minutes. History now waits only for a pane that is live.
+
+Two first tries at a test passed without the fix, because the planner gave their query a grid of 30 s.
+`TestASummaryWithLongStepsIsBuiltThoughItsOlderPanesComeFirst` uses a drop-down, and failed with the same message in 2 of 3 runs.

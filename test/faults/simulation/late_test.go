@@ -1,14 +1,19 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -158,5 +163,34 @@ func TestARatioKeepsThePanesThatAnOutagesBacklogHasMadeStale(t *testing.T) {
 		defer a.Close()
 		require.Empty(s.t, a.LeftOut)
 		require.Len(s.t, points(a), 4)
+	})
+}
+
+// On a grid of ten minutes the newest pane is mostly too old to be live. History must then not wait for it, since only history brings it.
+func TestASummaryWithLongStepsIsBuiltThoughItsOlderPanesComeFirst(t *testing.T) {
+	const step = fragment.WidePresence * time.Millisecond
+	tell(t, func(s *story) {
+		newest := time.Now().Truncate(time.Hour).Add(2 * step)
+		if newest.Before(time.Now()) {
+			newest = newest.Add(time.Hour)
+		}
+		time.Sleep(time.Until(newest.Add(4 * time.Minute)))
+		s.writeOne(s.all("agent")[0], sample{0, newest.Add(-time.Minute).UnixMilli()})
+
+		// Pulls of the newest pane fail for a while, so the hour before it lands first.
+		until := time.Now().Add(30 * time.Second)
+		s.meddle(func(m message) fate {
+			hasNewest := slices.ContainsFunc(pulled(m).Wants, func(w pull.Want) bool { return w.Span.Has(newest.UnixMilli()) })
+			return fate{loseRequest: hasNewest && time.Now().Before(until)}
+		})
+		selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "g")}
+		form := plan.Form{Expr: dialect.Text(fragment.Presence(selector, "host", fragment.WidePresence)), Steps: pane.Grid{fragment.WidePresence}}
+		dropDown := plan.Query{Name: "hosts", Expr: "label_values(g, host)", DropDown: true, History: (2 * time.Hour).Milliseconds(), Forms: []plan.Form{form}}
+		s.installQueries(s.rng, []plan.Query{dropDown})
+
+		ctx, cancel := context.WithTimeout(s.ctx, 2*time.Minute)
+		defer cancel()
+		_, err := s.all("engine")[0].engine.Wait(ctx)
+		require.NoError(s.t, err)
 	})
 }
