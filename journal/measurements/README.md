@@ -33,6 +33,8 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 
 ## Checks of promises
 
+- [Trying restores, ended sources, exports and certificates as a user](trying-restores-as-a-user.md)
+- [The new ruler, tried on a bucket with a real Alertmanager](trying-the-ruler-as-a-user.md)
 - [Trying to break the log store](store-promises.md)
 - [Reading the switch to the log](reading-the-switch.md)
 - [Trying to break HA pairs and the new outage rules](breaking-ha-pairs.md)
