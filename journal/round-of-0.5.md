@@ -121,7 +121,7 @@ Only the outage of the bucket has been run: 200 agents, 200 s, 50 queries a seco
 | Target | Measured |
 |---|---|
 | `go test ./...` under 10 minutes on two cores | 9 min 2 s, from 29 minutes. One run, with dependencies compiled, before the last tests were added. About 185 tests became long, and a small machine's CI no longer runs most of those. |
-| CI under 30 minutes | 28 minutes on 32 cores that had much other work, in a run that failed. The schedule has changed since. |
+| CI under 30 minutes | 1519 s on 32 cores, in [one run](decisions/test-loop.md#the-schedule-on-32-cores) whose history checker failed on a bug that is now fixed. |
 | Stages, timings, logs, and the four holes | Done. The race detector covers the quick tests of `internal`, and found no race. Only the stages of history, upgrades and the ledger have cores of their own. |
 | The README under 800 words; 0.4.1 named; the journal sorted | Done |
 | Left | The splits of `samplelog` and `agent`, most deletions, the words `share` and `Cut`, the durations, the manual's misleading points, the diaries in three pages, and the newcomer's review |

@@ -77,3 +77,22 @@ The builds of other systems, the linter and `go vet` now overlap too. The histor
 - `go test -json` makes every test verbose, and the simulation then logs every node. It now tells that from `-v`.
 - A careless edit dropped an import from the source that the altered binary adds to Go's library. Only the history checker compiled that, so `go vet` passed. The stage `builds` now shows such a fault in the first minutes.
 - Merging four launchers was expected to save 400 lines. They shared only the start of a process and the wait for it, and with `rig.Server` the code is 37 lines longer. Their sites and clusters are still apart.
+
+## The schedule on 32 cores
+
+One run of 7ac009f1, with other work on the machine for its first ten minutes. The history checker failed on [a deadlock](newest-pane-first.md#a-deadlock-that-it-brought), and so took longer than it should.
+
+    peers           passed in    0 s, from    0 s to    0 s
+    vet             passed in   19 s, from    0 s to   19 s
+    lint            passed in   32 s, from    0 s to   32 s
+    builds          passed in   49 s, from    0 s to   49 s
+    clockless       passed in  271 s, from   49 s to  320 s
+    race            passed in  274 s, from   49 s to  323 s
+    simulations     passed in  236 s, from  323 s to  559 s
+    planted         passed in  298 s, from  320 s to  618 s
+    tests           passed in  321 s, from  323 s to  644 s
+    scale           passed in  120 s, from  644 s to  764 s
+    ledger          passed in  144 s, from  764 s to  908 s
+    upgrade         passed in  640 s, from  764 s to 1404 s
+    history         FAILED in  747 s, from  764 s to 1511 s
+    history_folder  FAILED in  754 s, from  764 s to 1518 s
