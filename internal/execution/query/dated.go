@@ -114,7 +114,7 @@ func (e *Answerer) answerDated(ctx context.Context, req Request, began time.Time
 		r.answer.Close()
 		return nil, refusal
 	}
-	r.warnOfDating(lag, refusal)
+	r.warnOfDating(req, lag, refusal)
 	e.outdated.Inc()
 	return r.answer, nil
 }
@@ -126,14 +126,23 @@ func (a *Answer) lag(req Request, arrival int64) time.Duration {
 	switch {
 	case req.Step > 0 && a.EvaluatedAt < req.steps().Last():
 		oldest = min(oldest, a.EvaluatedAt+req.Step)
-	case req.Step == 0 && duration(req.End-a.EvaluatedAt) > req.MaxLag:
+	case req.Step == 0 && a.stopsShort(req, arrival):
 		oldest = min(oldest, a.EvaluatedAt)
 	}
-	return duration(arrival - oldest)
+	return duration(max(0, arrival-oldest))
 }
 
-// warnOfDating marks the answer as dated, and adds a warning for each way in which it falls short.
-func (r *request) warnOfDating(lag time.Duration, refusal error) {
+// stopsShort reports whether an answer ends earlier than a fresh one may, however young it is. A range that ends in the future
+// has all its steps in health, and an instant moves by max_lag at most.
+func (a *Answer) stopsShort(req Request, arrival int64) bool {
+	if req.Step == 0 {
+		return duration(req.End-a.EvaluatedAt) > req.MaxLag
+	}
+	return a.EvaluatedAt < req.steps().Last() && req.endsInFutureOf(arrival)
+}
+
+// warnOfDating marks the answer as dated, and adds a warning for each way in which it falls short of the caller's request.
+func (r *request) warnOfDating(req Request, lag time.Duration, refusal error) {
 	a := r.answer
 	a.Outdated = true
 	// The refusal is flattened, so that no warning passes for a failure. Only the first has it.
@@ -147,9 +156,14 @@ func (r *request) warnOfDating(lag time.Duration, refusal error) {
 		what = "answer"
 	}
 	isWide := a.RelativeError > r.prepared.Target
-	if lag > duration(r.lastResort.maxLag) || (!isWide && a.LeftOut == nil) {
-		warn("this %s is out of date: it is %v old, and shows what was written before %s.",
-			what, lag.Round(time.Second), time.UnixMilli(r.arrival-lag.Milliseconds()).UTC().Format(time.RFC3339))
+	stopsShort := a.stopsShort(req, r.arrival)
+	if lag > req.MaxLag || stopsShort || (!isWide && a.LeftOut == nil) {
+		age := fmt.Sprintf("it is %v old, and shows what was written before %s.",
+			lag.Round(time.Second), time.UnixMilli(r.arrival-lag.Milliseconds()).UTC().Format(time.RFC3339))
+		if stopsShort {
+			age += fmt.Sprintf(" It reaches %s, and not %s.", eval.FormatTime(a.EvaluatedAt), eval.FormatTime(r.asked.Last()))
+		}
+		warn("this %s is out of date: %s", what, age)
 	}
 	if isWide {
 		warn("this %s is less precise than planned: its points are within %.3g%% of the exact values, and the query's target is %g%%.",

@@ -63,6 +63,11 @@ load 5s
 			graph(rates, 600, 3600, 60), undecided(seconds(660, 660), seconds(780, 780), seconds(900, 900), seconds(1020, 1020), seconds(1140, 1140)),
 			[]string{lacking + " 5 of"}, 3600, 3602, [][2]int64{{660, 660}, {780, 780}, {900, 900}, {1020, 1020}, {1140, 1140}},
 		},
+		"a young graph says that it lacks its future steps": {
+			graph(rates, 600, 3780, 60), holed, []string{old + ": it is 5s old", lacking + " 6 of"}, 3600, 3602, [][2]int64{{3060, 3360}},
+		},
+		"also if its bound is wide":                              {graph(median, 900, 3780, 60), blurred(0.05), []string{wide, old}, 3600, 3602, nil},
+		"and a young table that it is not of the time asked for": {table(median, 3780), blurred(0.05), []string{wide, old}, 3600, 3602, nil},
 		"all three at once": {
 			graph(median, 900, 3600, 60), func(w *world) { stopped(w); blurred(0.05)(w); undecided(seconds(960, 960))(w) },
 			[]string{wide, old, lacking}, 3300, 3305, [][2]int64{{960, 960}},

@@ -82,4 +82,6 @@ func (r *request) dropTrailingSteps(missing []bool) ([]bool, error) {
 
 // endsInFuture reports whether the request must have all its steps. Those near the present may be left out, since a refresh soon
 // brings them. Later ones are asked for on purpose: in a chart with a bar for each day, the last shows what has come so far today.
-func (r *request) endsInFuture() bool { return r.End-r.arrival > r.MaxLag.Milliseconds() }
+func (r *request) endsInFuture() bool { return r.endsInFutureOf(r.arrival) }
+
+func (r Request) endsInFutureOf(arrival int64) bool { return r.End-arrival > r.MaxLag.Milliseconds() }
