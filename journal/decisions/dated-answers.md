@@ -41,3 +41,17 @@ A dated answer is not a floor for later ones, and has none. So a panel can go ba
 `TestDatedAnswers` compares each case with Prometheus. The fleet's checker and the simulation's judge hold a dated answer to its
 own `as_of`, bound and `left_out`, at every other step as strictly as any. Each shortfall must have its own warning, and the checker
 still counts the answer as one that did not arrive. Its tests have a wrong answer for each rule.
+
+## A young answer that stopped short (29.1)
+
+The history checker failed once, after a restore: "a range that ends in the future lacks its steps". The graph had a hole, so it was dated,
+and warned of the hole. It also ended at its newest pane, three minutes before the end asked for, and said nothing of that. The warning
+`is out of date` was given only to an answer over `max_lag` old, or one with no other warning, and this one was 51 s old.
+Reading the checker's other rules beside the code showed a twin: an instant with a wide bound, asked for a time ahead of the engine's clock.
+
+Both now warn whenever they end earlier than a fresh answer may, and say where they end. Listing the future steps in `left_out` was the other
+option. It would have made `evaluated_at` a time that has not come, and `sources_behind` is counted at that time.
+
+A random run needs a rare request during a rare state to find such a flaw. `test/faults/shapes` draws both evenly, with no cluster, and has
+the same checker judge 4,000 answers in two seconds. It found this flaw in 15 of them, and each of five others that were planted to try it. Its 40,000 answers of
+the long form found nothing more. It has no agents or raw nodes, and no census, so it does not check `via: agents` or `sources_behind`.

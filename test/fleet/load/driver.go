@@ -98,7 +98,7 @@ type sink interface {
 func (c *Client) ask(ctx context.Context, engines []string, r Request, body sink) Answer {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	path, form := r.form()
+	path, form := r.Form()
 	encoded := form.Encode()
 	a := Answer{Request: r, Sent: time.Now().UnixMicro()}
 	a.Intended = a.Sent
