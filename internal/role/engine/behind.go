@@ -12,13 +12,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/role/engine/clock"
+	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 )
 
 const (
-	// Once no round has ended for censusLife, queries take a census of their own from the raw store.
-	// Each serves the same selectors for rawCensusLife, as a round's would.
-	censusLife, rawCensusLife = 25 * time.Second, 15 * time.Second
-	rawCensusBytes            = 16 << 20
+	// rawCensusLife is how long a census from the raw store serves the same selectors, as a round's would.
+	rawCensusLife  = 15 * time.Second
+	rawCensusBytes = 16 << 20
 	// holderCountTimeout is for an engine that has answered a read a moment ago.
 	holderCountTimeout = time.Second
 )
@@ -34,7 +35,7 @@ func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pan
 		switch remote, ok := view.(*remoteView); {
 		case !ok && !counted[e.id]:
 			counted[e.id] = true
-			count = count.Max(e.countSince(ctx, e.censusFrom(asOf), selectors, at))
+			count = count.Max(e.countSince(ctx, e.collector.CensusFrom(asOf), selectors, at))
 		case ok && !counted[remote.peer.ID]:
 			counted[remote.peer.ID] = true
 			count = count.Max(remote.absent(ctx, selectors, at, asOf))
@@ -45,13 +46,13 @@ func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pan
 
 // countSince counts by the newest census too, which knows of more times. It does not do alone: a host that has
 // just caught up still counts until the panes that lack its samples are repaired.
-func (e *Engine) countSince(ctx context.Context, then datedCensus, selectors []pane.Selector, at int64) census.Count {
-	countBy := func(c datedCensus) census.Count {
+func (e *Engine) countSince(ctx context.Context, then collector.DatedCensus, selectors []pane.Selector, at int64) census.Count {
+	countBy := func(c collector.DatedCensus) census.Count {
 		return c.Recount(c.Census, census.Findings{Lacking: e.lackingSeries(ctx, c, selectors, at)}, at, selectors...)
 	}
-	newest := e.censusAt(math.MaxInt64)
+	newest := e.collector.CensusAt(math.MaxInt64)
 	count := countBy(newest)
-	if then.asOf != newest.asOf {
+	if then.AsOf != newest.AsOf {
 		count = count.Max(countBy(then))
 	}
 	return count
@@ -70,8 +71,8 @@ func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (censu
 	if err != nil {
 		return census.Count{}, err
 	}
-	then := e.censusFrom(request.AsOf)
-	if then.Census == emptyCensus {
+	then := e.collector.CensusFrom(request.AsOf)
+	if then.Census == collector.EmptyCensus {
 		return census.Count{}, wire.Errorf(wire.NotReady, "engine %s has completed no round", e.id)
 	}
 	return e.countSince(ctx, then, compiled, request.At), nil
@@ -88,22 +89,22 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 	if count, err := behindMethod.Call(asking, e.peers, v.peer, request); err == nil {
 		return count
 	}
-	if newest := e.censusAt(math.MaxInt64); newest.outdated(selectors, at, asOf) {
+	if newest := e.collector.CensusAt(math.MaxInt64); newest.Outdated(selectors, at, asOf) {
 		return newest.Recount(e.rawCensus(ctx, selectors, newest).Census, census.Findings{}, at, selectors...)
 	}
-	return e.countSince(ctx, e.censusAt(asOf), selectors, at)
+	return e.countSince(ctx, e.collector.CensusAt(asOf), selectors, at)
 }
 
 // AbsentFromStore implements query.Census. The last round names the suspects, and the store says which of them have caught up or returned since.
 func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64) census.Count {
-	selectors = e.nameMetrics(ctx, selectors, e.clock.now().Add(-rawCensusLife).UnixMilli())
-	round := e.censusAt(math.MaxInt64)
+	selectors = e.nameMetrics(ctx, selectors, e.clock.Now().Add(-rawCensusLife).UnixMilli())
+	round := e.collector.CensusAt(math.MaxInt64)
 	suspects := round.Count(at, selectors...)
 	// All the questions below share one timeout, so that a store which hangs delays the answer only once.
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeFor(suspects.Behind+suspects.Silent))
 	defer cancel()
 	last := round
-	if last.outdated(selectors, at, e.clock.now().UnixMilli()) {
+	if last.Outdated(selectors, at, e.clock.Now().UnixMilli()) {
 		last = e.rawCensus(ctx, selectors, last)
 	}
 	found := e.recheckSuspects(ctx, round, last, selectors, at)
@@ -113,27 +114,27 @@ func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector,
 
 // rawCensus finds in the raw store which sources are behind for some selectors, or returns last if it cannot in time.
 // A read that failed is not soon repeated, since the store has all the queries while there are no rounds.
-func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last datedCensus) datedCensus {
+func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last collector.DatedCensus) collector.DatedCensus {
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
-	key, now := fmt.Sprint(selectors), e.clock.now()
+	key, now := fmt.Sprint(selectors), e.clock.Now()
 	taken, ok := e.rawCensuses.Get(key)
-	if ok && taken.asOf > last.asOf && taken.asOf <= now.Add(clockSlack).UnixMilli() {
+	if ok && taken.AsOf > last.AsOf && taken.AsOf <= now.Add(clock.Slack).UnixMilli() {
 		last = taken
 	}
-	if now.UnixMilli()-last.asOf < rawCensusLife.Milliseconds() || e.rechecks.Enter(ctx) != nil {
+	if now.UnixMilli()-last.AsOf < rawCensusLife.Milliseconds() || e.rechecks.Enter(ctx) != nil {
 		return last
 	}
 	defer e.rechecks.Leave()
 	// Queries that come during the read go on with what there is.
-	last.asOf = now.UnixMilli()
+	last.AsOf = now.UnixMilli()
 	e.rawCensuses.Put(key, last, len(key)+int(last.Bytes()))
-	progress, err := evaluate.ProgressOfAll(ctx, e.reader(), e.follower.Catalog().SourceLabels, last.asOf, selectors...)
+	progress, err := evaluate.ProgressOfAll(ctx, e.reader(), e.follower.Catalog().SourceLabels, last.AsOf, selectors...)
 	if err == nil {
-		progress = pane.KeepBacklogs(last.Behind(last.through, selectors...), progress, last.asOf)
-		last.through = now.Add(-sealDelay).UnixMilli()
-		report := census.Report{Overdue: census.NewOverdue(pane.Through(progress, last.through))}
-		last.Census = census.New(census.Shard{Report: report.Within(e.censusRoom.each)})
+		progress = pane.KeepBacklogs(last.Behind(last.Through, selectors...), progress, last.AsOf)
+		last.Through = now.Add(-collector.SealDelay).UnixMilli()
+		report := census.Report{Overdue: census.NewOverdue(pane.Through(progress, last.Through))}
+		last.Census = census.New(census.Shard{Report: report.Within(e.collector.CensusBytes())})
 		e.rawCensuses.Put(key, last, len(key)+int(last.Bytes()))
 	}
 	return last

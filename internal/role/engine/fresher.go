@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
 
@@ -27,20 +28,12 @@ const (
 	clearLead = 20 * time.Second
 )
 
-func (c *collector) currentLag() time.Duration {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.lag()
-}
-
 // tellLag serves lagMethod. An engine that has just started is not fresh before its first round.
-func (c *collector) tellLag(context.Context, wire.Empty) (time.Duration, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.completed == 0 {
-		return max(c.lag(), readyLag), nil
+func (e *Engine) tellLag(context.Context, wire.Empty) (time.Duration, error) {
+	if !e.collector.HasRound() {
+		return max(e.collector.Lag(), collector.ReadyLag), nil
 	}
-	return c.lag(), nil
+	return e.collector.Lag(), nil
 }
 
 // watchForFresher keeps e.outpaced up to date until ctx ends.
@@ -54,7 +47,7 @@ func (e *Engine) watchForFresher(ctx context.Context) {
 // Each refresh would otherwise find a frozen store for itself, which can take longer than its timeout.
 func (e *Engine) watchStoreWhileBehind(ctx context.Context) {
 	for await.Sleep(ctx, storewatch.ProbeEvery) {
-		if e.storeSilence() >= storewatch.ProbeEvery || e.currentLag() >= readyLag-storewatch.ProbeTimeout {
+		if e.collector.StoreSilence() >= storewatch.ProbeEvery || e.collector.Lag() >= collector.ReadyLag-storewatch.ProbeTimeout {
 			e.Queries.CheckStore(ctx)
 		}
 	}
@@ -62,15 +55,15 @@ func (e *Engine) watchStoreWhileBehind(ctx context.Context) {
 
 // findFresher returns an ErrBehind if this engine is behind and another is fresh. It calls no other while this one is fresh.
 func (e *Engine) findFresher(ctx context.Context) error {
-	own := e.currentLag()
-	if own < readyLag {
+	own := e.collector.Lag()
+	if own < collector.ReadyLag {
 		return nil
 	}
 	var answered bool
 	var silent string
 	for _, other := range e.askLags(ctx) {
 		switch {
-		case other.err == nil && other.lag < min(readyLag, own-clearLead):
+		case other.err == nil && other.lag < min(collector.ReadyLag, own-clearLead):
 			return fmt.Errorf("%w by %v, and those of %s are fresh; see terrace status", ErrBehind, own.Round(time.Second), other.id)
 		case other.err == nil:
 			answered = true

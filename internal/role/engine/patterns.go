@@ -38,8 +38,8 @@ func (e *Engine) nameMetrics(ctx context.Context, selectors []pane.Selector, asO
 		}
 		key := fmt.Sprint(onName)
 		names, cached := e.metricNames.Get(key)
-		if !cached || names.asOf < max(asOf, e.censusAt(math.MaxInt64).asOf) {
-			names.asOf = e.clock.now().UnixMilli()
+		if !cached || names.asOf < max(asOf, e.collector.CensusAt(math.MaxInt64).AsOf) {
+			names.asOf = e.clock.Now().UnixMilli()
 			names.list = e.listMetrics(ctx, onName)
 			e.metricNames.Put(key, names, len(key)+names.bytes())
 		}

@@ -19,7 +19,7 @@ func TestTheLagCountsPanesThatAreLateWhileRoundsGoOn(t *testing.T) {
 
 		r.before(pull.ShardPanes.Name, func() { time.Sleep(150 * time.Second) })
 		time.Sleep(2 * time.Minute)
-		require.Less(t, a.currentLag(), 20*time.Second)
+		require.Less(t, a.collector.Lag(), 20*time.Second)
 		require.Greater(t, a.report().Lag, int64(100_000))
 
 		time.Sleep(2 * time.Minute)

@@ -15,7 +15,7 @@ import (
 // No plan reaches that far, so an answer can depend on such a time only through a read of the store.
 func (e *Engine) pastRetention(t int64) error {
 	retention := e.follower.Catalog().Retention
-	if retention == 0 || t >= e.clock.now().UnixMilli()-retention {
+	if retention == 0 || t >= e.clock.Now().UnixMilli()-retention {
 		return nil
 	}
 	return fmt.Errorf("%w: the query reaches back further than the %v that the raw store keeps, and older samples may be missing",

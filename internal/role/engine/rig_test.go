@@ -31,6 +31,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -177,7 +178,7 @@ func (r *rig) start(id, dir string) running {
 	n := &node.Node{ID: id, URL: "http://" + id, Peers: r.listen(ctx, id), Transport: transport, Log: log, Metrics: prometheus.NewRegistry()}
 	e := New(n, Env{
 		Follower: catalog.NewFollower(&controlapi.Client{Transport: transport, URLs: []string{"http://controller"}}, raw, saved, log),
-		Store:    raw, Panes: panes, Checkpoint: statefile.File[Checkpoint](filepath.Join(dir, checkpointFile)), Clock: r.now,
+		Store:    raw, Panes: panes, Checkpoint: statefile.File[collector.Checkpoint](filepath.Join(dir, checkpointFile)), Clock: r.now,
 	}, Config{Memory: units.GiB})
 	var ran sync.WaitGroup
 	ran.Go(func() { e.Run(ctx) })

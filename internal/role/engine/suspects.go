@@ -18,6 +18,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/role/engine/clock"
+	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 )
 
 // A census names suspects, and this file asks the raw store about them. If the store does not answer, they all count,
@@ -77,7 +79,7 @@ func (s seriesHeld) bytes() int {
 }
 
 // lackingSeries returns the Lacking of census.Findings. The store is asked about each delay once for each selector.
-func (e *Engine) lackingSeries(ctx context.Context, c datedCensus, selectors []pane.Selector, at int64) (lacking map[int]map[string]bool) {
+func (e *Engine) lackingSeries(ctx context.Context, c collector.DatedCensus, selectors []pane.Selector, at int64) (lacking map[int]map[string]bool) {
 	for i, selector := range selectors {
 		var delays []delay
 		for _, p := range c.Doubtful(at, selector) {
@@ -102,11 +104,11 @@ func (e *Engine) lackingSeries(ctx context.Context, c datedCensus, selectors []p
 
 // learnSeriesHeld returns what is known of a selector, after asking about those of some delays that are new.
 func (e *Engine) learnSeriesHeld(ctx context.Context, selector pane.Selector, delays []delay) seriesHeld {
-	key, round := fmt.Sprint(selector), e.censusAt(math.MaxInt64).asOf
+	key, round := fmt.Sprint(selector), e.collector.CensusAt(math.MaxInt64).AsOf
 	held, _ := e.seriesHeld.Get(key)
 	unknown := slices.DeleteFunc(slices.Clone(delays), func(d delay) bool { _, known := held.by[d]; return known })
 	// When rounds have stopped, the store is most likely down, and the answer should not wait for it.
-	roundsHaveStopped := e.clock.now().UnixMilli()-round > censusLife.Milliseconds()
+	roundsHaveStopped := e.clock.Now().UnixMilli()-round > collector.CensusLife.Milliseconds()
 	if len(unknown) == 0 || held.failedAt == round || roundsHaveStopped {
 		return held
 	}
@@ -170,7 +172,7 @@ func (e *Engine) sourcesWithSeries(ctx context.Context, selector pane.Selector, 
 }
 
 // recheckSuspects finds which of the sources that are silent in a round have returned, and which of those that are behind in last have caught up.
-func (e *Engine) recheckSuspects(ctx context.Context, round, last datedCensus, selectors []pane.Selector, at int64) (found census.Findings) {
+func (e *Engine) recheckSuspects(ctx context.Context, round, last collector.DatedCensus, selectors []pane.Selector, at int64) (found census.Findings) {
 	behind, silent := last.Behind(at, selectors...), round.Silent(at, selectors...)
 	if len(behind)+len(silent) == 0 {
 		return found
@@ -184,16 +186,16 @@ func (e *Engine) recheckSuspects(ctx context.Context, round, last datedCensus, s
 		}
 		isIdle := func(source string, since int64) bool {
 			newest, known := written[source]
-			return known && newest < since-clockSlack.Milliseconds()
+			return known && newest < since-clock.Slack.Milliseconds()
 		}
-		behind = slices.DeleteFunc(behind, func(p pane.Progress) bool { return !p.Unconfirmed && isIdle(p.Source, last.asOf) })
-		maps.DeleteFunc(silent, func(source string, _ pane.Metrics) bool { return isIdle(source, round.asOf) })
+		behind = slices.DeleteFunc(behind, func(p pane.Progress) bool { return !p.Unconfirmed && isIdle(p.Source, last.AsOf) })
+		maps.DeleteFunc(silent, func(source string, _ pane.Metrics) bool { return isIdle(source, round.AsOf) })
 
 		returned, err := e.returned(ctx, silent, selectors, at)
 		if err != nil {
 			return err
 		}
-		stillBehind, err := e.behindInStore(ctx, behind, sourcesNamed(returned), selectors, at, last.through)
+		stillBehind, err := e.behindInStore(ctx, behind, sourcesNamed(returned), selectors, at, last.Through)
 		if err != nil {
 			return err
 		}
@@ -240,7 +242,7 @@ func (e *Engine) behindInStore(ctx context.Context, suspects []pane.Progress, ot
 	if len(sources) == 0 {
 		return nil, nil
 	}
-	progress, err := evaluate.Progress(ctx, e.reader(), e.follower.Catalog().SourceLabels, sources, min(at, e.clock.now().UnixMilli()), selectors...)
+	progress, err := evaluate.Progress(ctx, e.reader(), e.follower.Catalog().SourceLabels, sources, min(at, e.clock.Now().UnixMilli()), selectors...)
 	if err != nil {
 		return nil, err
 	}

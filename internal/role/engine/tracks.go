@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 )
 
 // Rollout implements query.Tracked.
@@ -13,12 +14,9 @@ func (e *Engine) Rollout(track plan.Track) [2]*plan.Plan {
 	return [...]*plan.Plan{state.Plans[rollout.Active], state.Plans[rollout.Outgoing]}
 }
 
-// installedTracks are those with the queries that users have installed.
-var installedTracks = [...]plan.Track{plan.Large, plan.Small}
-
-// installed returns the active generations of those tracks.
+// installed returns the active generations of the tracks that users install.
 func (e *Engine) installed() (plans []*plan.Plan) {
-	for _, track := range installedTracks {
+	for _, track := range collector.InstalledTracks {
 		if active := e.Rollout(track)[0]; active != nil {
 			plans = append(plans, active)
 		}
@@ -29,7 +27,7 @@ func (e *Engine) installed() (plans []*plan.Plan) {
 // Staged implements query.Tracked.
 func (e *Engine) Staged() (plans []*plan.Plan) {
 	state := e.follower.State()
-	for _, track := range installedTracks {
+	for _, track := range collector.InstalledTracks {
 		staged := state.Plans[state.Catalog.Rollout(track).Staged]
 		if staged != nil {
 			plans = append(plans, staged)
@@ -59,10 +57,4 @@ func (e *Engine) serving(generation uint64) *plan.Plan {
 		return nil
 	}
 	return state.Plans[generation]
-}
-
-// listed returns the catalog's record of a generation, which is zero if it has none.
-func (c *collector) listed(generation uint64) plan.Generation {
-	g, _ := c.follower.Catalog().Numbered(generation)
-	return g
 }

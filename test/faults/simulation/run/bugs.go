@@ -14,7 +14,7 @@ func in(folder string) func(file, old, new string) []edit {
 var (
 	inAgent      = in("role/agent")
 	inAggregator = in("role/aggregator")
-	inEngine     = in("role/engine")
+	inCollector  = in("role/engine/collector")
 	inController = in("role/controller")
 	inStore      = in("role/store")
 	inSamples    = in("storage/samplelog")
@@ -57,7 +57,7 @@ var bugs = []bug{
 	}}},
 	{"a write is acknowledged before the raw store has it", inAgent("write.go", "	case appendErr != nil:\n", "	case false:\n")},
 	{"a late sample's repair is skipped", []edit{{
-		"internal/role/engine/round.go", "l.markStale(changed, c.asOf)",
+		"internal/role/engine/collector/round.go", "l.markStale(changed, c.asOf)",
 		"l.markStale(pane.OfAll(changed.Times().Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}})...), c.asOf)",
 	}}},
 	{"a merger keeps panes past the floors that it merged them at", []edit{{
@@ -67,9 +67,9 @@ var bugs = []bug{
 		"internal/execution/query/raw/refresh.go", "		touched <- times\n", "		touched <- times[:0]\n",
 	}}},
 	{"an agent passes over records that others wrote", inAgent("holding.go", "h.markIncomplete(next.Written.Times())", "")},
-	{"an answer from summaries does not warn of a gap", inEngine("heads.go", "gaps = append(gaps, query.Gap{Gap: gap})", "_ = gap")},
+	{"an answer from summaries does not warn of a gap", inCollector("heads.go", "gaps = append(gaps, query.Gap{Gap: gap})", "_ = gap")},
 	{"an agent mends nothing", inAgent("holding.go", "h.Owed = h.Owed.Union(e.Spans)", "")},
-	{"a new shard has changed nothing", inEngine("round.go", "	if c.begun {\n		return &", "	if false {\n		return &")},
+	{"a new shard has changed nothing", inCollector("round.go", "	if c.begun {\n		return &", "	if false {\n		return &")},
 }
 
 // rareBugs took hundreds or thousands of seeds to show. Each is named for the scripted test that must catch it.
@@ -81,10 +81,10 @@ var rareBugs = []bug{
 	}}},
 	{"TestACopyWaitsForItsSourceToHearOfARepair", copyFromBehind},
 	{"TestARepairOvertakesACopy", []edit{{
-		"internal/role/engine/ledger.go", "		part.invalidated = addRun(part.invalidated, run.Spans.Intersect(pane.Spans{span}), run.AsOf)\n", "		_ = run\n",
+		"internal/role/engine/collector/ledger.go", "		part.invalidated = addRun(part.invalidated, run.Spans.Intersect(pane.Spans{span}), run.AsOf)\n", "		_ = run\n",
 	}}},
 	{"TestASourceRestartsFromAnOldDiskInMidCopy", []edit{{
-		"internal/role/engine/export.go", "if !sameEra {", "if !sameEra && false {",
+		"internal/role/engine/collector/export.go", "if !sameEra {", "if !sameEra && false {",
 	}}},
 	{"TestAnOldHolderStaysUntilTheNewOneIsReady", []edit{{
 		"internal/role/controller/rules/placement.go", "ready[holder{id, s.Key}] = s.Ready", "ready[holder{id, s.Key}] = true",
@@ -113,12 +113,12 @@ var rareBugs = []bug{
 		inAgent("available.go", "behind := held.Whole.Seq < asked.Newest.Seq ||", "behind :="),
 		inAggregator("share.go", "if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if i < 0 {"))},
 	{"TestAHostThatGainsAMetricIsInItsPanes/late", inAggregator("sourcetable.go", "if len(c.metrics) != before {", "if before < 0 {")},
-	{"TestARoundShowsTheStoreWhatAReadHasSeen", inEngine("positions.go", "	c.trackLastReads()\n", "")},
+	{"TestARoundShowsTheStoreWhatAReadHasSeen", inCollector("positions.go", "	c.trackLastReads()\n", "")},
 	{"TestAnEngineForgetsThatAPeerWasSilent", []edit{{
 		"internal/platform/wire/watch.go", "> forgetAfter {", "> 1000*forgetAfter {",
 	}}},
 	{"TestASlowReplyDoesNotConfirmAWrongClock", []edit{{
-		"internal/role/engine/clock.go", "return c.now().Sub(sent) <= clockSlack", "return true",
+		"internal/role/engine/clock/clock.go", "return c.Now().Sub(sent) <= Slack", "return true",
 	}}},
 	{"TestAQueryOutlastsTheCorrectionOfItsClock", []edit{{
 		"internal/execution/query/answerer.go", "if e.CheckClock != nil {", "if false {",
@@ -151,7 +151,7 @@ var rareBugs = []bug{
 		"internal/model/summary/partition.go", "	switch {\n	case s.SplitBy != \"\":", "	switch {\n	case true:\n		return s.PartitionOf([]byte(k))\n	case s.SplitBy != \"\":",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/two_summaries_in_parts", []edit{{
-		"internal/role/engine/partitions.go", "range l.callsFor(wants, sizes) {", "range slices.Collect(slices.Chunk(slices.Concat(l.callsFor(wants, sizes)...), 1)) {",
+		"internal/role/engine/collector/partitions.go", "range l.callsFor(wants, sizes) {", "range slices.Collect(slices.Chunk(slices.Concat(l.callsFor(wants, sizes)...), 1)) {",
 	}}},
 	{"TestALateHostLeavesAPlannedOffsetOnSummaries", []edit{{
 		"internal/planning/planner/demand.go", "o.drawback = lateRaw", "o.drawback = none",
@@ -160,13 +160,13 @@ var rareBugs = []bug{
 		"internal/execution/query/eval/query.go", "a.Ranks == b.Ranks && ", "",
 	}}},
 	{"TestALateHostLeavesOffsetsOnSummaries", []edit{{
-		"internal/role/engine/confirm.go", "if v.held.confirmed == nil {", "if true {",
+		"internal/role/engine/collector/confirm.go", "if h.confirmed == nil {", "if true {",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/on_another_engine", []edit{{
 		"internal/role/engine/view.go", "if v.pinned && reply.Landed >= v.held.Clock {", "if false {",
 	}}},
 	{"TestDayGraphsServeBeforeTheFinerStepsAreBuilt", []edit{{
-		"internal/role/engine/ledger.go", "minutes := coarseMinutes(touched)", "minutes := coarseMinutes(nil)",
+		"internal/role/engine/collector/ledger.go", "minutes := coarseMinutes(touched)", "minutes := coarseMinutes(nil)",
 	}}},
 }
 
@@ -175,7 +175,7 @@ var missingPartition = []edit{{
 	"internal/role/engine/view.go", "	if i := slices.Index(views, nil); i >= 0 {", `
 	for i, s := range summaries {
 		if views[i] == nil && s.Key.Partition != 0 {
-			views[i] = nothing{e.clock.now().UnixMilli()}
+			views[i] = nothing{e.clock.Now().UnixMilli()}
 		}
 	}
 	if i := slices.Index(views, nil); i >= 0 {`,
@@ -197,7 +197,7 @@ type remoteView struct {`,
 }}
 
 // copyFromBehind has the source of a copy pass for up to date, though it has had no round since it was asked.
-var copyFromBehind = inEngine("export.go", "return e.completed > before", "return e.completed >= before")
+var copyFromBehind = inCollector("export.go", "return c.completed > before", "return c.completed >= before")
 
 // queryAtOldCut has a query go by the headers that the last round read.
 var queryAtOldCut = inAggregator("query.go", "err := s.advance(ctx, *floor.Cursor)", "err := s.load(ctx, *floor.Cursor)")

@@ -17,17 +17,17 @@ var designBugs = []bug{
 	{"TestAnAgentMendsWhatOnlyItHas/twice", inAgent("resend.go", "stats[receipt.Source].spans(), confirmed)", "stats[receipt.Source].spans()[:0], confirmed)")},
 
 	// An engine keeps only its cursors.
-	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inEngine("lane.go", "l.trackPositions(reflects...)", "")},
+	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inCollector("lane.go", "l.trackPositions(reflects...)", "")},
 	// An aggregator forgets where a stand-in has read.
 	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.addUnconfirmed(view.Position)", "")},
 	// An agent's position is compared with the cut by number.
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("share.go",
 		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
 	// An engine takes new cursors, and keeps its panes.
-	{"TestPanesGoWithTheirCursor", inEngine("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
+	{"TestPanesGoWithTheirCursor", inCollector("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
 
 	// Retention reaches no pane.
-	{"TestSummariesForgetWhatRetentionHasDeleted", inEngine("ledger.go",
+	{"TestSummariesForgetWhatRetentionHasDeleted", inCollector("ledger.go",
 		"from := max(through-l.summary.History, l.forgottenBefore+l.summary.Reach)", "from := through - l.summary.History")},
 
 	// A drill keeps the store's id.

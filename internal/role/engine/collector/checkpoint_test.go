@@ -1,0 +1,98 @@
+package collector
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
+	"github.com/pellucid-freight/terrace/internal/role/engine/clock"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+func TestOnlyTheManifestOfTheCheckpointIsFresh(t *testing.T) {
+	const hour = 3_600_000
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	s := &plan.Summary{Key: pane.Key{Generation: 1}, Kind: plan.Sum, Input: "x", Grid: pane.Grid{hour}}
+	s.Reserved = map[plan.Tier]plan.Reservation{plan.Agent: {Bytes: 1 << 20}, plan.Engine: {Bytes: 1 << 20}}
+	keeper := statefile.File[Checkpoint](filepath.Join(dir, "checkpoint"))
+	start := func() *Collector {
+		store, err := columns.Open(filepath.Join(dir, "columns"), log)
+		require.NoError(t, err)
+		c := &Collector{store: store, log: log, clock: clock.New(func() time.Time { return time.UnixMilli(3 * hour) }), completed: 1, asOf: 3 * hour}
+		c.restore(keeper)
+		return c
+	}
+	both := pane.Spans{{From: 1, To: 2 * hour}}
+	save := func(c *Collector, value float64, times ...int64) {
+		b := summary.NewBuilder(s, times)
+		ref, _ := b.Series(labels.EmptyLabels())
+		for i := range times {
+			b.Add(ref, i, value)
+		}
+		block, err := b.Block()
+		require.NoError(t, err)
+		require.NoError(t, c.store.Put(s, [][]*summary.Block{{block}}))
+		c.generations = map[uint64]*generation{1: {ledgers: []*ledger{{summary: s, fresh: both, bundle: &bundle{}}}}}
+		require.NoError(t, c.Save(keeper))
+	}
+	save(start(), 5, hour, 2*hour)
+	written, err := keeper.Load()
+	require.NoError(t, err)
+	require.Equal(t, 3, written.Version)
+	path := filepath.Join(dir, "columns", "0", "manifest")
+	older, err := os.ReadFile(path)
+	require.NoError(t, err)
+	save(start(), 6, hour)
+	require.Equal(t, both, start().load(s).fresh)
+
+	other := *s
+	other.PlanID++
+	require.Empty(t, start().load(&other).fresh, "another plan under the same number")
+
+	// The checkpoint is older than the manifest, as in a folder that was copied file by file. The new panes may reflect positions that no file has.
+	require.NoError(t, start().store.Flush())
+	require.Empty(t, start().load(s).fresh)
+
+	save(start(), 7, hour, 2*hour)
+	require.Equal(t, both, start().load(s).fresh)
+	require.NoError(t, os.WriteFile(path, older, 0o600))
+	require.Empty(t, start().load(s).fresh)
+}
+
+// In testdata, release 8b12857 has saved two hours of panes. No position says which writes they reflect.
+func TestThePanesOfAnEarlierReleaseAreDropped(t *testing.T) {
+	s := &plan.Summary{Key: pane.Key{Generation: 1}, Kind: plan.Sum, Input: "x", Grid: pane.Grid{3_600_000}}
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/8b12857")))
+	store, err := columns.Open(filepath.Join(dir, "columns"), log)
+	require.NoError(t, err)
+	c := &Collector{store: store, log: log}
+	c.restore(statefile.File[Checkpoint](filepath.Join(dir, "checkpoint")))
+	require.False(t, c.begun)
+	require.Empty(t, c.load(s).fresh)
+	require.NoDirExists(t, filepath.Join(dir, "columns", "1"))
+}
+
+func TestThePositionsOfEachKnownVersionAreKept(t *testing.T) {
+	reflects := []objectlog.Position{{RecordID: objectlog.RecordID{Seq: 7}}}
+	for version, want := range map[int][]objectlog.Position{2: reflects, 3: reflects, 4: nil} {
+		dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+		keeper := statefile.File[Checkpoint](filepath.Join(dir, "checkpoint"))
+		require.NoError(t, keeper.Save(Checkpoint{Version: version, Reflects: reflects}))
+		store, err := columns.Open(filepath.Join(dir, "columns"), log)
+		require.NoError(t, err)
+		c := &Collector{store: store, log: log}
+		c.restore(keeper)
+		require.Equal(t, want, c.reflected, "version %d", version)
+	}
+}

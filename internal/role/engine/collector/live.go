@@ -1,0 +1,109 @@
+package collector
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// slowLivePull is the least time after which a pull of live panes is suspected to be stuck.
+const slowLivePull = time.Second
+
+// liveLane pulls the panes of the last few minutes, after each round.
+type liveLane struct {
+	*lane
+	// picked is the round after which the lane last picked.
+	picked int
+	// confirmedThrough is the newest pane that the lane has wanted a round for.
+	confirmedThrough int64
+	// slowest is how long the lane's slow pulls have lately taken.
+	slowest time.Duration
+}
+
+func (c *Collector) startLiveLane(g *generation, class pull.Class) {
+	l := &liveLane{lane: c.newLane(g, class, live)}
+	c.lanes.Go(func() { l.run(g.pulling) })
+}
+
+func (l *liveLane) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		var batch []bundleFetch
+		waiting, cancel := ctx, func() {}
+		if len(l.retryAt) > 0 {
+			waiting, cancel = context.WithTimeout(ctx, RetryAfter)
+		}
+		err := l.await(waiting, func() bool { batch = l.pick(); return len(batch) > 0 })
+		cancel()
+		if err == nil {
+			l.pull(ctx, batch)
+		}
+	}
+}
+
+// pick begins the fetches of the next batch. The caller holds the lock.
+func (l *liveLane) pick() []bundleFetch {
+	// While a round is under way, changes are still arriving and as_of cannot move yet.
+	// Each complete round still gets its pick, for slow rounds follow one another without a gap.
+	isMidRound := l.completed < l.rounds && l.problem == nil
+	if l.completed == 0 || (isMidRound && l.picked == l.completed) {
+		return nil
+	}
+	l.picked = l.completed
+	l.endRests()
+	bundles := l.generation.classes[l.class]
+	needs := map[*ledger]pane.Spans{}
+	var all pane.Spans
+	for _, b := range bundles {
+		for _, ledger := range b.ledgers {
+			share := l.share(ledger)
+			if l.isResting(ledger) || ledger.fresh.Covers(share) {
+				continue
+			}
+			if lacks := ledger.needed(share); len(lacks) > 0 {
+				needs[ledger] = lacks
+				all = all.Union(lacks)
+			}
+		}
+	}
+	if len(all) == 0 || l.holdsBack(l.priority()) {
+		return nil
+	}
+	l.newestFirst(needs)
+	return l.beginBatch(bundles, needs, all.Hull(), math.MaxInt64)
+}
+
+func (l *liveLane) priority() schedule.Priority {
+	if l.stage() == staged {
+		return schedule.Staged
+	}
+	return schedule.Live
+}
+
+// pull brings a batch in, and ends its fetches.
+func (l *liveLane) pull(ctx context.Context, batch []bundleFetch) {
+	var reflected pull.Reflected
+	l.bringWatched(ctx, batch, &reflected)
+	l.land(batch, reflected.Positions(), func(f *paneFetch) bool {
+		l.confirmSoon(f)
+		return false
+	})
+}
+
+// bringWatched is bring, and has a round begin if live panes take twice as long as they do at worst. Only a round finds
+// an aggregator that has lost its links in mid-pull, and the next may be 15 seconds away.
+func (l *liveLane) bringWatched(ctx context.Context, batch []bundleFetch, reflected *pull.Reflected) {
+	priority := l.priority()
+	if priority != schedule.Live {
+		l.bring(ctx, batch, priority, reflected)
+		return
+	}
+	began := time.Now()
+	overdue := time.AfterFunc(max(slowLivePull, 2*l.slowest), l.RoundSoon)
+	defer overdue.Stop()
+	l.bring(ctx, batch, priority, reflected)
+	l.slowest = max(time.Since(began), l.slowest*7/8)
+}

@@ -1,0 +1,85 @@
+package collector
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/census"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+// restore takes up a checkpoint, before the first round.
+func (c *Collector) restore(keeper statefile.Keeper[Checkpoint]) {
+	saved, err := keeper.Load()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.log.Warn("rebuilding all summaries", "err", err)
+	}
+	if err != nil || saved.Version < oldestCheckpoint || saved.Version > checkpointVersion {
+		return
+	}
+	c.disk.most = saved.DefaultDisk
+	// Even with no panes, the positions show a store that has gone back.
+	c.trackPositions(saved.Reflects...)
+	if saved.Previous != nil && saved.Previous.Stamp == c.store.Stamp() {
+		saved = *saved.Previous
+		c.trackPositions(saved.Reflects...)
+	}
+	// An older manifest may lack writes behind the cursors, and a newer one may reflect positions that are not kept.
+	if c.store.Stamp() != saved.Stamp || saved.Plans != plan.Version {
+		return
+	}
+	saved.Previous = nil
+	c.begun = true
+	c.written = saved.Written
+	c.restored, c.saved = &saved, &saved
+	for id, cursor := range saved.Shards {
+		c.shards[id] = &shard{cursor: cursor}
+	}
+	// An as_of in the future shows that one of the two runs has a wrong clock.
+	if saved.Round != nil && saved.Round.AsOf <= c.clock.Now().UnixMilli() {
+		c.restoreRound(saved.Round)
+	}
+}
+
+// restoreRound dates the saved panes, so that they can be drawn while no round ends.
+func (c *Collector) restoreRound(round *SavedRound) {
+	c.asOf, c.through = round.AsOf, round.Through
+	c.forgottenBefore, c.landedBefore = round.ForgottenBefore, round.LandedBefore
+	c.gaps = round.Gaps
+	for _, saved := range round.Censuses {
+		c.recordCensus(DatedCensus{AsOf: saved.AsOf, Through: saved.Through, Census: census.New(saved.Shards...), shards: saved.Shards, restored: true})
+	}
+}
+
+// load reads a summary's files, and returns a ledger with the panes that the checkpoint describes. The files name their plan.
+func (c *Collector) load(s *plan.Summary) *ledger {
+	loaded := c.store.Load(s)
+	l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, panes: c.store.Pin(s.Key), revisions: newRevisions()}
+	if c.restored == nil {
+		return l
+	}
+	i := slices.IndexFunc(c.restored.Fresh, func(held Held) bool { return held.Key == s.Key })
+	if i < 0 {
+		return l
+	}
+	held := c.restored.Fresh[i]
+	l.fresh = loaded.Intersect(held.Spans)
+	for _, run := range held.Stale {
+		l.stale = addRun(l.stale, loaded.Intersect(run.Spans), min(run.AsOf, c.asOf))
+	}
+	l.savedLandings = held.Landings
+	return l
+}
+
+// forgetSavedStamps is for the end of the first round. From then on, no answer depends on the clock of an earlier run.
+// The caller holds the lock.
+func (c *Collector) forgetSavedStamps() {
+	c.landedBefore = c.asOf
+	c.censuses = slices.DeleteFunc(slices.Clone(c.censuses), func(kept DatedCensus) bool { return kept.restored })
+	for l := range c.ledgers {
+		l.stale = addRun(nil, spansOf(l.stale), 0)
+		l.savedLandings = nil
+	}
+}
