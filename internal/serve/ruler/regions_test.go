@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -152,12 +152,12 @@ func (f *fleet) requireFleetAlertsBegan(l loss) {
 	}
 }
 
-// requireNothingResolved checks that no alert of a lost host, or of the whole fleet, ended in a loss unless it did in
-// Prometheus before any sample was missed.
+// requireNothingResolved checks that no alert of a lost host, or one about no host that reads the fleet's samples, ended
+// in a loss unless it did in Prometheus before any sample was missed.
 func (f *fleet) requireNothingResolved(l loss, t truth) {
 	for name, a := range l.before {
 		host := a.Labels["host"]
-		if host != "" && !isInUS(host) || strings.HasPrefix(a.Labels[labels.AlertName], "Terrace") {
+		if host != "" && !isInUS(host) || strings.HasPrefix(a.Labels[labels.AlertName], "Terrace") || f.isBesideLoss(name) {
 			continue
 		}
 		lastJudged := f.groupOfAlert(a.Labels[labels.AlertName]).due(l.began.Add(-retryEvery))
@@ -167,16 +167,41 @@ func (f *fleet) requireNothingResolved(l loss, t truth) {
 	}
 }
 
-// isBesideLoss reports whether an alert's labels or series are of a host outside the region, and it reads no other's samples.
+// isBesideLoss reports whether the alert with some labels or series can read no sample of the lost region. Either it is about
+// a host outside and reads no other's samples, or it reads no sender's at all. That goes by the rules' text, and not by the ruler's feeds.
 func (f *fleet) isBesideLoss(name string) bool {
 	_, rest, _ := strings.Cut(name, `alertname="`)
 	alert, _, _ := strings.Cut(rest, `"`)
 	_, rest, hasHost := strings.Cut(name, `host="`)
 	host, _, _ := strings.Cut(rest, `"`)
-	d := f.groupOfAlert(alert)
-	if !hasHost || isInUS(host) || d == nil {
+	text := f.rules.textBehind(alert)
+	if text == "" {
 		return false
 	}
-	s := d.specs[slices.IndexFunc(d.specs, func(s *spec) bool { return s.Alert == alert })]
-	return !slices.ContainsFunc(d.feeds[s.id], func(f feed) bool { return !f.isOfOneHost(plan.SourceLabels{"host"}) })
+	if hasHost {
+		return !isInUS(host) && !strings.Contains(text, "topk") // No other expression mixes hosts and keeps their label.
+	}
+	return !sentMetric.MatchString(text)
+}
+
+var sentMetric, recordedMetric = regexp.MustCompile(`\b(level|work|latency|up)\b`), regexp.MustCompile(`r:\d_\d`)
+
+// textBehind returns that of an installed alerting rule, and the expressions of all installed rules that it reads, even through others.
+func (files ruleFiles) textBehind(alert string) (text string) {
+	for _, file := range slices.Backward(files) {
+		if file.isRemoved {
+			continue
+		}
+		for _, rule := range file.alerts {
+			if strings.HasPrefix(rule, "{alert: "+alert+",") {
+				text = rule
+			}
+		}
+		for _, r := range slices.Backward(file.records) {
+			if !r.isRemoved && slices.Contains(recordedMetric.FindAllString(text, -1), r.name) {
+				text += " " + r.expr
+			}
+		}
+	}
+	return text
 }
