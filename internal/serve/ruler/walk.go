@@ -45,7 +45,8 @@ type change struct {
 	kind   changeKind
 	key    uint64
 	labels labels.Labels
-	at     time.Time
+	// at is the time of the moment, and previous that of the alert's last change before this evaluation.
+	at, previous time.Time
 	// isOld is that of the moment, and isFiring is set if the alert fired before it.
 	isOld, isFiring bool
 }
@@ -123,7 +124,7 @@ func (way *path) step(key uint64, m moment, judge func(change) verdict) {
 		return
 	}
 	next := old.after(m.at, seen, m.periods)
-	c := change{key: key, labels: next.Labels, at: m.at, isOld: m.isOld, isFiring: old != nil && old.State == rules.StateFiring}
+	c := change{key: key, labels: next.Labels, at: m.at, previous: way.moved, isOld: m.isOld, isFiring: old != nil && old.State == rules.StateFiring}
 	turns := old == nil || old.KeepFiringSince.IsZero() != next.KeepFiringSince.IsZero()
 	switch {
 	case seen == nil && (turns || next.State == rules.StateInactive):
