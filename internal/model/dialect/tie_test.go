@@ -21,7 +21,9 @@ load 1m
   wait{le="2.5"} 98.99999999999999
   wait{le="5"} 100
   wait{le="+Inf"} 100
+  wait{le="+Inf",host="b"} 0
   native {{count:10.000000000000002 sum:5 buckets:[9.000000000000002 0 0 1]}}
+  native{host="b"} {{count:0 sum:0}}
 
 # A sum that misses by its last digit ties, from either side of an operator.
 eval instant at 0m (sum(under) >= bool 1) + (1 <= bool sum(under)) + (sum(over) <= bool sum(under)) + (sum(over) == bool 1)
@@ -41,6 +43,13 @@ eval instant at 0m histogram_quantile(0.9, sum(native))
 eval instant at 0m topk(2, sum by (s) (rank))
   {s="a"} 1
   {s="b"} 1
+
+# A histogram that is a sum of one series goes by its last digit.
+eval instant at 0m histogram_quantile(0.99, sum by (le) (wait{host=""})) > bool 2
+  {} 1
+
+eval instant at 0m histogram_quantile(0.9, sum(native{host=""})) == bool histogram_quantile(0.9, native{host=""})
+  {} 1
 
 # What is no sum is compared to the last bit, and so are whole numbers.
 eval instant at 0m count(under < 1) + count(max(over) > 1) + count(sum(big) > 1e15) + count(sum(big) != 1e15)

@@ -34,7 +34,7 @@ func dense(kind plan.Kind) bool {
 func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 	switch s.Kind {
 	case plan.Sum, plan.Count:
-		return &sumsAt{sums: newSums(m, s.Kind == plan.Count, 1)}
+		return &sumsAt{sums: newSums(m, s, 1)}
 	case plan.Min, plan.Max:
 		return &extremes{meter: m, largest: s.Kind == plan.Max}
 	case plan.Quantile, plan.Pooled:

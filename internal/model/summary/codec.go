@@ -15,7 +15,7 @@ import (
 
 // The format is described in docs/formats/block.md.
 const (
-	blockVersion = 6
+	blockVersion = 7
 	// oldestVersion is the first that can be read. Before columnVersion, values were a list of numbers.
 	// Before partitionVersion, a block had no partition and a pane no holes.
 	oldestVersion, columnVersion, partitionVersion = 1, 3, 6
@@ -32,7 +32,8 @@ const (
 	cancelledFlag
 	negativeFlag
 	holesFlag
-	allFlags = 2*holesFlag - 1
+	loneFlag
+	allFlags = 2*loneFlag - 1
 )
 
 // kinds is indexed by a kind's number on the wire. Only append to it. The tests of this package check each kind that it lists.
@@ -55,7 +56,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	}
 	size := 32 + b.keys.bytes()
 	for _, p := range b.panes {
-		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells)
+		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells) + len(p.lone())
 	}
 	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
 	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Key.Partition)} {
@@ -88,10 +89,29 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 
 // appendHead appends the flags of a decided pane, and what they call for.
 func (p Pane) appendHead(out []byte) []byte {
-	if p.holes == "" {
-		return appendTerms(out, 0, p.terms)
+	holes := p.Holes()
+	if holes == "" {
+		return p.appendTerms(out, 0)
 	}
-	return append(binary.AppendUvarint(appendTerms(out, holesFlag, p.terms), uint64(len(p.holes))), p.holes...)
+	return append(binary.AppendUvarint(p.appendTerms(out, holesFlag), uint64(len(holes))), holes...)
+}
+
+// appendTerms appends the flags, with those for the terms of p's sums, and what the latter call for.
+func (p Pane) appendTerms(out []byte, flags byte) []byte {
+	lone := p.lone()
+	if len(lone) == 0 {
+		return appendTerms(out, flags, p.terms)
+	}
+	out = appendTerms(out, flags|loneFlag, p.terms)
+	return append(binary.AppendUvarint(out, uint64(len(lone))), lone...)
+}
+
+// readTerms is the reverse of appendTerms.
+func (p *Pane) readTerms(r *varint.Reader, flags int) {
+	p.terms = readTerms(r, flags)
+	if flags&loneFlag != 0 {
+		p.ownMarks().lone = slices.Clone(r.Bytes())
+	}
 }
 
 func appendTerms(out []byte, flags byte, t table.Terms) []byte {
@@ -212,10 +232,11 @@ func (r *decoder) pane(t int64) Pane {
 	if flags == undecidedFlag {
 		return Pane{undecided: true}
 	}
-	p := Pane{terms: readTerms(&r.Reader, flags)}
+	var p Pane
+	p.readTerms(&r.Reader, flags)
 	if flags&holesFlag != 0 {
-		p.holes = Holes(r.Bytes())
-		if !p.holes.Valid() {
+		p = p.WithHoles(Holes(r.Bytes()))
+		if !p.Holes().Valid() {
 			r.Fail()
 			return Pane{}
 		}

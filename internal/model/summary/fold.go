@@ -77,7 +77,7 @@ func (f *fold) reset() {
 	}
 	var views []sumsAt
 	if s.Kind == plan.Sum || s.Kind == plan.Count {
-		f.totals, views = newSums(&f.meter, s.Kind == plan.Count, len(times)), make([]sumsAt, len(times))
+		f.totals, views = newSums(&f.meter, s, len(times)), make([]sumsAt, len(times))
 		f.totals.onUndecided = f.markGroupUndecided
 	}
 	for i := range f.panes {

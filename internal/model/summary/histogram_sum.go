@@ -20,6 +20,8 @@ func summable(h *histogram.FloatHistogram) bool {
 type histogramTotal struct {
 	// undecided is set for a sum that only raw can give. Nothing else then counts, and its group becomes a hole.
 	begun, undecided bool
+	// several is set once the sum has more than one term.
+	several          bool
 	hint             histogram.CounterResetHint
 	merges           native.Merges
 	schema           int32
@@ -62,7 +64,7 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 	if native.OverlapsZero(h) || widens && !(clearOfZeroThreshold(h, widest) && clearOfZeroThreshold(a.resultOf(t), widest)) {
 		return false
 	}
-	term := h.Sum
+	term, several := h.Sum, t.begun
 	t.merges |= merges
 	if t.begun && (widens || h.Schema != t.schema || !histogram.CustomBucketBoundsMatch(h.CustomValues, t.bounds)) {
 		// Prometheus brings the two to one layout, and the total begins again from their sum.
@@ -91,6 +93,7 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 	case h.CounterResetHint != t.hint && t.hint != histogram.GaugeType:
 		t.hint = histogram.UnknownCounterReset
 	}
+	t.several = several
 	t.zero.add(h.ZeroCount)
 	t.count.add(h.Count)
 	t.sum.add(h.Sum)

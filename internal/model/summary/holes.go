@@ -171,10 +171,17 @@ func (k GroupKey) keep(f func(name, value string) bool) GroupKey {
 }
 
 // Holes returns those of p.
-func (p Pane) Holes() Holes { return p.holes }
+func (p Pane) Holes() Holes {
+	if p.marks == nil {
+		return ""
+	}
+	return p.marks.holes
+}
 
 // WithHoles returns p with other holes.
 func (p Pane) WithHoles(holes Holes) Pane {
-	p.holes = holes
+	if holes != p.Holes() {
+		p.marks = &marks{holes, p.lone()}
+	}
 	return p
 }

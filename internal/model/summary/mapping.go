@@ -1,6 +1,10 @@
 package summary
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/table"
+)
 
 // Mapping says which group each key of a pane falls in. It covers every key that its panes index.
 type Mapping struct {
@@ -34,18 +38,42 @@ func (m *Mapping) search(i int) int {
 	return -1
 }
 
-// values yields the group and value of each kept entry of a column, absent ones too.
-func (m *Mapping) values(column []float64) func(func(int32, float64) bool) {
-	return func(yield func(int32, float64) bool) {
-		for at, group := range m.To {
+// kept yields each of the first keys that is kept, and its group.
+func (m *Mapping) kept(keys int) func(func(int, int32) bool) {
+	return func(yield func(int, int32) bool) {
+		for key, group := range m.To {
 			if m.From != nil {
-				at = int(m.From[at])
+				key = int(m.From[key])
 			}
-			if at >= len(column) || !yield(group, column[at]) {
+			if key >= keys || !yield(key, group) {
 				return
 			}
 		}
 	}
+}
+
+// values yields the group and value of each kept entry of a column, absent ones too.
+func (m *Mapping) values(column []float64) func(func(int32, float64) bool) {
+	return func(yield func(int32, float64) bool) {
+		for key, group := range m.kept(len(column)) {
+			if !yield(group, column[key]) {
+				return
+			}
+		}
+	}
+}
+
+// rows returns the groups of some keys.
+func (m *Mapping) rows(keys table.Rows) (groups table.Rows) {
+	if m.Identity {
+		return keys
+	}
+	for key, group := range m.kept(8 * len(keys)) {
+		if keys.Has(key) {
+			groups.Add(int(group))
+		}
+	}
+	return groups
 }
 
 // cells yields the group and payload of each kept cell.

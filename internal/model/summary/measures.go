@@ -35,7 +35,7 @@ func measurerOf(s *plan.Summary, b *Block) measurer {
 	}
 	// A group that is missing could have been first.
 	return func(p Pane, offer func(leader)) bool {
-		return measure != nil && !p.undecided && p.holes == "" && measure(p, offer)
+		return measure != nil && !p.undecided && p.Holes() == "" && measure(p, offer)
 	}
 }
 
@@ -124,7 +124,11 @@ func (h *histogramQuantiler) offer(p Pane, offer func(leader)) bool {
 	}
 	for i, payload := range (&Mapping{Identity: true}).cells(p.cells) {
 		merges := readHistogram(&varint.Reader{Rest: payload}, &h.native)
-		v, notices := promql.HistogramQuantile(h.q, dialect.MeetRank(h.q, &h.native), "", posrange.PositionRange{})
+		ranked := &h.native
+		if !p.lone().Has(i) {
+			ranked = dialect.MeetRank(h.q, ranked)
+		}
+		v, notices := promql.HistogramQuantile(h.q, ranked, "", posrange.PositionRange{})
 		if merges != 0 || len(notices) > 0 {
 			return false
 		}
@@ -132,13 +136,17 @@ func (h *histogramQuantiler) offer(p Pane, offer func(leader)) bool {
 	}
 	for _, c := range h.classics {
 		h.buckets = h.buckets[:0]
+		lone := true
 		for _, b := range c.buckets {
 			if p.Has(b.row) {
 				h.buckets = append(h.buckets, promql.Bucket{UpperBound: b.bound, Count: p.values[b.row]})
+				lone = lone && p.lone().Has(b.row)
 			}
 		}
-		if len(h.buckets) > 0 {
+		if !lone {
 			dialect.ReachRanks(h.q, h.buckets)
+		}
+		if len(h.buckets) > 0 {
 			v, _, _, _, _, _ := promql.BucketQuantile(h.q, h.buckets)
 			offer(leader{c.key, exactly(v)})
 		}

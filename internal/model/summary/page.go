@@ -46,7 +46,7 @@ func (s *Sheet) AppendPage(out []byte) []byte {
 		} else {
 			out, reference = appendColumn(out, p.values, reference), p.values
 		}
-		out = appendTerms(append(binary.AppendUvarint(out, uint64(len(p.cells))), p.cells...), 0, p.terms)
+		out = p.appendTerms(append(binary.AppendUvarint(out, uint64(len(p.cells))), p.cells...), 0)
 	}
 	return out
 }
@@ -76,7 +76,9 @@ func (p *Page) Decode(data []byte, panes, keys int) error {
 		if len(values) > 0 {
 			reference = values
 		}
-		p.panes = append(p.panes, Pane{values: values, cells: r.Bytes(), terms: readTerms(&r, r.UpTo(allFlags))})
+		next := Pane{values: values, cells: r.Bytes()}
+		next.readTerms(&r, r.UpTo(allFlags))
+		p.panes = append(p.panes, next)
 	}
 	if r.Bad {
 		return invalid("a page of %d bytes is malformed", len(data))
@@ -100,6 +102,7 @@ func (p *Page) CopyTo(s *Sheet, to []int, rows []int32) {
 		default:
 			scatter(s.column(to[i]), from.values, rows)
 		}
+		s.Panes[to[i]].addLone(from.lone(), rows)
 		cells := s.Panes[to[i]].cells
 		if len(cells) == 0 && len(from.cells) > 0 {
 			cells = slices.Grow(cells, s.CellBytes)
@@ -143,6 +146,11 @@ func NewCutter(p Pane, rows, keys []int32) *Cutter {
 // CopyTo fills pane i of a sheet whose rows start at first.
 func (c *Cutter) CopyTo(s *Sheet, i, first int) {
 	s.Panes[i].terms = c.pane.terms
+	for row := 0; row < s.rows && len(c.pane.lone()) > 0; row++ {
+		if key := c.keys[first+row]; key >= 0 && c.pane.lone().Has(int(key)) {
+			s.Panes[i].ownMarks().lone.Add(row)
+		}
+	}
 	if values := c.pane.values; len(values) > 0 {
 		column := s.column(i)
 		for row, key := range c.keys[first:][:len(column)] {

@@ -23,15 +23,52 @@ type Pane struct {
 	cells []byte
 	// terms says what kinds of terms went into a Sum's floats.
 	terms table.Terms
-	// holes are the groups that are left out.
-	holes Holes
+	// marks is nil for most panes, which keeps them small.
+	marks *marks
 	// undecided panes hold nothing else.
 	undecided bool
 }
 
+// marks single out some groups of a pane.
+type marks struct {
+	// holes are the groups that are left out.
+	holes Holes
+	// lone has the keys of a Sum whose bucket or native histogram has only one term.
+	lone table.Rows
+}
+
+// lone returns the keys whose bucket or native histogram has only one term.
+func (p Pane) lone() table.Rows {
+	if p.marks == nil {
+		return nil
+	}
+	return p.marks.lone
+}
+
+// ownMarks returns the marks of a pane that is still being made, to be changed.
+func (p *Pane) ownMarks() *marks {
+	if p.marks == nil {
+		p.marks = &marks{}
+	}
+	return p.marks
+}
+
+// addLone marks each key i of lone as to[i], unless that is -1.
+func (p *Pane) addLone(lone table.Rows, to []int32) {
+	for i, key := range to[:min(len(to), 8*len(lone))] {
+		if key >= 0 && lone.Has(i) {
+			p.ownMarks().lone.Add(int(key))
+		}
+	}
+}
+
 // Bytes returns the memory that p holds.
 func (p Pane) Bytes() int64 {
-	return int64(unsafe.Sizeof(p)) + int64(8*cap(p.values)+cap(p.cells)+len(p.holes))
+	bytes := int(unsafe.Sizeof(p)) + 8*cap(p.values) + cap(p.cells)
+	if m := p.marks; m != nil {
+		bytes += int(unsafe.Sizeof(*m)) + len(m.holes) + cap(m.lone)
+	}
+	return int64(bytes)
 }
 
 // Undecided reports whether the answer at this time must come from raw.
@@ -39,7 +76,7 @@ func (p Pane) Undecided() bool { return p.undecided }
 
 // Empty reports whether p is decided, and has no room for any value.
 func (p Pane) Empty() bool {
-	return !p.undecided && len(p.values) == 0 && len(p.cells) == 0 && p.holes == ""
+	return !p.undecided && len(p.values) == 0 && len(p.cells) == 0 && p.Holes() == ""
 }
 
 // Present yields the index of each key that has a value in p.
@@ -95,6 +132,7 @@ func Join(parts []Pane, to [][]int32) Pane {
 	out := Pane{values: absentColumn(width), cells: slices.Grow([]byte(nil), size)}
 	for p, part := range parts {
 		out.terms = out.terms.Join(part.terms)
+		out.addLone(part.lone(), to[p])
 		scatter(out.values, part.values, to[p])
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
@@ -103,7 +141,7 @@ func Join(parts []Pane, to [][]int32) Pane {
 				out.cells = appendCell(out.cells, int(to[p][i]), payload)
 			}
 		}
-		out.holes = out.holes.Union(part.holes)
+		out = out.WithHoles(out.Holes().Union(part.Holes()))
 	}
 	return out
 }

@@ -90,7 +90,7 @@ func (p *partials) merge(s *plan.Summary, series int, plane func(*table.Table) [
 		a, decided := newAccumulator(s, plan.Engine, &meter{}), true
 		a.resize(series)
 		for n, t := range p.tables {
-			part := Pane{values: plane(t)[i]}
+			part := Pane{values: plane(t)[i], marks: &marks{lone: t.LoneAt(i)}}
 			if t.Terms != nil {
 				part.terms = t.Terms[i]
 			}
@@ -101,6 +101,9 @@ func (p *partials) merge(s *plan.Summary, series int, plane func(*table.Table) [
 			for row := 0; t.Histograms != nil && row < len(t.Histograms[i]); row++ {
 				if h := t.Histograms[i][row]; h != nil {
 					decided = decided && a.addHistogram(int(p.to[n][row]), h, 0)
+					if sum, ok := a.(*sumsAt); ok && !sum.counting && !part.lone().Has(row) {
+						sum.histogramAt(int(p.to[n][row]), sum.at).several = true
+					}
 				}
 			}
 		}

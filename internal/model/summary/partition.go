@@ -65,6 +65,11 @@ func (b *Block) Split(s *plan.Summary) ([]*Block, error) {
 				p.values[place[i]] = v
 			}
 		}
+		for i := range min(len(owner), 8*len(whole.lone())) {
+			if whole.lone().Has(i) {
+				panes[owner[i]][at].ownMarks().lone.Add(int(place[i]))
+			}
+		}
 		for rest := whole.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
 			p := &panes[owner[i]][at]
@@ -72,7 +77,8 @@ func (b *Block) Split(s *plan.Summary) ([]*Block, error) {
 		}
 		for n := range panes {
 			p := &panes[n][at]
-			p.values, p.terms, p.undecided, p.holes = trimAbsent(p.values), whole.terms, whole.undecided, whole.holes.within(s, n+1)
+			p.values, p.terms, p.undecided = trimAbsent(p.values), whole.terms, whole.undecided
+			*p = p.WithHoles(whole.Holes().within(s, n+1))
 		}
 	}
 	blocks := make([]*Block, s.Partitions)

@@ -61,6 +61,7 @@ type reading struct {
 func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*table.Table, error) {
 	rd := reading{r, source, &table.Table{Times: times, Series: series, Values: make([][]float64, len(times))}, make([]bool, len(times)), make([]native.Merges, len(times))}
 	rd.out.Terms = make([]table.Terms, len(times))
+	rd.out.Lone = make([]table.Rows, len(times))
 	if err := guard.Run(rd.fill); err != nil {
 		return nil, err
 	}
@@ -73,6 +74,9 @@ func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*t
 	}
 	if !slices.ContainsFunc(rd.out.Terms, func(t table.Terms) bool { return t != table.Terms{} }) {
 		rd.out.Terms = nil
+	}
+	if !slices.ContainsFunc(rd.out.Lone, func(lone table.Rows) bool { return len(lone) > 0 }) {
+		rd.out.Lone = nil
 	}
 	rd.out.Undecided = pane.Set(undecided...)
 	return rd.out, nil
@@ -186,6 +190,7 @@ func (rd *reading) columns(from, to int) {
 			continue
 		}
 		rd.out.Values[i], rd.out.Terms[i] = p.values, p.terms
+		rd.out.Lone[i] = m.rows(p.lone())
 		if !m.Identity {
 			column := absentColumn(n)
 			for group, v := range m.values(p.values) {

@@ -43,7 +43,7 @@ func (all Unstored) Read(r plan.Read, times []int64, room func(bytes int64) erro
 		if b == nil {
 			return nil, invalid("the pane of %s at %d was not evaluated", r.Summary.Input, t)
 		}
-		if holes := b.panes[all[t].Index].holes; holes != "" {
+		if holes := b.panes[all[t].Index].Holes(); holes != "" {
 			holed[t] = holes
 		}
 		if _, known := source.mappings[b.keys]; known {

@@ -7,8 +7,10 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -28,6 +30,20 @@ func isFraction(v float64) bool { return v != float64(int64(v)) && math.Abs(v) <
 // total is a compensated sum.
 type total struct{ sum, compensation float64 }
 
+// loneMark is the compensation of a total that has one term. It is a negative zero, which any addition replaces,
+// so telling such totals from others costs the loops nothing.
+const loneMark = 1 << 63
+
+// begin gives a total its first value, which is one term if lone is set, and otherwise a sum.
+func (t *total) begin(v float64, lone bool) {
+	*t = total{sum: v}
+	if lone {
+		t.compensation = math.Float64frombits(loneMark)
+	}
+}
+
+func (t total) isLone() bool { return math.Float64bits(t.compensation) == loneMark }
+
 // add finds the same rounding error as Prometheus's kahansum.Inc, without a branch.
 func (t *total) add(v float64) {
 	sum := t.sum + v
@@ -39,9 +55,14 @@ func (t *total) add(v float64) {
 // take is add for a total that is Absent until it has a term. It reports whether v has cancelled the terms before it.
 func (t *total) take(v float64) bool {
 	if table.IsAbsent(t.sum) {
-		t.sum = v
+		t.begin(v, true)
 		return false
 	}
+	return t.addCancels(v)
+}
+
+// addCancels is add that reports whether v has cancelled the terms before it.
+func (t *total) addCancels(v float64) bool {
 	t.add(v)
 	return v != 0 && t.sum == -t.compensation
 }
@@ -49,7 +70,7 @@ func (t *total) take(v float64) bool {
 // takePlain is take for a sum that has no negative term, and so cannot cancel.
 func (t *total) takePlain(v float64) {
 	if table.IsAbsent(t.sum) {
-		t.sum = v
+		t.begin(v, true)
 		return
 	}
 	t.add(v)
@@ -58,6 +79,9 @@ func (t *total) takePlain(v float64) {
 func (t total) value() float64 {
 	if t.sum-t.sum != 0 {
 		return t.sum // The compensation of an infinite sum is NaN, and arithmetic would change the bits of Absent.
+	}
+	if t.sum == 0 && t.isLone() {
+		return 0 // Prometheus's sum of a negative zero is positive.
 	}
 	return t.sum + t.compensation
 }
@@ -77,7 +101,9 @@ const (
 type sums struct {
 	*meter
 	counting bool
-	times    int
+	// hasBuckets is set if a float may be a bucket of a classic histogram. Panes then say which floats are lone.
+	hasBuckets bool
+	times      int
 	// pages have 1<<shift rows each.
 	pages  [][]total
 	shift  uint
@@ -93,14 +119,15 @@ type sums struct {
 	onUndecided func(group, at int)
 }
 
-func newSums(m *meter, counting bool, times int) *sums {
+func newSums(m *meter, s *plan.Summary, times int) *sums {
 	return &sums{
-		meter:    m,
-		counting: counting,
-		times:    times,
-		terms:    make([]table.Terms, times),
-		shift:    uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))),
-		adder:    histogramAdder{meter: m},
+		meter:      m,
+		counting:   s.Kind == plan.Count,
+		hasBuckets: s.Kind == plan.Sum && s.Keeps(labels.BucketLabel),
+		times:      times,
+		terms:      make([]table.Terms, times),
+		shift:      uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))),
+		adder:      histogramAdder{meter: m},
 	}
 }
 
@@ -185,27 +212,34 @@ func addPlain(row []total, terms []table.Terms, values []float64) int {
 	return len(values)
 }
 
-// mergeColumns adds columns[j] at the time at[j]. Their key i is the group to[i].
-func (a *sums) mergeColumns(at []int, columns [][]float64, to []int32) {
+// mergeColumns adds the floats of panes[j] at the time at[j]. Their key i is the group to[i].
+func (a *sums) mergeColumns(at []int, panes []Pane, to []int32) {
 	for first := 0; first < len(at); first += stripeTimes {
 		at := at[first:min(first+stripeTimes, len(at))]
+		panes := panes[first:][:len(at)]
 		stripe := a.stripeOf(len(at))
 		for from := 0; from < len(to); from += stripeRows {
-			for j, column := range columns[first:][:len(at)] {
+			for j := range panes {
+				column := panes[j].values
 				if n := copy(stripe[j][:], column[min(from, len(column)):]); n < stripeRows {
 					copy(stripe[j][n:], absentValues)
 				}
 			}
 			for i, group := range to[from:min(from+stripeRows, len(to))] {
-				a.addDown(a.row(int(group)), at, stripe, i)
+				a.addDown(a.row(int(group)), at, stripe, panes, from+i)
 			}
 		}
 	}
 }
 
-func (a *sums) addDown(row []total, at []int, stripe [][stripeRows]float64, i int) {
+// addDown adds one key's values, which the stripe has from each of the panes.
+func (a *sums) addDown(row []total, at []int, stripe [][stripeRows]float64, panes []Pane, key int) {
 	for j, at := range at[:len(stripe)] {
-		if v := stripe[j][i%stripeRows]; !table.IsAbsent(v) && row[at].take(v) {
+		switch v, t := stripe[j][uint(key)%stripeRows], &row[at]; {
+		case table.IsAbsent(v):
+		case table.IsAbsent(t.sum):
+			t.begin(v, panes[j].lone().Has(key))
+		case t.addCancels(v):
 			a.terms[at].Cancelled = true
 		}
 	}
@@ -229,6 +263,9 @@ func (a *sums) fillColumns(panes []Pane, groups []int32) {
 			for i, group := range groups[from:min(from+stripeRows, len(groups))] {
 				for j, t := range a.row(int(group))[first:][:len(stripe)] {
 					stripe[j][i%stripeRows] = t.value()
+					if a.hasBuckets && t.isLone() {
+						panes[j].ownMarks().lone.Add(from + i)
+					}
 				}
 			}
 			for j := range stripe {
@@ -277,6 +314,9 @@ func (a *sums) fill(panes []Pane, order []int32) {
 			case !total.undecided && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
 				payload = appendHistogram(payload[:0], a.adder.resultOf(total), total.merges)
 				cells = appendCell(cells, key, payload)
+				if !total.several {
+					p.ownMarks().lone.Add(key)
+				}
 			case a.onUndecided != nil:
 				a.onUndecided(group, at)
 			default:
@@ -323,10 +363,18 @@ func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges nat
 
 func (a *sumsAt) merge(p Pane, m Mapping) bool {
 	a.terms[a.at] = a.terms[a.at].Join(p.terms)
-	for group, v := range m.values(p.values) {
-		if !table.IsAbsent(v) && a.row(int(group))[a.at].take(v) {
+	for key, group := range m.kept(len(p.values)) {
+		switch v, t := p.values[key], &a.row(int(group))[a.at]; {
+		case table.IsAbsent(v):
+		case table.IsAbsent(t.sum):
+			t.begin(v, p.lone().Has(key))
+		case t.addCancels(v):
 			a.terms[a.at].Cancelled = true
 		}
+	}
+	var lone table.Rows
+	if len(p.cells) > 0 {
+		lone = m.rows(p.lone())
 	}
 	for group, payload := range m.cells(p.cells) {
 		t := a.histogramAt(group, a.at)
@@ -334,6 +382,7 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 		if !t.undecided && !a.adder.add(t, &a.term, merges) {
 			t.markUndecided()
 		}
+		t.several = t.several || !lone.Has(group)
 	}
 	return true
 }

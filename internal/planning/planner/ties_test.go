@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -184,4 +186,83 @@ func BenchmarkTiesFromRaw(b *testing.B) {
 			})
 		}
 	}
+}
+
+// tiedHistograms returns a host's classic and native histogram for a service. The rank of the p99 of one, and of the p70 of the other, always lies on the edge of a bucket.
+func tiedHistograms(rng *rand.Rand, host, service int, from int64) []series.Series {
+	own := func(name string, more ...string) series.Series {
+		return series.Series{Labels: labels.FromStrings(append(more, "__name__", name, "host", fmt.Sprint("h", host), "service", fmt.Sprint("s", service))...)}
+	}
+	all := []series.Series{own("wait_bucket", "le", "0.1"), own("wait_bucket", "le", "2.5"), own("wait_bucket", "le", "5"), own("wait_bucket", "le", "+Inf"), own("wait")}
+	slow := 1000.0
+	for at := from + rng.Int64N(15*second); at <= hour; at += 15*second + rng.Int64N(40) {
+		slow += float64(1 + rng.IntN(3))
+		for i, share := range []float64{99, 99, 100, 100} {
+			all[i].Samples = append(all[i].Samples, series.Sample{T: at, F: share * slow})
+		}
+		all[4].Samples = append(all[4].Samples, series.Sample{T: at, H: &histogram.FloatHistogram{
+			Count: 10 * slow, Sum: 13 * slow, PositiveBuckets: []float64{7 * slow, 3 * slow}, PositiveSpans: []histogram.Span{{Offset: -3, Length: 1}, {Offset: 4, Length: 1}},
+		}})
+	}
+	return all
+}
+
+// Some services have one host and some have three, and one gains a second halfway.
+func TestAQuantileOfOneSeriesIsPrometheussBesideThoseOfMany(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 5))
+	all := tiedHistograms(rng, 1, 5, 30*minute)
+	joins := all[0].Samples[1].T // A rate needs two samples.
+	for service := range 12 {
+		for host := 0; host == 0 || service%3 == 0 && host < 3; host++ {
+			all = append(all, tiedHistograms(rng, host, service, 0)...)
+		}
+	}
+	isLone := func(service string, at int64) bool {
+		return !slices.Contains([]string{"s0", "s3", "s6", "s9"}, service) && (service != "s5" || at < joins)
+	}
+	const classic = `histogram_quantile(0.99, sum by (service, le) (rate(wait_bucket[5m])))`
+	planned := exprs(`sum by (service, host, le) (rate(wait_bucket[5m]))`, `histogram_quantile(0.7, sum by (service) (rate(wait[5m])))`)
+	asked := []string{classic, planned[1].Expr, `histogram_quantiles(sum by (service, le) (rate(wait_bucket[5m])), "q", 0.99)`}
+	for i := range planned {
+		planned[i].History = 50 * minute
+	}
+	c := newRig(t, all, hour)
+	p := Plan(planned, laptop(), c.measure(planned), nil).Plan
+	p.SetGeneration(1)
+	engine := c.run(p)
+	require.NoError(t, c.store.Flush())
+
+	request := query.Request{Start: 15 * minute, End: hour, Step: 15 * second, MaxLag: time.Minute}
+	for _, request.Query = range asked {
+		// The factor hides the sum, so that the rule applies to every service.
+		hidden := strings.Replace(request.Query, "[5m]))", "[5m])) * 1", 1)
+		want, settled := map[string]float64{}, 0
+		ruled := rangeOf(t, dialect.NewEngine(promql.EngineOpts{}), c.raw, hidden, request)
+		for i, s := range rangeOf(t, dialect.NewPlainEngine(promql.EngineOpts{}), c.raw, request.Query, request) {
+			for j, point := range s.Floats {
+				if byRule := ruled[i].Floats[j].F; !isLone(s.Metric.Get("service"), point.T) {
+					point.F = byRule
+				} else if math.Abs(point.F-byRule) > 1e-9 {
+					settled++
+				}
+				want[fmt.Sprint(s.Metric, point.T)] = point.F
+			}
+		}
+		require.Positive(t, settled, "the rule would change no lone point of %s", request.Query)
+		for _, request.Origin = range []query.Origin{query.FromSummary, query.FromRaw} {
+			answer, err := engine.Query(t.Context(), request)
+			require.NoError(t, err, request.Query)
+			assert.Zero(t, differing(want, pointsOf(answer.Value)), "%s from %s", request.Query, request.Origin)
+			answer.Close()
+		}
+	}
+}
+
+func rangeOf(t *testing.T, engine *promql.Engine, store *memstore.Store, expr string, r query.Request) promql.Matrix {
+	q, err := engine.NewRangeQuery(t.Context(), store, nil, expr, time.UnixMilli(r.Start), time.UnixMilli(r.End), time.Duration(r.Step)*time.Millisecond)
+	require.NoError(t, err)
+	t.Cleanup(q.Close)
+	matrix, err := q.Exec(t.Context()).Matrix()
+	require.NoError(t, err)
+	return matrix
 }

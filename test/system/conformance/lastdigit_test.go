@@ -15,7 +15,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // oneSlowInAHundred returns the histograms of some hosts whose scrapes jitter. Of every 100 requests, 99 take under 0.25 s
@@ -79,6 +78,9 @@ func TestARateHasPrometheussLastDigit(t *testing.T) {
 }
 
 func TestASumOfOneSeriesTiesAsInPrometheus(t *testing.T) {
-	xfail.Always(t, "the rule for ties applies to every sum, since no value says how many series were added into it")
-	requirePrometheussBits(t, "histogram_quantile(0.99, sum by (service, le) (rate(wait_bucket[1m])))")
+	t.Parallel()
+	requirePrometheussBits(t, "histogram_quantile(0.99, sum by (service, le) (rate(wait_bucket[1m])))",
+		"histogram_quantile(0.99, sum without (host) (increase(wait_bucket[97s])))",
+		"max by (service) (histogram_quantile(0.99, sum by (host, service, le) (rate(wait_bucket[1m]))))",
+		`histogram_quantiles(sum by (service, le) (rate(wait_bucket[1m])), "q", 0.5, 0.99)`)
 }

@@ -197,7 +197,14 @@ func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands
 	replace = func(operand parser.Expr) parser.Expr {
 		t := operands[operand]
 		if t == nil {
-			return dialect.WithOperands(operand, replace) // The table may be inside what dialect.Prepared takes off.
+			replaced := dialect.WithOperands(operand, replace) // The table may be inside what dialect.Prepared takes off.
+			if sums, _ := dialect.Prepared(operand); operands[sums] != nil && operands[sums].Lone != nil {
+				dialect.SetTermCounts(replaced, func() parser.Expr {
+					counts := termCounts(operands[sums])
+					return over.operand(sums, counts, ev.run.Rows(counts, false))
+				})
+			}
+			return replaced
 		}
 		if subquery, ok := dialect.Unparen(operand).(*parser.SubqueryExpr); ok {
 			return dialect.WithOperands(subquery, func(inner parser.Expr) parser.Expr { return over.operand(inner, t, ev.run.Rows(t, true)) })
@@ -210,6 +217,22 @@ func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands
 		return nil, err
 	}
 	return TableOf(ev.run, value, ev.steps)
+}
+
+// termCounts returns a table that has 1 for each lone sum of t, and 2 for any other.
+func termCounts(t *table.Table) *table.Table {
+	counts := &table.Table{Times: t.Times, Series: t.Series, Values: make([][]float64, len(t.Values))}
+	for i, column := range t.Values {
+		counts.Values[i] = slices.Clone(column)
+		for row, v := range column {
+			if t.Lone[i].Has(row) {
+				counts.Values[i][row] = 1
+			} else if !table.IsAbsent(v) {
+				counts.Values[i][row] = 2
+			}
+		}
+	}
+	return counts
 }
 
 // propagateBounds carries bounds through a monotone operator by evaluating it three times: on its operand's values,
