@@ -200,6 +200,8 @@ type binder struct {
 	under  ranking
 	// exact names an operator above it that error bounds do not carry through, if there is one.
 	exact string
+	// buckets is set if a quantile is taken of it.
+	buckets bool
 	// target is negative unless the expression is one of the plan's.
 	target float64
 	// split is nil if leaves come from the plan.
@@ -229,6 +231,9 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 		var bestLeaves []Leaf
 		first := len(b.leaves)
 		for w := range found {
+			if b.buckets && w.rescaled {
+				continue
+			}
 			b.under.mark(expr, w)
 			switch bound, miss := b.take(w, expr); {
 			case miss != nil:
@@ -266,6 +271,8 @@ func (b *binder) bindOperands(expr parser.Expr) (parser.Expr, error) {
 	var inner error
 	outer, under, exact, first := b.timing, b.under, b.exact, len(b.leaves)
 	b.timing, b.under = outer.within(expr), under.within(expr)
+	buckets := b.buckets
+	b.buckets = isBuckets(expr, buckets)
 	bound, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
 		b.exact = cmp.Or(needsExact(expr, operand), exact)
 		bound, err := b.bind(operand)
@@ -276,6 +283,7 @@ func (b *binder) bindOperands(expr parser.Expr) (parser.Expr, error) {
 		bound = dialect.Leaf(first, expr.PositionRange())
 	}
 	b.timing, b.under, b.exact = outer, under, exact
+	b.buckets = buckets
 	return bound, cmp.Or(err, inner)
 }
 

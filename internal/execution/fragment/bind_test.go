@@ -167,6 +167,7 @@ func TestUnplannedQueries(t *testing.T) {
 		{"another window", `sum(rate(x[5m]))`, `sum(rate(x[4m]))`, `raw`},
 		{"irate is not rate", `sum(rate(x[5m]))`, `sum(irate(x[5m]))`, `raw`},
 		{"increase from rate", `sum(rate(x[5m]))`, `sum(increase(x[5m]))`, `tie:whole(<sum(rate(x[5m]))> * 300)`},
+		{"a quantile needs the last digit", `sum by (le) (rate(x[5m]))`, `histogram_quantile(0.99, (sum by (le) (increase(x[5m]))))`, `raw`},
 		{"offset", `sum(rate(x[5m]))`, `sum(rate(x[5m] offset 1h))`, `<sum(rate(x[5m])) | back 1h0m0s>`},
 		{"offset off the grid", `sum(x)`, `sum(x offset 7s)`, `raw`},
 		{"offset beside the clock", `sum(time() - x)`, `sum(time() - x offset 1h)`, `raw`},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -30,6 +31,18 @@ type Way struct {
 	Fragments []Fragment
 	// above returns what stands for the part, given its leaves. Nil means the one leaf itself.
 	above func(leaves []parser.Expr) parser.Expr
+	// rescaled is set if the part is a rate that is made of an increase, or the reverse. Its last digits are then not Prometheus's.
+	rescaled bool
+}
+
+// isBuckets reports whether the operands of expr are what a quantile is taken of, given whether expr is.
+// A rescaled way may not serve those, since the last digit of a sum of one series can decide the quantile.
+func isBuckets(expr parser.Expr, buckets bool) bool {
+	if call, ok := expr.(*parser.Call); ok {
+		return strings.HasPrefix(call.Func.Name, "histogram_quantile")
+	}
+	_, isParen := expr.(*parser.ParenExpr)
+	return isParen && buckets
 }
 
 // Site is a part of a query that summaries can stand for.
@@ -49,13 +62,13 @@ func Cut(expr parser.Expr, sources plan.SourceLabels) []Site {
 	if screen(expr) != nil {
 		return nil
 	}
-	sites, _ := cut(expr, sources, Timing{}, ranking{}, "")
+	sites, _ := cut(expr, sources, Timing{}, ranking{}, "", false)
 	return sites
 }
 
-func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking, exact string) (sites []Site, raw bool) {
+func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking, exact string, buckets bool) (sites []Site, raw bool) {
 	_, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
-		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr), cmp.Or(needsExact(expr, operand), exact))
+		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr), cmp.Or(needsExact(expr, operand), exact), isBuckets(expr, buckets))
 		sites, raw = append(sites, inner...), raw || innerRaw
 		return operand
 	})
@@ -64,7 +77,7 @@ func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranki
 	if found == nil {
 		return sites, raw
 	}
-	all := slices.Collect(found)
+	all := slices.DeleteFunc(slices.Collect(found), func(w Way) bool { return buckets && w.rescaled })
 	// A fixed time soon leaves any history, so no summary is kept for its sake.
 	timing = timing.at(all[0].Fragments[0].Input.at)
 	if timing.At.Kind == AtTime {
@@ -232,13 +245,13 @@ func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq
 	case parser.AVG:
 		count := f
 		count.Kind = plan.Count
-		return shifted(Way{[]Fragment{f, count}, func(leaves []parser.Expr) parser.Expr {
+		return shifted(Way{Fragments: []Fragment{f, count}, above: func(leaves []parser.Expr) parser.Expr {
 			return &parser.ParenExpr{PosRange: e.PosRange, Expr: &parser.BinaryExpr{
 				Op: parser.DIV, LHS: leaves[0], RHS: leaves[1], VectorMatching: &parser.VectorMatching{Card: parser.CardOneToOne},
 			}}
 		}}), nil
 	default:
-		return shifted(Way{[]Fragment{f}, above}), nil
+		return shifted(Way{Fragments: []Fragment{f}, above: above}), nil
 	}
 }
 
@@ -284,7 +297,7 @@ func sumWays(f Fragment) iter.Seq[Way] {
 		} else {
 			sibling.Input = f.Input.renamed("rate")
 		}
-		for w := range shifted(Way{[]Fragment{sibling}, convert}) {
+		for w := range shifted(Way{Fragments: []Fragment{sibling}, above: convert, rescaled: true}) {
 			if !yield(w) {
 				return
 			}
@@ -352,7 +365,7 @@ func shifted(w Way) iter.Seq[Way] {
 		if !yield(w) || in.offset == 0 {
 			return
 		}
-		earlier, plain := Way{slices.Clone(w.Fragments), w.above}, in.unshifted()
+		earlier, plain := Way{slices.Clone(w.Fragments), w.above, w.rescaled}, in.unshifted()
 		for i := range earlier.Fragments {
 			earlier.Fragments[i].Input, earlier.Fragments[i].Offset = plain, in.offset
 		}

@@ -142,7 +142,7 @@ func (s *splitter) reduce(kind plan.Kind, operand parser.Expr, by plan.Grouping,
 	if err != nil || len(in.selectors) == 0 {
 		return Way{}, err
 	}
-	return Way{[]Fragment{{Kind: kind, Input: in, Grouping: by}}, above}, nil
+	return Way{Fragments: []Fragment{{Kind: kind, Input: in, Grouping: by}}, above: above}, nil
 }
 
 // deviation leaves a stddev or stdvar that stays within each source to the Prometheus engine, as if it stood below another

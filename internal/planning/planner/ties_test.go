@@ -221,8 +221,9 @@ func TestAQuantileOfOneSeriesIsPrometheussBesideThoseOfMany(t *testing.T) {
 		return !slices.Contains([]string{"s0", "s3", "s6", "s9"}, service) && (service != "s5" || at < joins)
 	}
 	const classic = `histogram_quantile(0.99, sum by (service, le) (rate(wait_bucket[5m])))`
-	planned := exprs(`sum by (service, host, le) (rate(wait_bucket[5m]))`, `histogram_quantile(0.7, sum by (service) (rate(wait[5m])))`)
-	asked := []string{classic, planned[1].Expr, `histogram_quantiles(sum by (service, le) (rate(wait_bucket[5m])), "q", 0.99)`}
+	planned := exprs(`sum by (service, host, le) (rate(wait_bucket[5m]))`, `histogram_quantile(0.7, sum by (service) (rate(wait[5m])))`,
+		`histogram_quantile(0.99, sum by (service, le) (increase(wait_bucket[5m])))`)
+	asked := []string{classic, planned[1].Expr, planned[2].Expr, `histogram_quantiles(sum by (service, le) (rate(wait_bucket[5m])), "q", 0.99)`}
 	for i := range planned {
 		planned[i].History = 50 * minute
 	}
