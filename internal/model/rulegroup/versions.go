@@ -3,14 +3,13 @@ package rulegroup
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 const (
 	// MendedFor is how long a recorded point is mended, and so how long a version is kept after its end.
-	MendedFor = 50 * time.Hour
+	MendedFor = plan.AgentsKeepFor
 	// The texts of an owner's ended versions may take endedBytes, or endedShare times those of its groups if that is more.
 	// Every engine keeps them parsed. The points of those that do not fit stay as they are.
 	endedBytes, endedShare = 1 << 20, 4

@@ -19,7 +19,7 @@ import (
 
 const (
 	// countedFor is how long an agent or a source counts after its last write.
-	countedFor = 51 * time.Hour
+	countedFor = plan.AgentsKeepFor + time.Hour
 	// storeViewTimeout bounds a look at the store for a status, which goes by the last one for a log that does not answer.
 	storeViewTimeout = 2 * time.Second
 )

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 const GapAfter = 10 * time.Minute
 
 // unnoticedFor is how long after a loss an agent may still show a position from it, and resend.
-const unnoticedFor = 50 * time.Hour
+const unnoticedFor = plan.AgentsKeepFor
 
 // keptGaps is the number of gaps above which cleared ones are forgotten.
 const keptGaps = 256

@@ -8,6 +8,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
@@ -15,7 +16,7 @@ import (
 // Digests also tell those that forked within an epoch, as when an owner is resumed from a snapshot of its memory.
 const (
 	// digestRetention is the least time for which digests are kept. Agents keep their samples no longer.
-	digestRetention = 51 * time.Hour
+	digestRetention = plan.AgentsKeepFor + time.Hour
 	// keptEpochs is the least number of epochs that are kept.
 	keptEpochs = 1024
 	// pageDigests is how many digests move from the manifest to an object of their own at a time.
