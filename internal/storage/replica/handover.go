@@ -36,6 +36,43 @@ func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	return picks
 }
 
+// replaceDoubtful leaves out the picks that give way to an heir's samples of the same rounds.
+//
+// A further election may take such a sample out of the heir's term. The pick then stays, or the round would be lost.
+// If that election comes too late to change the pick's time, the heir's sample stays instead.
+func replaceDoubtful(picks []pick, t term, heir *copyOf) []pick {
+	var replacements []pick
+	picks = slices.DeleteFunc(picks, func(p pick) bool {
+		if !p.isReplacedIn(t, heir) {
+			return false
+		}
+		next := p.successorsIn(t, heir)
+		if len(next) == 0 {
+			return !heir.line.isOverturned(t, t.from, p.T+backdate)
+		}
+		if heir.line.isOverturned(t, next[0].T, p.T+backdate) {
+			return false
+		}
+		if heir.line.isOverturned(t, next[0].T, farFuture) {
+			replacements = append(replacements, pick{Sample: next[0], copy: heir})
+		}
+		return true
+	})
+	return union(picks, replacements)
+}
+
+// isOverturned reports whether an election up to a deadline has given a time of a term to another replica.
+func (l *timeline) isOverturned(t term, at, deadline int64) bool {
+	return slices.ContainsFunc(l.won, func(later term) bool {
+		return later.replica != t.replica && t.wonAt < later.wonAt && later.wonAt <= deadline && later.from <= at
+	})
+}
+
+// successorsIn returns the heir's first samples in a term, as far as they may decide whether a pick before it is shown.
+func (p pick) successorsIn(t term, heir *copyOf) samples {
+	return heir.between(t.from, min(t.from+lag, p.T+backdate))
+}
+
 // isReplacedIn reports whether a pick is of a former leader's round that may have come in part, and the heir has that round too.
 // That happens where the heir is too new for its term to begin earlier.
 func (p pick) isReplacedIn(t term, heir *copyOf) bool {
@@ -43,7 +80,7 @@ func (p pick) isReplacedIn(t term, heir *copyOf) bool {
 		return false
 	}
 	interval := p.copy.shortIntervalAt(p.T)
-	next := heir.between(t.from, min(t.from+lag, p.T+backdate))
+	next := p.successorsIn(t, heir)
 	if len(next) == 0 {
 		goesOn := p.copy.liveBetween(t.partial+1, min(t.from+lag, p.T+backdate))
 		return !goesOn && interval <= lag && t.from-p.T < interval/2
@@ -55,7 +92,7 @@ func (p pick) isReplacedIn(t term, heir *copyOf) bool {
 func (l *timeline) reachingInto(span pane.Span) []term {
 	var terms []term
 	for _, t := range l.won {
-		if t.earliest <= span.To && t.from > span.From {
+		if t.earliest < t.from && t.earliest <= span.To && t.from > span.From {
 			terms = append(terms, t)
 		}
 	}
