@@ -28,6 +28,8 @@ type account struct {
 	rounds []tally
 	// newest is the time of the last round.
 	newest int64
+	// knownFrom is the time from which a recall read the target's samples.
+	knownFrom int64
 	// owed has the times of the rounds that a late series has yet to come for.
 	owed []debt
 	// holes has the times that some series have passed over, by their hashes, while samples may still come for those.
@@ -39,7 +41,7 @@ type account struct {
 func newAccount(beats labels.Labels) *account {
 	return &account{
 		beats: beats, series: map[uint64]entry{}, buckets: map[uint64]int{}, waiting: map[turn]int{}, next: map[turn]int64{},
-		holes: map[uint64]debt{}, newest: math.MinInt64,
+		holes: map[uint64]debt{}, newest: math.MinInt64, knownFrom: math.MinInt64,
 	}
 }
 
@@ -309,7 +311,7 @@ func (a *account) forgetAbandoned() {
 	}
 	a.sweptAt = a.newest
 	for hash, e := range a.series {
-		if max(e.last, e.owedUntil) >= a.newest-2*longestRound {
+		if max(e.last, e.owedUntil) >= a.newest-remembered {
 			continue
 		}
 		if due, isDue := a.next[e.turn]; isDue {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -16,7 +17,7 @@ import (
 // has gone on with that series. So neither a series that ends nor one of a slower schedule makes a round short.
 // A round is short too if it has a classic histogram with fewer buckets than another replica's.
 //
-// A grader knows only the writes that it has seen. Losing it costs grades, and the merge then fills in single series.
+// A grader is a cache. Recall reads from the store what it has not seen of a target.
 // The zero value is empty.
 type Grader struct {
 	// accounts are by their targets' keys, and then by replica.
@@ -24,8 +25,26 @@ type Grader struct {
 	// newest is the time of the newest sample, and sweptAt what that was when silent replicas were last dropped.
 	newest, sweptAt int64
 	bytes           int64
-	// key is scratch space.
-	key []byte
+	keys            keyer
+}
+
+// keyer makes the keys and hashes of copies. Its zero value is ready.
+type keyer struct{ buffer []byte }
+
+// targetOf returns the key of a copy's target, which is valid until the next call.
+func (k *keyer) targetOf(stored labels.Labels) []byte {
+	k.buffer = stored.BytesWithLabels(k.buffer, targetLabels(stored)...)
+	return k.buffer
+}
+
+func (k *keyer) arrivalOf(stored labels.Labels, sent samples) arrival {
+	k.buffer = stored.BytesWithoutLabels(k.buffer, Label)
+	one := arrival{series: xxhash.Sum64(k.buffer), samples: sent}
+	if stored.Has(BucketLabel) {
+		k.buffer = stored.BytesWithoutLabels(k.buffer, Label, BucketLabel)
+		one.histogram = xxhash.Sum64(k.buffer)
+	}
+	return one
 }
 
 // Bytes returns about how much memory the grader takes. A nil grader takes none.
@@ -85,20 +104,18 @@ func (g *Grader) group(kept []series.Series) map[string]*posting {
 		if !IsCopy(s.Labels) || IsBeat(s.Labels) {
 			continue
 		}
-		g.key = s.Labels.BytesWithLabels(g.key, targetLabels(s.Labels)...)
-		p := postings[string(g.key)]
+		key := g.keys.targetOf(s.Labels)
+		p := postings[string(key)]
 		if p == nil {
-			p = &posting{accounts: g.accountsOf(string(g.key)), sent: map[*account][]arrival{}}
-			postings[string(g.key)] = p
+			p = &posting{accounts: g.accountsOf(string(key)), sent: map[*account][]arrival{}}
+			postings[string(key)] = p
+		}
+		// Markers have no beats, and so bring no recall. An account that they opened would pass for one that needs none.
+		if p.accounts[s.Labels.Get(Label)] == nil && !slices.ContainsFunc(s.Samples, isLive) {
+			continue
 		}
 		a := p.accountOf(s.Labels)
-		g.key = s.Labels.BytesWithoutLabels(g.key, Label)
-		one := arrival{series: xxhash.Sum64(g.key), samples: s.Samples}
-		if s.Labels.Has(BucketLabel) {
-			g.key = s.Labels.BytesWithoutLabels(g.key, Label, BucketLabel)
-			one.histogram = xxhash.Sum64(g.key)
-		}
-		p.sent[a] = append(p.sent[a], one)
+		p.sent[a] = append(p.sent[a], g.keys.arrivalOf(s.Labels, s.Samples))
 	}
 	return postings
 }
@@ -130,7 +147,7 @@ func (g *Grader) sweep() {
 	g.sweptAt = g.newest
 	maps.DeleteFunc(g.accounts, func(_ string, accounts map[string]*account) bool {
 		maps.DeleteFunc(accounts, func(_ string, a *account) bool {
-			isSilent := a.newest < g.newest-2*longestRound
+			isSilent := a.newest < g.newest-remembered
 			if isSilent {
 				g.bytes -= a.bytes
 			}

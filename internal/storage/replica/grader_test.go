@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,8 @@ type ownedStore struct {
 	grader Grader
 	// given has each grade, as its replica, its kind and its second.
 	given []string
+	// recalled is what the grader reads, or nil if it has seen every write.
+	recalled storage.Queryable
 }
 
 // sent has the samples of some series, by their labels as they are sent.
@@ -28,7 +31,6 @@ func (s *ownedStore) play(all sent) {
 	byTime := map[int64][]series.Series{}
 	var times []int64
 	for name, own := range all {
-		s.write(name, own...)
 		for _, sample := range own {
 			byTime[sample.T] = append(byTime[sample.T], series.Series{Labels: s.scheme.Stored(labelsOf(s, name)), Samples: samples{sample}})
 			times = append(times, sample.T)
@@ -36,7 +38,12 @@ func (s *ownedStore) play(all sent) {
 	}
 	slices.Sort(times)
 	for _, t := range slices.Compact(times) {
-		for _, grades := range s.grader.Grade(byTime[t]) {
+		write := slices.Concat(byTime[t], Beats(byTime[t]))
+		if s.recalled != nil {
+			require.NoError(s, s.grader.Recall(s.Context(), s.recalled, write))
+		}
+		s.store(write...)
+		for _, grades := range s.grader.Grade(write) {
 			s.store(grades)
 			for _, sample := range grades.Samples {
 				s.given = append(s.given, fmt.Sprint(replicaOf(grades.Labels), " ", sample.T/1000))

@@ -30,4 +30,6 @@ type Trace struct {
 	Upgrade int64
 	// Ungraded leaves out the grades of short rounds, as the store of an earlier release does.
 	Ungraded bool
+	// Takeovers are the times at which the log gets a new owner, in order.
+	Takeovers []int64
 }
