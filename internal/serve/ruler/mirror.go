@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type SentAlert struct {
 	Value                      float64
 	// LateBy and Ended are those of its lateness, in nanoseconds. Ended is 0 unless the alert has truly ended.
 	LateBy, Ended int64 `cbor:",omitempty"`
+	// Queued has the alert's later incidents that have ended too, and are yet to be sent.
+	Queued []SentAlert `cbor:",omitempty"`
 }
 
 func flatten(set labels.Labels) []string {
@@ -45,13 +48,17 @@ type mirrored struct {
 	rule string
 	rules.Alert
 	lateness
+	queued []*mirrored
 }
 
-func (m *mirrored) bytes() int64 {
+func (m *mirrored) bytes() (total int64) {
 	if m == nil {
 		return 0
 	}
-	return 600 + int64(m.Labels.ByteSize()+m.Annotations.ByteSize())
+	for _, next := range m.queued {
+		total += next.bytes()
+	}
+	return total + 600 + int64(m.Labels.ByteSize()+m.Annotations.ByteSize())
 }
 
 // supersedes reports whether m is newer than what an engine has of the alert, which may be nil.
@@ -71,6 +78,9 @@ func (m *mirrored) encode() SentAlert {
 	if !m.ended.IsZero() {
 		s.Ended = m.ended.UnixNano()
 	}
+	for _, next := range m.queued {
+		s.Queued = append(s.Queued, next.encode())
+	}
 	return s
 }
 
@@ -80,9 +90,12 @@ func (s SentAlert) decode() *mirrored {
 	m := &mirrored{s.Rule, rules.Alert{
 		State: rules.StateFiring, Value: s.Value, Labels: set(s.Labels), Annotations: set(s.Annotations),
 		LastSentAt: at(s.Sent), ActiveAt: at(s.Active), FiredAt: at(s.Starts), ValidUntil: at(s.Ends),
-	}, lateness{lateBy: time.Duration(s.LateBy)}}
+	}, lateness{lateBy: time.Duration(s.LateBy)}, nil}
 	if s.Ended != 0 {
 		m.ended = at(s.Ended)
+	}
+	for _, next := range s.Queued {
+		m.queued = append(m.queued, next.decode())
 	}
 	if s.Ends <= s.Sent {
 		m.State, m.ResolvedAt = rules.StateInactive, m.ValidUntil
@@ -143,10 +156,15 @@ func (m *mirror) sentAt(key uint64) time.Time {
 	return m.lastSent[key]
 }
 
-func (m *mirror) noteSent(rule string, alert rules.Alert, late lateness) {
+func (m *mirror) noteSent(rule string, last rules.Alert, late lateness, queued []*alert) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	sent := &mirrored{rule, alert, late}
+	sent := &mirrored{rule, last, late, nil}
+	for _, echo := range queued {
+		next := &mirrored{rule, echo.Alert, echo.lateness, nil}
+		next.LastSentAt, next.ValidUntil = last.LastSentAt, last.LastSentAt.Add(validFor)
+		sent.queued = append(sent.queued, next)
+	}
 	if m.add(sent) {
 		m.untold[sent] = true
 	}
@@ -214,6 +232,7 @@ func (m *mirror) setBack(now time.Time) {
 			continue
 		}
 		mended := *sent
+		mended.queued = nil // Their times are yet to come.
 		mended.LastSentAt, mended.ValidUntil = now, sent.ValidUntil.Add(-ahead)
 		mended.ActiveAt, mended.FiredAt = earlier(sent.ActiveAt, now.Add(-validFor)), earlier(sent.FiredAt, now.Add(-validFor))
 		if !sent.ended.IsZero() {
@@ -308,31 +327,36 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 	if a.evaluated && !a.isBuiltIn {
 		return expires
 	}
-	needed := a.alerts.bytes() + a.echoes.bytes()
+	needed := a.alerts.bytes() + a.replays.bytes()
 	for key, sent := range a.ruler.mirror.of(a.id) {
 		// An alert that was last sent firing is an echo if it has truly ended.
-		set := a.alerts
-		if sent.State == rules.StateFiring && !sent.ended.IsZero() {
-			set = a.echoes
+		isReplayed := sent.State == rules.StateFiring && !sent.ended.IsZero() || len(sent.queued) > 0
+		own := a.replays[key].shown()
+		if !isReplayed {
+			own = cmp.Or(own, a.alerts[key])
 		}
-		own, taken := cmp.Or(a.echoes[key], set[key]), &alert{Alert: sent.Alert, lateness: sent.lateness}
 		if !sent.supersedes(own) || now.Sub(sent.LastSentAt) >= validFor || a.ruler.mirror.sentSince(sent.LastSentAt, key) {
 			continue
 		}
+		taken := sent.incidents()
 		if own == nil {
-			needed += taken.bytes()
+			for _, incident := range taken {
+				needed += incident.bytes()
+			}
 			err := a.share.cover(needed)
 			if err != nil {
 				continue
 			}
 		}
-		// It may not have arrived, so the first evaluation sends it again.
-		taken.LastSentAt = time.Time{}
-		delete(a.echoes, key)
+		delete(a.replays, key)
 		if sent.supersedes(a.alerts[key]) {
 			delete(a.alerts, key)
 		}
-		set[key] = taken
+		if isReplayed {
+			a.replays[key] = &replay{echoes: taken}
+		} else {
+			a.alerts[key] = taken[0]
+		}
 		if sent.State == rules.StateFiring && sent.ValidUntil.Before(expires) {
 			expires = sent.ValidUntil
 		}
@@ -340,12 +364,28 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 	return expires
 }
 
-// wasResolvedElsewhere reports whether another engine has found the end of an alert that this one still has as firing.
-// Engines may differ on a built-in alert for good reason, since each goes by what it reaches.
-func (a *alerting) wasResolvedElsewhere(own *alert) bool {
+// incidents returns the one that was sent, and those that are queued. It may not have arrived, so it counts as unsent.
+func (m *mirrored) incidents() (all []*alert) {
+	for _, each := range slices.Concat([]*mirrored{m}, m.queued) {
+		incident := &alert{Alert: each.Alert, lateness: each.lateness}
+		incident.LastSentAt = time.Time{}
+		all = append(all, incident)
+	}
+	return all
+}
+
+// isOvertaken reports whether another engine has resolved an incident that this one still has as firing, or has gone on
+// from one that has ended to a later one. Engines may differ on a built-in alert for good reason, since each goes by what it reaches.
+func (a *alerting) isOvertaken(own *alert) bool {
 	m := &a.ruler.mirror
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sent := m.byRule[a.id][own.Labels.Hash()]
-	return !a.isBuiltIn && sent != nil && sent.State == rules.StateInactive && !sent.ended.IsZero() && sent.ActiveAt.Unix() == own.ActiveAt.Unix()
+	switch {
+	case a.isBuiltIn || sent == nil:
+		return false
+	case sent.ActiveAt.Unix() == own.ActiveAt.Unix():
+		return own.State == rules.StateFiring && sent.State == rules.StateInactive && !sent.ended.IsZero()
+	}
+	return !own.ended.IsZero() && sent.ActiveAt.After(own.ended)
 }

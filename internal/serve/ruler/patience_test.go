@@ -374,7 +374,7 @@ func TestTimesThatAreSkippedDoNotCountTowardsKeepFiringFor(t *testing.T) {
 func TestAnAlertThatEndedLongAgoDoesNotBeginAgainWhileItsTimesAreOpen(t *testing.T) {
 	start := time.Unix(0, 0)
 	ended := &alert{Alert: rules.Alert{State: rules.StateInactive, ActiveAt: start, ResolvedAt: start.Add(2 * time.Minute)}}
-	state := &tracker{alerts: alertSet{0: ended}, echoes: alertSet{}, moved: map[uint64]time.Time{}, judging: judging{open: start}}
+	state := &tracker{alerts: alertSet{0: ended}, replays: replays{}, moved: map[uint64]time.Time{}, judging: judging{open: start}}
 	moments := []moment{{at: start.Add(time.Minute), found: map[uint64]*sighting{0: {}}}, {at: start.Add(10 * time.Minute)}}
 	for range 2 {
 		paths := state.walk(moments, func(change) verdict { return counts })

@@ -136,11 +136,11 @@ func (a *alerting) annotate(ctx context.Context, paths map[uint64]*path, ask rul
 	return excess, nil
 }
 
-// shown returns the states on a path that users will see: the last end of a firing alert, and the alert if it is active.
+// shown returns the states on a path that users will see: each end of a firing alert, and the alert if it is active.
 func (way *path) shown() (some []*alert) {
 	for _, m := range way.moves {
 		if m.State == rules.StateInactive && !m.FiredAt.IsZero() {
-			some = []*alert{m.alert}
+			some = append(some, m.alert)
 		}
 	}
 	if way.to != nil {

@@ -1,0 +1,136 @@
+package ruler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/rules"
+)
+
+// Alertmanager has one state for each alert, and notifies nobody of one that passes before it looks. So incidents that are
+// found late are shown to it one after another, each with its true start and end, and with a rest between them.
+// No incident and no rest is shown for longer than it truly lasted, so a replay never falls further behind.
+
+// replayWithin is the most by which an alert's earlier incidents put off its newest. They share it equally, and a quarter
+// of each one's turn is its rest. That shows a single one for longer than Alertmanager's default group_wait.
+const replayWithin = time.Minute
+
+// replay is what Alertmanager has yet to be shown of one alert's past. While an alert has one, its present state is not sent as firing.
+type replay struct {
+	// echoes are the incidents that have ended, and whose resolve is still to be sent, the oldest first.
+	echoes []*alert
+	// resting is the incident before them, during the rest that began with its resolve at restsSince.
+	resting    *alert
+	restsSince time.Time
+	// turns is the most incidents that have stood before the newest at once.
+	turns int
+}
+
+// shown returns the incident that Alertmanager is to have now. The replay may be nil.
+func (p *replay) shown() *alert {
+	switch {
+	case p == nil:
+		return nil
+	case p.resting != nil:
+		return p.resting
+	}
+	return p.echoes[0]
+}
+
+// queued returns the echoes that follow the one that is shown. The replay may be nil.
+func (p *replay) queued() []*alert {
+	switch {
+	case p == nil:
+		return nil
+	case p.resting != nil:
+		return p.echoes
+	}
+	return p.echoes[1:]
+}
+
+// advance takes the next step if that is due, and returns the incident that is then to be sent.
+// live is the alert's present incident, or nil.
+func (p *replay) advance(live *alert, due, now time.Time) *alert {
+	shown, following := p.shown(), slices.Clip(p.queued())
+	if live != nil && live.State == rules.StateFiring {
+		following = append(following, live)
+	}
+	p.turns = max(p.turns, len(following), 1)
+	rest := replayWithin / time.Duration(4*p.turns)
+	if p.resting == nil {
+		until := shown.echoesUntil()
+		if len(following) > 0 {
+			until = earlier(until, shown.FiredAt.Add(shown.lateBy+3*rest))
+		}
+		if shown.State == rules.StateFiring {
+			if until.After(due) {
+				return nil
+			}
+			shown.resolve(earlier(shown.ended, now)) // Alertmanager gives an alert the start of an earlier one that it overlaps.
+		}
+		p.resting, p.restsSince, p.echoes = shown, due, p.echoes[1:]
+		return shown
+	}
+	var next *alert
+	if len(following) > 0 {
+		next = following[0]
+		rest = min(rest, next.FiredAt.Sub(cmp.Or(shown.ended, shown.ResolvedAt))-leastLateness)
+	}
+	if due.Sub(p.restsSince) < rest {
+		return nil
+	}
+	p.resting = nil
+	if next != nil && due.Sub(next.FiredAt) >= leastLateness {
+		next.lateBy = due.Sub(next.FiredAt)
+	}
+	return next
+}
+
+// replays are by the key of their alert.
+type replays map[uint64]*replay
+
+// add takes an incident that has ended, unless it has that already. An engine that took the rule over may have
+// both the echo and, from the store, the alert.
+func (all replays) add(key uint64, echo *alert) {
+	p := all[key]
+	if p == nil {
+		all[key] = &replay{echoes: []*alert{echo}}
+		return
+	}
+	if !echo.isSameIncident(p.shown()) && !slices.ContainsFunc(p.echoes, echo.isSameIncident) {
+		p.echoes = append(p.echoes, echo)
+		p.shown().LastSentAt = time.Time{} // Other engines hear of the queue with its next notice.
+	}
+}
+
+func (all replays) bytes() (total int64) {
+	for _, p := range all {
+		total += p.shown().bytes()
+		for _, echo := range p.queued() {
+			total += echo.bytes()
+		}
+	}
+	return total
+}
+
+// advanceReplays sends what they have come to once the evaluation for a time is due.
+func (a *alerting) advanceReplays(due time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var changed []*alert
+	for key, p := range a.replays {
+		next := p.advance(a.alerts.active(key), due, a.ruler.env.Now())
+		if p.resting == nil && len(p.echoes) == 0 {
+			delete(a.replays, key)
+		}
+		if next == nil {
+			continue
+		}
+		changed = append(changed, next)
+		if next.State == rules.StateInactive && a.alerts.active(key) == nil { // Its resolve is repeated from there.
+			a.alerts[key] = next
+		}
+	}
+	a.notify(changed)
+}

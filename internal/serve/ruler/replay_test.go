@@ -1,0 +1,98 @@
+package ruler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// incidents gives 1 for a minute from each of some moments, and otherwise 0.
+func incidents(starts ...time.Time) func(int) float64 {
+	return func(host int) (level float64) {
+		for _, start := range starts {
+			level += between(start, start.Add(time.Minute))(host)
+		}
+		return level
+	}
+}
+
+// turnsOf returns the notices at which Alertmanager's state of an alert changed.
+func (w *world) turnsOf(name string) []told {
+	return slices.CompactFunc(w.noticesOf(name), func(a, b told) bool { return a.ResolvedAt(a.at) == b.ResolvedAt(b.at) })
+}
+
+// requireIncidents checks that an alert has paged and been resolved for a minute from each of some moments.
+func (w *world) requireIncidents(name string, starts ...time.Time) {
+	w.t.Helper()
+	turns := w.turnsOf(name)
+	require.Len(w.t, turns, 2*len(starts))
+	for i, start := range starts {
+		page, resolve := turns[2*i], turns[2*i+1]
+		require.WithinRange(w.t, page.StartsAt, start, start.Add(2*scrapeInterval))
+		require.Equal(w.t, page.StartsAt.Add(time.Minute).UnixMilli(), resolve.EndsAt.UnixMilli())
+		require.Equal(w.t, "1", page.Annotations.Get("level"))
+	}
+}
+
+const levelAlert = `{alert: A, expr: errors > 0, annotations: {level: "{{ $value }}"}}`
+
+// withIncidentsInAnOutage returns as an outage of the store ends, in which an alert had some incidents.
+func (w *world) withIncidentsInAnOutage(count int) (starts []time.Time) {
+	for i := range count {
+		starts = append(starts, time.Now().Add(time.Duration(3+2*i)*time.Minute+time.Second))
+	}
+	w.scrape(1, "errors", incidents(starts...))
+	w.install(2*time.Minute, groupOf("g", levelAlert))
+	w.failStore(time.Duration(2*count+2) * time.Minute)
+	w.set(faults{})
+	return starts
+}
+
+func TestEachIncidentInOneWaitPages(t *testing.T) {
+	for _, count := range []int{2, 5} {
+		inWorld(t, 1, func(w *world) {
+			starts := w.withIncidentsInAnOutage(count)
+			time.Sleep(5 * time.Minute)
+			w.requireIncidents("A", starts...)
+			turns := w.turnsOf("A")
+			for i := range turns[1:] {
+				require.Greater(t, turns[i+1].at.Sub(turns[i].at), 3*time.Second, "Alertmanager has time to look")
+			}
+			require.LessOrEqual(t, turns[len(turns)-2].at.Sub(turns[0].at), replayWithin+2*time.Second)
+		})
+	}
+}
+
+func TestIncidentsThatAreYetToBeSentOutliveTheirEngine(t *testing.T) {
+	for _, after := range []time.Duration{2 * time.Second, 25 * time.Second, 40 * time.Second} {
+		inWorld(t, 2, func(w *world) {
+			w.hasController.Store(true)
+			starts := w.withIncidentsInAnOutage(3)
+			for range 300 {
+				if len(w.noticesOf("A")) == 0 {
+					time.Sleep(time.Second)
+				}
+			}
+			time.Sleep(after)
+			w.stop(w.status("g").Engine)
+			time.Sleep(5 * time.Minute)
+			w.requireIncidents("A", starts...)
+		})
+	}
+}
+
+func TestAnAlertThatEndsAndBeginsAgainInOneWaitIsResolvedBetween(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		first := time.Now().Add(3*time.Minute + time.Second)
+		second := first.Add(90 * time.Second)
+		w.scrape(1, "errors", incidents(first, second))
+		w.install(time.Until(first)+45*time.Second, groupOf("g", levelAlert))
+		w.set(faults{stalled: true})
+		time.Sleep(80 * time.Second)
+		w.set(faults{})
+		time.Sleep(5 * time.Minute)
+		w.requireIncidents("A", first, second)
+	})
+}
