@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"time"
 
@@ -109,6 +110,13 @@ func (files ruleFiles) edit(random *rand.Rand, sparesAlerts bool) {
 	case 6:
 		file.isRemoved = !file.isRemoved
 	}
+}
+
+// wasRenamed reports whether the group of the alert with some series has been. That starts it again, which Prometheus's groups do not here.
+func (files ruleFiles) wasRenamed(series string) bool {
+	return slices.ContainsFunc(files, func(file *ruleFile) bool {
+		return file.renames > 0 && regexp.MustCompile(fmt.Sprintf(`alertname="[A-Za-z]+%d_`, file.place)).MatchString(series)
+	})
 }
 
 // pass lets some time go by, in which the rules may be edited. Unless the seed is patient, the engines may hear of that late.

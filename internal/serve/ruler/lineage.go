@@ -22,6 +22,9 @@ type lineage struct {
 	key, owner string
 	// versions has the oldest first.
 	versions []*definition
+	// alerts is the lineage of the same versions whose recorders are its alerting rules. That one has ofAlerts set.
+	alerts   *lineage
+	ofAlerts bool
 	// recorders has those of its recording rules, in the order of the newest version that has each. byID has the same.
 	recorders []*recorder
 	byID      map[string]*recorder
@@ -29,7 +32,7 @@ type lineage struct {
 	outputs outputs
 }
 
-// recorder is the versions of one recording rule, the oldest first. They share its id, its metric and its labels.
+// recorder is the versions of one rule, the oldest first. They share its id, its metric and its labels.
 type recorder struct {
 	*lineage
 	id, metric string
@@ -38,7 +41,7 @@ type recorder struct {
 	isWatched bool
 }
 
-// trace returns the lineages of the groups that record. It takes the current versions as link returns them, and the ended ones.
+// trace returns the lineages that have recorders. It takes the current versions as link returns them, and the ended ones.
 func trace(current, ended []*definition) (all []*lineage) {
 	byKey, everyOutput := map[string]*lineage{}, outputs{}
 	var copies []*definition
@@ -62,7 +65,10 @@ func trace(current, ended []*definition) (all []*lineage) {
 		}
 	}
 	for _, l := range all {
+		l.alerts = &lineage{key: l.key, owner: l.owner, versions: l.versions, ofAlerts: true, byID: map[string]*recorder{}, outputs: everyOutput}
 		l.findRecorders()
+		l.alerts.findRecorders()
+		all = append(all, l.alerts)
 	}
 	for _, d := range current {
 		d.formerInputs = map[string]formerInputs{}
@@ -112,16 +118,24 @@ func (d *definition) inputsOf(alerting *spec, from time.Time) (_ []feed, isIndir
 func (l *lineage) findRecorders() {
 	for _, d := range slices.Backward(l.versions) {
 		for _, s := range d.specs {
-			if s.Record == "" {
+			if (s.Record == "") != l.ofAlerts {
 				continue
 			}
 			if l.byID[s.id] == nil {
-				l.byID[s.id] = &recorder{lineage: l, id: s.id, metric: s.Record}
+				l.byID[s.id] = &recorder{lineage: l, id: s.id, metric: s.metrics()[0]}
 				l.recorders = append(l.recorders, l.byID[s.id])
 			}
 			l.byID[s.id].versions = slices.Insert(l.byID[s.id].versions, 0, output{d, s})
 		}
 	}
+}
+
+// name tells a group's two lineages apart.
+func (l *lineage) name() string {
+	if l.ofAlerts {
+		return l.key + " alerts"
+	}
+	return l.key
 }
 
 // newest returns the version that runs, or else the last that did.
@@ -260,7 +274,7 @@ func (r *recorder) reading(changed pane.Changes) pane.Spans {
 	for _, v := range r.versions {
 		for _, selector := range v.spec.selectors {
 			for _, span := range changed.Of(pane.Selector(selector).Metrics()) {
-				times = append(times, pane.Span{From: span.From, To: span.To + v.spec.reach}.Intersect(v.spec.times))
+				times = append(times, pane.Span{From: span.From, To: span.To + v.spec.reach + r.lingering()}.Intersect(v.spec.times))
 			}
 		}
 	}

@@ -28,6 +28,8 @@ type mendBacklog struct {
 	rules map[string]*ruleBacklog
 	// steps is how many times one read may have. It shrinks while reads do not fit in memory.
 	steps int64
+	// hasCollected is unset while it knows only what a mark has told it.
+	hasCollected bool
 }
 
 type ruleBacklog struct {
@@ -79,26 +81,35 @@ func (b *mendBacklog) collect(l *lineage, changed pane.Changes, losses Losses, a
 			doubted = append(doubted, gap.Span)
 		}
 	}
+	isInherited := len(doubted) > 0 || !b.hasCollected
 	maps.DeleteFunc(b.rules, func(id string, _ *ruleBacklog) bool { return l.byID[id] == nil })
 	for _, r := range l.recorders {
 		own := b.of(r)
 		if time.Since(own.settledAt) > settledFor {
 			clear(own.settled)
 		}
-		own.touch(r.reading(changed).Union(r.reaching(pane.Set(doubted...))))
-		own.touch(pane.Set(pane.Span{From: b.horizon + 1, To: min(horizon, r.until())}))
-		// Another engine may have written its metric, such as one that was thought dead.
-		own.stale = own.stale.Union(changed.Of(pane.MetricsOf(r.metric)))
+		own.touch(r.reaching(pane.Set(doubted...)))
 		mendable := pane.Span{From: max(r.since(), horizon-rulegroup.MendedFor.Milliseconds()), To: horizon}
+		if l.ofAlerts { // The times past the horizon are not all taken once they close, so those that are stale must be kept.
+			mendable.To = math.MaxInt64
+			own.touch(r.reading(r.lateFor(changed, asOf)))
+			if isInherited {
+				own.touch(pane.Set(pane.Span{From: b.horizon + 1, To: asOf + r.memory()}))
+			}
+		} else {
+			own.touch(r.reading(changed).Union(pane.Set(pane.Span{From: b.horizon + 1, To: min(horizon, r.until())})))
+			// Another engine may have written its metric, such as one that was thought dead.
+			own.stale = own.stale.Union(changed.Of(pane.MetricsOf(r.metric)))
+		}
 		own.stale = own.stale.Intersect(pane.Set(mendable)).Subtract(r.reaching(losses.Final))
 	}
-	b.asOf, b.horizon, b.installed, b.gaps = asOf, horizon, slices.Max(installs), gaps
+	b.asOf, b.horizon, b.installed, b.gaps, b.hasCollected = asOf, horizon, slices.Max(installs), gaps, true
 }
 
 // isEmpty reports whether every time up to the horizon is right for the writes before asOf.
 func (b *mendBacklog) isEmpty() bool {
 	for _, own := range b.rules {
-		if len(own.stale) > 0 {
+		if len(own.stale) > 0 && own.stale[0].From <= b.horizon {
 			return false
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
-// Each group has a mender, on the engine that runs it. In each turn it mends the group's new times, and those that
+// Each group has a mender on the engine that runs it, and another for its alerts. In each turn it mends the group's new times, and those that
 // headers show changed in its inputs or its output. That also covers torn writes, missed times, two runners and chains.
 //
 // An alert can page only for what its inputs show, so the recent times of the rules that alerts read are urgent.
@@ -45,7 +45,7 @@ var errPaused = errors.New("mends wait while the engine's panes are late")
 type mends struct {
 	urgent, ordinary mendLane
 	losses           knownLosses
-	// menders are by the key of their group. Only Run changes it, under Ruler.mu.
+	// menders are by the name of their lineage. Only Run changes it, under Ruler.mu.
 	menders map[string]*mender
 }
 
@@ -92,10 +92,10 @@ func (r *Ruler) tendMenders(ctx context.Context, v view) {
 		if l.isOver(v.clock) || v.engineOf(l.key) != r.env.ID {
 			continue
 		}
-		delete(unwanted, l.key)
-		m := r.mends.menders[l.key]
+		delete(unwanted, l.name())
+		m := r.mends.menders[l.name()]
 		if m == nil {
-			r.mends.menders[l.key] = r.startMender(ctx, l)
+			r.mends.menders[l.name()] = r.startMender(ctx, l)
 		} else if old := m.lineage.Swap(l); old != l && !slices.Equal(old.installs(), l.installs()) {
 			m.edited.Send()
 		}
@@ -106,7 +106,7 @@ func (r *Ruler) tendMenders(ctx context.Context, v view) {
 	}
 	var lag time.Duration
 	for _, m := range r.mends.menders {
-		if through := m.through.Load(); through != 0 {
+		if through := m.through.Load(); through != 0 && !m.lineage.Load().ofAlerts {
 			lag = max(lag, v.clock.Sub(time.UnixMilli(through))-m.lineage.Load().newest().settle)
 		}
 	}
@@ -227,7 +227,10 @@ func (m *mender) collect(ctx context.Context, l *lineage, isWhole bool) (Losses,
 		m.through.Store(m.saved.through)
 	}
 	horizon := m.backlog.horizon
-	if isWhole {
+	switch {
+	case l.ofAlerts:
+		horizon = m.collectClosed(l)
+	case isWhole:
 		horizon = r.horizonOf(l)
 	}
 	changed, asOf, err := r.env.History.ChangesSince(ctx, m.backlog.asOf)

@@ -39,7 +39,7 @@ type mendMark struct {
 }
 
 // noteID stands in the place of a rule's id.
-func (l *lineage) noteID() string { return fmt.Sprintf("%016x", xxhash.Sum64String(l.key)) }
+func (l *lineage) noteID() string { return fmt.Sprintf("%016x", xxhash.Sum64String(l.name())) }
 
 // saveMark stores a mark, unless the last one is nearly as good.
 func (m *mender) saveMark(ctx context.Context, l *lineage, mark mendMark) error {

@@ -70,7 +70,7 @@ func (w *world) usersNotices(isChecked func(string) bool) []told {
 }
 
 // requireEveryPage checks that each of Prometheus's pages up to some time came within 150 s and an interval of its time,
-// or of the calm after its fault.
+// or of the calm after its fault. A minute later, a notice with its own start must have come.
 func (w *world) requireEveryPage(t truth, calm []time.Time, end time.Time, isChecked func(string) bool) (pages int) {
 	notices := w.usersNotices(isChecked)
 	for e, fired := range t.fired {
@@ -86,6 +86,14 @@ func (w *world) requireEveryPage(t truth, calm []time.Time, end time.Time, isChe
 			return !n.ResolvedAt(n.at) && n.Labels.String() == e.labels && n.at.After(fired) &&
 				n.at.Sub(deadline) < patience+resendEvery+w.groupOfAlert(n.Name()).interval
 		}), "no page for %v, which fired at %d", e, fired.UnixMilli())
+		// A takeover starts `keep_firing_for` again, which can join two incidents.
+		require.True(w.t, strings.Contains(e.labels, "Kept") || slices.ContainsFunc(notices, func(n told) bool {
+			if n.ResolvedAt(n.at) || n.Labels.String() != e.labels {
+				return false
+			}
+			began, _ := w.beginningOf(n, t)
+			return began.UnixMilli() == e.began && n.at.Sub(deadline) < patience+resendEvery+w.groupOfAlert(n.Name()).interval+replayWithin
+		}), "no page of its own for %v, which fired at %d", e, fired.UnixMilli())
 	}
 	return pages
 }

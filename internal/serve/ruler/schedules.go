@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ func (r *recorder) realigned(own *drafts, span pane.Span) *recorder {
 	shifted := new(*r)
 	shifted.versions = slices.Clone(r.versions)
 	for i, v := range r.versions {
-		times := own.timesIn(v.spec.times)
+		times := v.storedTimes(own)
 		if len(times) == 0 {
 			continue
 		}
@@ -27,6 +28,13 @@ func (r *recorder) realigned(own *drafts, span pane.Span) *recorder {
 		}
 	}
 	return shifted
+}
+
+// storedTimes returns those at which a version is seen to have run. An alerting rule's removal writes markers at a time of its own.
+func (o output) storedTimes(own *drafts) []int64 {
+	return slices.DeleteFunc(own.timesIn(o.spec.times), func(at int64) bool {
+		return o.spec.Alert != "" && !slices.ContainsFunc(slices.Collect(maps.Values(own.at[at])), draft.isValue)
+	})
 }
 
 // shiftOf returns how far a time is from the nearest of the group's, and whether a cycle could explain that.
@@ -43,7 +51,7 @@ func (t *task) keptTimes(own *drafts, span pane.Span, losses Losses) pane.Spans 
 		if v.group.once[t.id] {
 			kept = append(kept, v.spec.times)
 		}
-		for _, at := range own.timesIn(v.spec.times) {
+		for _, at := range v.storedTimes(own) {
 			// An engine that heard of an edit late has gone on at the times of an earlier version. Those points are withdrawn.
 			isOverrun := slices.ContainsFunc(t.versions[:i], func(o output) bool { _, isNear := o.group.shiftOf(at); return isNear })
 			shift, isNear := v.group.shiftOf(at)

@@ -33,6 +33,8 @@ type spec struct {
 	tenure
 	// interval is that of its group.
 	interval model.Duration
+	// patience is how long an alerting rule waits for a sample that is overdue.
+	patience time.Duration
 }
 
 // specsOf takes a valid group, and the number of each rule among its namesakes. Without those it goes by their order.

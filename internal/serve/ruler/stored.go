@@ -169,9 +169,13 @@ func (r *Ruler) readDrafts(ctx context.Context, q draftQuery) (stored, error) {
 
 // eachStored visits series as they are stored, with each draft apart.
 func (r *Ruler) eachStored(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(storage.Series) error) error {
+	return eachSeries(ctx, r.env.Store, span, matchers, visit)
+}
+
+func eachSeries(ctx context.Context, store storage.Queryable, span pane.Span, matchers []*labels.Matcher, visit func(storage.Series) error) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	querier, err := r.env.Store.Querier(span.From, span.To)
+	querier, err := store.Querier(span.From, span.To)
 	if err != nil {
 		return err
 	}

@@ -86,6 +86,7 @@ func (t *timeline) install(at time.Time, ended, begun []*definition) {
 			before[s.id], s.times.To = s, last
 			if s.Record == "" && !goesOn[s.id] { // A page must not wait for that margin.
 				t.namesUntil[s.name()] = later(t.namesUntil[s.name()], d.due(at))
+				s.end = last + 1
 			} else if !goesOn[s.id] {
 				t.namesUntil[s.name()] = later(t.namesUntil[s.name()], time.UnixMilli(last))
 			}

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -18,6 +19,8 @@ type sighting struct {
 	labels labels.Labels
 	// activeFor backdates an alert that is not to wait for its `for`.
 	activeFor time.Duration
+	// resumes is when the incident first fired, if the alert has since been resolved by mistake.
+	resumes time.Time
 }
 
 // moment has the alerts whose condition holds at a time, by their keys.
@@ -28,6 +31,8 @@ type moment struct {
 	periods periods
 	// isOld marks one from an earlier evaluation, which stands in for a time that could not be evaluated again.
 	isOld bool
+	// isOverLimit marks one of hindsight's that has too many alerts for any to begin.
+	isOverLimit bool
 }
 
 type changeKind int
@@ -78,6 +83,8 @@ type path struct {
 	// last is the verdict on the last moment that was reached, and reached is the time of that.
 	last    verdict
 	reached time.Time
+	// wasJudged is set if any moment would have changed the alert.
+	wasJudged bool
 }
 
 // walk returns the path of each alert that is active, or that some moment has. It changes nothing.
@@ -137,7 +144,7 @@ func (way *path) step(key uint64, m moment, judge func(change) verdict) {
 		*way.to = next
 		return
 	}
-	way.last = judge(c)
+	way.last, way.wasJudged = judge(c), true
 	if way.last == skipped && old != nil { // Its condition may have held then, so `keep_firing_for` starts again.
 		old.KeepFiringSince = time.Time{}
 	}
@@ -165,6 +172,7 @@ func (a *alert) after(at time.Time, seen *sighting, p periods) alert {
 		}
 		next.ActiveAt = earlier(next.ActiveAt, at)
 		next.count(at, p)
+		next.FiredAt = cmp.Or(seen.resumes, next.FiredAt)
 	case next.State == rules.StatePending:
 		next.resolve(at)
 	default:
