@@ -52,9 +52,14 @@ type Gap struct {
 	BackedUp int64 `cbor:",omitempty"`
 	// LostAt is the time of the record that a node has shown, if the cause is LostEpoch.
 	LostAt int64 `cbor:",omitempty"`
+	// SharedAt is the LostAt of the other log's gap, if this one was written for that.
+	SharedAt int64 `cbor:",omitempty"`
 	// Mended says that every known agent has sent back what it has. See SetRoster.
 	Mended bool `cbor:",omitempty"`
 }
+
+// FoundAt is Written, unless another clock has shown that one to be behind.
+func (g Gap) FoundAt() int64 { return max(g.Written, g.To-GapAfter.Milliseconds()) }
 
 // Times words the gap's span for a message, to follow "samples".
 func (g Gap) Times() string {

@@ -110,7 +110,7 @@ func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options R
 		readers.Go(func() error {
 			found[log] = Writers{}
 			for _, store := range replaced {
-				found[log].add(readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began)))
+				found[log].addAll(readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began)))
 			}
 			return nil
 		})
@@ -138,6 +138,6 @@ func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder
 		}
 	}
 	writers := m.awaited()
-	writers.add(finder.Writers())
+	writers.addAll(finder.Writers())
 	return writers
 }

@@ -1,6 +1,7 @@
 package objectlog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,13 +14,16 @@ type Roster struct {
 	Owing  []string `cbor:",omitempty"`
 	// Wrote has, for some of Silent, the sorted hashes of the sources that each wrote to a store that a restore has replaced.
 	Wrote map[string][]uint32 `cbor:",omitempty"`
+	// CopyBy has, for some of the writers, the time by which a copy must have begun if it is to have all of that writer's lost samples.
+	// For the others that is the gap's FoundAt.
+	CopyBy map[string]int64 `cbor:",omitempty"`
 	// Ahead has the first and last times of the samples that were held back while they lay in the future, by the hash of their source.
 	Ahead map[uint32][2]int64 `cbor:",omitempty"`
 	// Begun says that an owner has added the writers that the log itself knows.
 	Begun bool `cbor:",omitempty"`
 }
 
-// equal does not compare Wrote, which changes only with Silent.
+// equal does not compare Wrote and CopyBy, which change only with the lists.
 func (r Roster) equal(other Roster) bool {
 	return r.Begun == other.Begun && slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Owing, other.Owing) &&
 		maps.Equal(r.Ahead, other.Ahead)
@@ -89,12 +93,29 @@ func (l *Log) hasUnsavedDebt(writer string) bool {
 	return false
 }
 
-// Writers has the hashes of the sources that each of some writers is known to have written, in any order.
-type Writers map[string][]uint32
+// Writers has what is known of the writers of a replaced store, by their ids.
+type Writers map[string]Writes
 
-func (w Writers) add(others Writers) {
-	for writer, sources := range others {
-		w[writer] = append(w[writer], sources...)
+// Writes sums up the records of one writer.
+type Writes struct {
+	// Sources has the hashes of their sources, in any order.
+	Sources []uint32
+	// CopyBy is as in a Roster, or 0 if it is not known.
+	CopyBy int64
+}
+
+func (w Writers) add(writer string, more Writes) {
+	all := w[writer]
+	all.Sources = append(all.Sources, more.Sources...)
+	if all.CopyBy == 0 || more.CopyBy != 0 && more.CopyBy < all.CopyBy {
+		all.CopyBy = more.CopyBy
+	}
+	w[writer] = all
+}
+
+func (w Writers) addAll(others Writers) {
+	for writer, writes := range others {
+		w.add(writer, writes)
 	}
 }
 
@@ -103,9 +124,12 @@ func (w Writers) asRoster() Roster {
 	if len(w) == 0 {
 		return Roster{}
 	}
-	r := Roster{Silent: slices.Sorted(maps.Keys(w)), Wrote: map[string][]uint32{}}
-	for writer, sources := range w {
-		r.Wrote[writer] = slices.Compact(slices.Sorted(slices.Values(sources)))
+	r := Roster{Silent: slices.Sorted(maps.Keys(w)), Wrote: map[string][]uint32{}, CopyBy: map[string]int64{}}
+	for writer, writes := range w {
+		r.Wrote[writer] = slices.Compact(slices.Sorted(slices.Values(writes.Sources)))
+		if writes.CopyBy != 0 {
+			r.CopyBy[writer] = writes.CopyBy
+		}
 	}
 	return r
 }
@@ -115,7 +139,7 @@ func (m *manifest) awaited() Writers {
 	writers := Writers{}
 	for _, gap := range m.Gaps {
 		for _, writer := range slices.Concat(gap.Roster.Silent, gap.Roster.Owing) {
-			writers[writer] = append(writers[writer], gap.Roster.Wrote[writer]...)
+			writers.add(writer, Writes{Sources: gap.Roster.Wrote[writer], CopyBy: cmp.Or(gap.Roster.CopyBy[writer], gap.FoundAt())})
 		}
 	}
 	return writers

@@ -14,13 +14,13 @@ import (
 // agentFinder reads only who has written which sources of a log. It passes over what it cannot read, since the log may be broken.
 type agentFinder struct {
 	backedUp int64
-	// agents has the hashes of each one's sources.
-	agents map[string]map[uint32]bool
+	// agents has when each one last wrote each of its sources, by the source's hash.
+	agents map[string]map[uint32]int64
 }
 
 // FindAgents is the objectlog.RestoreOptions.FindWriters of a log of samples.
 func FindAgents(backedUp int64) objectlog.WriterFinder {
-	return &agentFinder{backedUp: backedUp, agents: map[string]map[uint32]bool{}}
+	return &agentFinder{backedUp: backedUp, agents: map[string]map[uint32]int64{}}
 }
 
 func (f *agentFinder) Load(ctx context.Context, stored objectlog.Checkpoint, data bucket.Bucket) error {
@@ -59,15 +59,27 @@ func (f *agentFinder) note(writer header.Writer, name plan.Source, wrote int64) 
 		return
 	}
 	if f.agents[writer.ID] == nil {
-		f.agents[writer.ID] = map[uint32]bool{}
+		f.agents[writer.ID] = map[uint32]int64{}
 	}
-	f.agents[writer.ID][header.HashSource(name)] = true
+	sources, hash := f.agents[writer.ID], header.HashSource(name)
+	sources[hash] = max(sources[hash], wrote)
 }
 
 func (f *agentFinder) Writers() objectlog.Writers {
 	writers := objectlog.Writers{}
 	for agent, sources := range f.agents {
-		writers[agent] = slices.Collect(maps.Keys(sources))
+		writers[agent] = objectlog.Writes{Sources: slices.Collect(maps.Keys(sources)), CopyBy: f.copyBy(sources)}
 	}
 	return writers
+}
+
+// copyBy returns the earliest time at which an agent stopped writing a source that the backup lacks samples of, or 0.
+// An emptied agent refills each source that it writes, or says that it could not. It knows nothing of those that had ended.
+func (f *agentFinder) copyBy(lastWrote map[uint32]int64) (earliest int64) {
+	for _, wrote := range lastWrote {
+		if wrote >= f.backedUp && (earliest == 0 || wrote < earliest) {
+			earliest = wrote
+		}
+	}
+	return earliest
 }

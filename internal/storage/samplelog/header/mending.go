@@ -35,6 +35,8 @@ type Debt struct {
 	Settled []string `cbor:",omitempty"`
 	// Short says that the log has lost samples of which the agent could keep no copy.
 	Short bool `cbor:",omitempty"`
+	// CopyBegan is when the agent's copy was last empty, by the store's clock. It is 0 for the copy of an earlier release.
+	CopyBegan int64 `cbor:",omitempty"`
 }
 
 // HashSource shortens a source's name for a Debt.

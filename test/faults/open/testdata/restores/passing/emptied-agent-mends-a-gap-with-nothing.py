@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An agent that loses its disk with the store is not named, and need not be given up, though it had the only copy. About 150 s.
+"""An agent that loses its disk with the store must be named and given up, since it had the only copy. About 150 s.
 
 docs/concepts/store.md: an agent "that lost its disk, and had yet to fetch them again" says so, and must be given up.
 The control leaves the agent's disk alone.
