@@ -92,6 +92,7 @@ func TestEachMethodIsOpenOnlyToItsCallers(t *testing.T) {
 		"raw/catalog-follow":                    {Controller, Aggregator, Engine, Admin},
 		"raw/writers":                           {Raw, Controller, Aggregator, Engine, Admin},
 		"raw/find":                              {Raw, Controller, Aggregator, Engine, Admin},
+		"raw/recall":                            {Agent},
 		"raw/import":                            {Admin},
 		"raw/clear-gap":                         {Admin},
 		"controller/report":                     {Aggregator, Engine},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -20,4 +22,20 @@ func writers(ctx context.Context, log *samplelog.Log, within time.Duration) (map
 		agents += len(shard.Agents)
 	}
 	return shards, chargeReply(ctx, rowBytes*agents)
+}
+
+func recall(ctx context.Context, log *samplelog.Log, request storeapi.RecallRequest) (reply storeapi.RecallReply, _ error) {
+	err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: request.Agent})
+	if err != nil {
+		return reply, err
+	}
+	snapshot, err := snapshotAtLeast(ctx, log, request.AtLeast)
+	if err != nil {
+		return reply, err
+	}
+	sources := snapshot.LastWrittenBy(request.Agent, request.Before)
+	reply.Sources = sources[:min(len(sources), storeapi.MaxListed)]
+	reply.IsWhole = len(reply.Sources) == len(sources) && len(log.Objects().OpenGaps()) == 0
+	reply.Clock = time.Now().UnixMilli()
+	return reply, chargeReply(ctx, rowBytes*len(reply.Sources))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -61,4 +62,25 @@ func (s *Snapshot) Writers(within time.Duration) map[int]header.ShardWriters {
 		shards[shard] = header.ShardWriters{Region: regions[shard], Sources: count, Agents: slices.Collect(maps.Values(agents[shard]))}
 	}
 	return shards
+}
+
+// LastWrittenBy returns the sorted sources that an agent last wrote before some time, and may have owed samples of then.
+func (s *Snapshot) LastWrittenBy(agent string, before int64) (names []plan.Source) {
+	note := func(src *source) {
+		for _, w := range src.writers {
+			if w.ID == agent && w.wrote < before && mayOwe(w.Writer, w.wrote, before) {
+				names = append(names, src.name)
+			}
+		}
+	}
+	for _, src := range s.state.sources.unpacked() {
+		note(src)
+	}
+	for name, p := range s.state.sources.packed.all() {
+		if slices.ContainsFunc(p.shape.writers, func(w *writerRow) bool { return w.ID == agent }) {
+			note(p.unpack(name))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

@@ -37,6 +37,8 @@ type Debt struct {
 	Short bool `cbor:",omitempty"`
 	// CopyBegan is when the agent's copy was last empty, by the store's clock. It is 0 for the copy of an earlier release.
 	CopyBegan int64 `cbor:",omitempty"`
+	// Recalled is when the log told the agent of all that it had written before CopyBegan, or 0.
+	Recalled int64 `cbor:",omitempty"`
 }
 
 // HashSource shortens a source's name for a Debt.
