@@ -21,7 +21,7 @@ var (
 	ErrWrongLog = errors.New("the source belongs to another log")
 	// ErrInvalid means that no log could accept the call.
 	ErrInvalid = errors.New("invalid request")
-	// ErrClock means that the writer's clock accepts a sample that the owner's would refuse for its age.
+	// ErrClock means that one clock accepts a sample that another would refuse for its age.
 	// A sender drops what is refused, so one wrong clock must not be enough for that.
 	ErrClock = errors.New("the clocks of the writer and of the raw node disagree")
 )

@@ -28,6 +28,8 @@ type rules struct {
 	now, clockLead int64
 	// byOwner and byWriter are the times that each of those clocks accepts.
 	byOwner, byWriter pane.Span
+	// accepted is byOwner, without the times that are too far ahead by the write's SecondClock.
+	accepted pane.Span
 }
 
 func (l *Log) rulesFor(w Write) *rules {
@@ -40,6 +42,10 @@ func (l *Log) rulesFor(w Write) *rules {
 		r.clockLead = min(max(now.Sub(w.Clock), 0), limits.Past).Milliseconds()
 		r.now -= r.clockLead
 	}
+	r.accepted = r.byOwner
+	if !w.SecondClock.IsZero() {
+		r.accepted.To = min(r.accepted.To, limits.around(w.SecondClock).To)
+	}
 	r.lost = w.Lost.Intersect(pane.Spans{storableTimes})
 	r.reservations = l.reservationsAgainst(w)
 	return r
@@ -49,7 +55,7 @@ func (r *rules) isLost(t int64) bool {
 	return slices.ContainsFunc(r.lost, func(span pane.Span) bool { return span.Has(t) })
 }
 
-func (r *rules) acceptsTime(t int64) bool { return r.byOwner.Has(t) || r.isLost(t) }
+func (r *rules) acceptsTime(t int64) bool { return r.accepted.Has(t) || r.isLost(t) }
 
 // isRecent reports whether a sample at a time makes its series active.
 func (r *rules) isRecent(t int64) bool { return t >= r.now-activeFor.Milliseconds() }
@@ -63,6 +69,8 @@ func (t *transaction) refuseForAge(index int, at int64) error {
 		// It would be gone by now had it never been lost.
 	case at < t.view.Forgotten:
 		t.refuse(index, series.KindAge, "too old: it is past the raw store's retention", at)
+	case r.byOwner.Has(at):
+		return fmt.Errorf("%w: only by the raw node's is a sample at %d not too far ahead; check that and the sender's, and retry", ErrClock, at)
 	case r.byWriter.Has(at):
 		return fmt.Errorf("%w: by the raw node's, a sample at %d is too old or too new; check both, and retry", ErrClock, at)
 	case at < r.byOwner.From:

@@ -226,7 +226,7 @@ func (t *transaction) decideSamples(index int, at uint32, known *knownSeries, na
 
 // plainlyNew reports whether samples are floats that rise from after latest, within the times that are accepted.
 func (t *transaction) plainlyNew(samples []series.Sample, latest int64) bool {
-	if samples[0].T < max(t.rules.byOwner.From, t.view.Forgotten) {
+	if samples[0].T < max(t.rules.accepted.From, t.view.Forgotten) {
 		return false
 	}
 	for i := range samples {
@@ -235,7 +235,7 @@ func (t *transaction) plainlyNew(samples []series.Sample, latest int64) bool {
 		}
 		latest = samples[i].T
 	}
-	return latest <= t.rules.byOwner.To
+	return latest <= t.rules.accepted.To
 }
 
 // newSamples returns the samples of s that are new, given those that the write had of that series before.
