@@ -126,6 +126,12 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 		}
 		log.samples.SetRoom(*request.Room)
 	}
+	if len(request.Authors) > 0 && log.samples != nil {
+		err = takeAuthors(ctx, log.samples, request.Authors)
+		if err != nil {
+			return reply, err
+		}
+	}
 	reply.Usable, err = confirmCopies(ctx, log, request)
 	reply.Head = log.objects.Applied().Position
 	reply.Repairs = log.objects.Repairs()
@@ -152,6 +158,15 @@ func takeDebt(ctx context.Context, log *samplelog.Log, newest objectlog.Position
 		return cmp.Or(unsaved, err)
 	}
 	return err
+}
+
+// takeAuthors refuses an agent, whose key would otherwise hold up any host's writes in another's name.
+func takeAuthors(ctx context.Context, log *samplelog.Log, authors []header.Author) error {
+	caller, _ := wire.Caller(ctx)
+	if caller.Role == wire.Agent {
+		return wire.Errorf(wire.Denied, "an agent may speak only for itself")
+	}
+	return log.NoteAuthors(ctx, authors)
 }
 
 func (n *Node) neighbours() []string {

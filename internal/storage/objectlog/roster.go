@@ -12,21 +12,23 @@ type Roster struct {
 	// Silent have yet to say whether they owe samples. Owing have said that they do.
 	Silent []string `cbor:",omitempty"`
 	Owing  []string `cbor:",omitempty"`
-	// Wrote has, for some of Silent, the sorted hashes of the sources that each wrote to a store that a restore has replaced.
+	// Wrote has, for some of Silent, the sorted hashes of the sources that each wrote, by a replaced store or by an aggregator.
 	Wrote map[string][]uint32 `cbor:",omitempty"`
 	// CopyBy has, for some of the writers, the time by which a copy must have begun if it is to have all of that writer's lost samples.
 	// For the others that is the gap's FoundAt.
 	CopyBy map[string]int64 `cbor:",omitempty"`
 	// Ahead has the first and last times of the samples that were held back while they lay in the future, by the hash of their source.
 	Ahead map[uint32][2]int64 `cbor:",omitempty"`
+	// HasReplaced says that Wrote has those of a replaced store. What aggregators know lacks the last seconds.
+	HasReplaced bool `cbor:",omitempty"`
 	// Begun says that an owner has added the writers that the log itself knows.
 	Begun bool `cbor:",omitempty"`
 }
 
-// equal does not compare Wrote and CopyBy, which change only with the lists.
+// equal does not compare CopyBy, which changes only with the lists.
 func (r Roster) equal(other Roster) bool {
 	return r.Begun == other.Begun && slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Owing, other.Owing) &&
-		maps.Equal(r.Ahead, other.Ahead)
+		maps.Equal(r.Ahead, other.Ahead) && maps.EqualFunc(r.Wrote, other.Wrote, slices.Equal)
 }
 
 // Roster returns that of a gap. The caller must not change its lists.
@@ -124,7 +126,7 @@ func (w Writers) asRoster() Roster {
 	if len(w) == 0 {
 		return Roster{}
 	}
-	r := Roster{Silent: slices.Sorted(maps.Keys(w)), Wrote: map[string][]uint32{}, CopyBy: map[string]int64{}}
+	r := Roster{Silent: slices.Sorted(maps.Keys(w)), Wrote: map[string][]uint32{}, CopyBy: map[string]int64{}, HasReplaced: true}
 	for writer, writes := range w {
 		r.Wrote[writer] = slices.Compact(slices.Sorted(slices.Values(writes.Sources)))
 		if writes.CopyBy != 0 {

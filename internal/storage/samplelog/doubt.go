@@ -48,6 +48,9 @@ func newDoubt(gap objectlog.Gap, stored objectlog.Roster) *doubt {
 	for hash, times := range stored.Ahead {
 		d.ahead[hash] = pane.Span{From: times[0], To: times[1]}
 	}
+	if !stored.HasReplaced {
+		return d
+	}
 	for _, hashes := range stored.Wrote {
 		for _, hash := range hashes {
 			d.replacedSources[hash] = true

@@ -41,6 +41,15 @@ type Debt struct {
 	Recalled int64 `cbor:",omitempty"`
 }
 
+// Author is an aggregator's word that an agent has written a source.
+type Author struct {
+	Agent string
+	// Source is its HashSource.
+	Source uint32
+	// Wrote is when the agent last wrote any source, or 0 if that is not known.
+	Wrote int64
+}
+
 // HashSource shortens a source's name for a Debt.
 func HashSource(source plan.Source) uint32 { return crc32.ChecksumIEEE([]byte(source)) }
 
