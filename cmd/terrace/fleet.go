@@ -117,9 +117,10 @@ func awaitReady(ctx context.Context, cluster *launch.Cluster) error {
 }
 
 type startCommand struct {
-	Fleet   string `required:"" type:"path" placeholder:"FILE" help:"The fleet description."`
-	Machine string `env:"TERRACE_MACHINE" placeholder:"NAME" help:"This machine's name in it (default: the host's name)."`
-	Certs   string `type:"path" placeholder:"DIR" help:"This machine's folder from terrace certs. Needed unless the whole fleet is on loopback."`
+	Fleet    string `required:"" type:"path" placeholder:"FILE" help:"The fleet description."`
+	Machine  string `env:"TERRACE_MACHINE" placeholder:"NAME" help:"This machine's name in it (default: the host's name)."`
+	Certs    string `type:"path" placeholder:"DIR" help:"This machine's folder from terrace certs. Needed unless the whole fleet is on loopback."`
+	NewStore bool   `env:"TERRACE_NEW_STORE" help:"Make a store if this machine's raw node has a folder with none. Give it only at the first start, so that an unmounted volume never passes for a new store."`
 	supervisorFlags
 }
 
@@ -144,6 +145,11 @@ func (c startCommand) Run(ctx context.Context) error {
 		processes, err := fleet.Processes(machine, c.Data, c.Certs)
 		if err != nil {
 			return nil, err
+		}
+		for _, p := range processes {
+			if p.Role == wire.Raw && c.NewStore {
+				p.Args = append(p.Args, "--new-store")
+			}
 		}
 		return processes, c.upgrade(ctx, processes)
 	}

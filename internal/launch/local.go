@@ -158,6 +158,7 @@ func (c *localCluster) addRawNodes(store storeKeys, aggregators int) (rawURL str
 	for _, id := range c.rawIDs() {
 		p, peerURL := c.add(wire.Raw, id, 0)
 		store.point(p)
+		p.flag("new-store", "true") // terrace up takes no flag for a first start. The other nodes refuse a store that is not theirs.
 		p.flag("aggregators", aggregatorsFlag(map[string]int{"": aggregators}))
 		if c.Retention != 0 {
 			p.flag("retention", c.Retention.String())

@@ -31,6 +31,7 @@ type Config struct {
 	SourceLabels        []string       `placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed at the first start (default host,instance)."`
 	Retention           time.Duration  `help:"How long samples are kept (default 35d). After the first start it can only lengthen that, and only in a folder: use terrace store retention."`
 	RetentionHasCounted bool           `hidden:"" help:"An earlier release, which kept no note of it, has run with this --retention."`
+	NewStore            bool           `env:"TERRACE_NEW_STORE" help:"Make a store if the folder has none. Give it only at the first start, so that an unmounted volume never passes for a new store. A bucket needs no flag."`
 	ReplaceStore        string         `placeholder:"ID" help:"Serve the store with this id, in place of the one that the node has served so far."`
 	Aggregators         map[string]int `mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that it gets shards for all. terrace start and terrace up set it."`
 	Query               query.Limits   `embed:""`

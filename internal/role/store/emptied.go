@@ -13,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
-// A node whose disk is lost or not mounted makes a new store, and cannot tell that from a first start. Other nodes
+// A node that may make a store, as under terrace up, also does so if its disk is lost or not mounted. Other nodes
 // refuse it by its id, but a user's client would take its empty answers for true. So users may read a store only once
 // somebody has put it to use.
 

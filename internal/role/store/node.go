@@ -48,6 +48,8 @@ type Env struct {
 	// Dir has the id of the node's store, and scratch files.
 	Dir    string
 	Bucket bucket.Bucket
+	// NeedsStore forbids the node to make a store.
+	NeedsStore bool
 	// HTTP calls other raw nodes.
 	HTTP *http.Client
 	// Credential is nil if links are not secured.
@@ -88,7 +90,7 @@ type Node struct {
 }
 
 // Start returns a node that opens its store, and takes logs, in the background. It makes the store if there has never
-// been one. The caller must close it.
+// been one, unless the Env forbids that. The caller must close it.
 func Start(env Env, config Config) (*Node, error) {
 	err := config.check()
 	if err != nil {
@@ -182,6 +184,10 @@ func (n *Node) openStore() (*objectlog.Store, error) {
 		if known != "" {
 			return nil, fmt.Errorf("this node belongs to the store %s, and %w; wait for a restore to end, check --bucket, or remove %s to begin an empty store",
 				known, err, filepath.Join(n.env.Dir, storeapi.BindingFile))
+		}
+		if n.env.NeedsStore {
+			// The node ends, since a volume that is mounted later hides the folder that it has open.
+			return nil, fatal{fmt.Errorf("%w; if this is its first start, give --new-store once; otherwise mount its volume, or restore a backup", err)}
 		}
 		store, err = objectlog.OpenOrCreate(n.ctx, n.env.Bucket, n.config.newSettings(n.isFolder()))
 	}

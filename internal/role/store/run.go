@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
@@ -29,6 +30,7 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 		Self:       objectlog.Owner{ID: process.ID, Address: process.URL},
 		Dir:        process.Dir,
 		Bucket:     objects,
+		NeedsStore: bucket.IsExclusive(objects) && !config.NewStore,
 		HTTP:       node.StoreClient(process.Credential),
 		Credential: process.Credential,
 		Account:    process.Memory,

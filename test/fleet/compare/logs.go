@@ -13,7 +13,7 @@ import (
 // logs times terrace raw on a folder beside Prometheus: direct writes of history, and then queries and
 // look-ups at each one's own API.
 func (b *bench) logs(ctx context.Context) error {
-	raw, err := b.serve(ctx, nil, "terrace_raw", "", b.Terrace, "--listen", "raw", "--data", ".")
+	raw, err := b.serve(ctx, nil, "terrace_raw", "", b.Terrace, "--listen", "raw", "--data", ".", "--new-store")
 	if err != nil {
 		return err
 	}

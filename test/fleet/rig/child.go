@@ -44,6 +44,10 @@ type Child struct {
 	stopped atomic.Bool
 }
 
+// NewStore lets a raw node make a store in a folder. It is for the environment, since earlier releases refuse the flag.
+// Spawn sets it, unless the command has its own value.
+const NewStore = "TERRACE_NEW_STORE=true"
+
 // Spawn starts a command, and appends its output to a file. Unless the command says otherwise, it dies with this process.
 func Spawn(command *exec.Cmd, logFile string) (*Child, error) {
 	log, err := os.OpenFile(logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -52,6 +56,7 @@ func Spawn(command *exec.Cmd, logFile string) (*Child, error) {
 	}
 	defer log.Close()
 	command.Stdout, command.Stderr = log, log
+	command.Env = append([]string{NewStore}, command.Environ()...)
 	if command.SysProcAttr == nil {
 		command.SysProcAttr = DieWithParent()
 	}

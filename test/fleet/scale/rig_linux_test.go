@@ -81,7 +81,7 @@ func newSite(t *testing.T, agents int) *site {
 		s.controllers = append(s.controllers, fmt.Sprintf("https://%s:%d", s.address, 8810+i))
 	}
 
-	start := exec.Command(s.binary, "start", "--fleet", path, "--machine", "core", "--data", s.dir+"/core", "--certs", s.dir+"/certs/core")
+	start := exec.Command(s.binary, "start", "--new-store", "--fleet", path, "--machine", "core", "--data", s.dir+"/core", "--certs", s.dir+"/certs/core")
 	start.Stderr, start.SysProcAttr = t.Output(), rig.DieWithParent()
 	require.NoError(t, start.Start())
 	t.Cleanup(func() {

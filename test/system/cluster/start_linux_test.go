@@ -24,7 +24,7 @@ func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {
 	}
 	start := func(fleet, machine string) *Cluster {
 		require.NoError(t, terrace("certs", "--dir", dir+"/certs", "--fleet", fleet, "--sources", "any"))
-		command := exec.Command(binary, "start", "--fleet", fleet, "--machine", machine, "--data", filepath.Join(dir, machine), "--certs", dir+"/certs/"+machine)
+		command := exec.Command(binary, "start", "--new-store", "--fleet", fleet, "--machine", machine, "--data", filepath.Join(dir, machine), "--certs", dir+"/certs/"+machine)
 		command.Stderr = t.Output()
 		require.NoError(t, command.Start())
 		t.Cleanup(func() {

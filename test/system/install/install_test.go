@@ -111,7 +111,7 @@ func TestRelease(t *testing.T) {
 		}
 	}
 	service := exec.CommandContext(t.Context(), words[0], words[1:]...)
-	service.Dir, service.Stderr = dir, t.Output()
+	service.Dir, service.Stderr, service.Env = dir, t.Output(), append(os.Environ(), rig.NewStore)
 	require.NoError(t, service.Start())
 	defer func() {
 		require.NoError(t, service.Process.Signal(syscall.SIGTERM))

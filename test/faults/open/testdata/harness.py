@@ -2,6 +2,8 @@
 import http.client, http.server, json, os, random, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
 import urllib.error, urllib.parse, urllib.request
 
+os.environ.setdefault("TERRACE_NEW_STORE", "true")  # Earlier releases refuse the flag.
+
 CONTROL = "control" in sys.argv[1:]
 TERRACE = os.environ.get("TERRACE", "terrace")
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -1,6 +1,8 @@
 """What the scripts beside this file share: clusters as an operator runs them, Remote Write, blocks and queries."""
 import json, os, random, re, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, traceback
 import urllib.error, urllib.parse, urllib.request
+
+os.environ.setdefault("TERRACE_NEW_STORE", "true")  # Earlier releases refuse the flag.
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 

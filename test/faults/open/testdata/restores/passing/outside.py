@@ -2,6 +2,8 @@
 import contextlib, http.server, json, os, random, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, traceback
 import urllib.error, urllib.parse, urllib.request
 
+os.environ.setdefault("TERRACE_NEW_STORE", "true")  # Earlier releases refuse the flag.
+
 ADDRESS = f"127.65.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
 CONTROL = "control" in sys.argv[1:]
 STALE = object()
