@@ -4,6 +4,8 @@ Needs TERRACE and ALERTMANAGER, and PROMETHEUS where a script compares. KEEP=1 k
 import http.server, json, os, random, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, traceback
 import urllib.error, urllib.parse, urllib.request
 
+os.environ.setdefault('TERRACE_NEW_STORE', 'true')  # Earlier releases refuse the flag.
+
 CONTROL = 'control' in sys.argv[1:]
 LONGEST = 1500  # seconds after which every background loop ends
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
