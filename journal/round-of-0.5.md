@@ -10,7 +10,7 @@ These can lose data or give a wrong answer, so they come before speed work. The 
 
 | Id | What happens | Test | Next step |
 |---|---|---|---|
-| 23.1, the rest | An export's receiver insists on order, and refuses every sample for some seconds. A backlog of 5 hours lost 4,199 of 30,000 samples. | `TestAnOrderedReceiverThatBrieflyRefusesEverySampleLosesNoBacklog` | [A patch](unmerged/export-lead.md) narrows it, and is not reviewed. |
+| 23.1, the rest | An export's receiver insists on order, and refuses every sample for some seconds. A backlog of 5 hours lost 4,199 of 30,000 samples. | `TestAnOrderedReceiverThatBrieflyRefusesEverySampleLosesNoBacklog` | [A patch](replaced/export-lead.md) narrows it, and is not reviewed. |
 | 28.1 | An agent that is emptied after the store's loss says that it owes nothing. The gap counts as mended, so queries lack its samples, with the gap's warning. Also in 0.4.1. | `test/faults/open/testdata/restores` | The roster knows that the agent wrote. Have it wait for an admin. No fix was tried. |
 | 28.2 | Two incidents in one wait give one page. One incident pages twice if its host is later than the patience. `ALERTS` is not fully mended after a lost region, or such samples. | **No marked test.** [The scripts](measurements/trying-the-ruler-as-a-user.md) are run by hand. | No fix was tried. |
 | 3.5, 3.6, 20.8, the rest | A pair's queue that is late across a takeover is filled in by series. Two quick changes of leader can lose or mix a round. | `TestAQueueThatIsLateAcrossATakeoverStillHandsOverTheTarget`, `TestTwoChangesOfLeaderWithinAFewRoundsLoseNone` | Rebuild the grader's state from the tail. |

@@ -1,11 +1,11 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/time/rate"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
@@ -26,7 +27,7 @@ const (
 	suspectBytes = 128
 	// receiverWindow is how far Prometheus and its kin let a sample lie behind their newest.
 	receiverWindow = time.Hour
-	// maxLead is how far the export goes ahead of a held sample that the receiver may yet take.
+	// maxLead is how far the export goes ahead of a held sample.
 	maxLead = receiverWindow / 2
 )
 
@@ -34,9 +35,10 @@ const (
 // Other series go on meanwhile. It is safe for concurrent use.
 type outbox struct {
 	to       *receiver
+	witness  *witness
 	file     statefile.Keeper[[]byte]
 	maxBytes int64
-	// allowance counts the refusals of single samples. While it lasts, no streak is used.
+	// allowance counts the samples that are refused alone. While it lasts, no streak is used.
 	allowance *rate.Limiter
 
 	// gate is held throughout a search. Its workers have different suspects, and share only the atomic fields and the streaks.
@@ -46,11 +48,9 @@ type outbox struct {
 	parts   []part
 	streaks streaks
 	scout   *scout
-	// skippedAt is the ticket at which samples of streaks were last offered together.
-	skippedAt ticket
 
 	bytes atomic.Int64
-	// changes counts the samples that have come, been refused alone, and gone, and saved is its value at the last save.
+	// changes counts the samples that have come and gone, and saved is its value at the last save.
 	changes atomic.Int64
 	saved   int64
 	givenUp atomic.Int64
@@ -61,11 +61,10 @@ type suspect struct {
 	series.Series
 	hash  seriesHash
 	since time.Time
-	// refused counts the first samples, which the receiver has each refused alone. The last of those answers came at refusedAt.
-	refused   int
+	// refusals counts how often the first sample was refused alone, with another taken each time between.
+	// The last of those answers came at refusedAt.
+	refusals  int
 	refusedAt ticket
-	// passed counts those of them after which the receiver has taken a sample of this series.
-	passed int
 }
 
 // part is suspects of one origin that the search has not yet told apart.
@@ -73,7 +72,7 @@ type part []*suspect
 
 func newOutbox(to *receiver, file statefile.Keeper[[]byte]) *outbox {
 	return &outbox{
-		to: to, file: file, maxBytes: heldBytes, allowance: rate.NewLimiter(allowancePerSecond, allowanceBurst),
+		to: to, witness: newWitness(to), file: file, maxBytes: heldBytes, allowance: rate.NewLimiter(allowancePerSecond, allowanceBurst),
 		gate: await.NewGate(1), suspects: map[seriesHash]*suspect{},
 	}
 }
@@ -158,24 +157,19 @@ func (o *outbox) insert(s *suspect, sample series.Sample) {
 		return
 	}
 	s.Samples = slices.Insert(s.Samples, at, sample)
-	s.refused = min(s.refused, at)
-	s.passed = min(s.passed, at)
+	if at == 0 {
+		s.refusals = 0
+	}
 	o.bytes.Add(int64(sample.Bytes()))
 	o.changes.Add(1)
 }
 
-// remove drops some samples of a suspect, beginning at an index.
-func (o *outbox) remove(s *suspect, at, count int) {
-	for _, sample := range s.Samples[at : at+count] {
+// remove drops a suspect's first samples.
+func (o *outbox) remove(s *suspect, count int) {
+	for _, sample := range s.Samples[:count] {
 		o.bytes.Add(-int64(sample.Bytes()))
 	}
-	// The refused samples are moved, and not the others, since a search goes through a series from its beginning.
-	copy(s.Samples[count:], s.Samples[:at])
-	s.Samples = s.Samples[count:]
-	if at == 0 {
-		s.refused = max(0, s.refused-count)
-		s.passed = max(0, s.passed-count)
-	}
+	s.Samples, s.refusals = s.Samples[count:], 0
 	o.changes.Add(int64(count))
 }
 
@@ -191,26 +185,49 @@ func (o *outbox) withoutSettled(p part) part {
 	})
 }
 
+// forgetSettled applies withoutSettled to all parts.
+func (o *outbox) forgetSettled() {
+	for i, p := range o.parts {
+		o.parts[i] = o.withoutSettled(p)
+	}
+	o.parts = slices.DeleteFunc(o.parts, func(p part) bool { return len(p) == 0 })
+}
+
 // searchUntil uses the pause between two backlogs. It leaves out what was refused since the last pause, which a receiver
 // that was only briefly wrong will then take whole.
 func (o *outbox) searchUntil(ctx context.Context, deadline time.Time) error {
 	o.gate.MustEnter()
 	defer o.gate.Leave()
-	return o.search(ctx, bounds{heldBy: time.Now().Add(-pause), deadline: deadline})
+	err := o.search(ctx, bounds{heldBy: time.Now().Add(-pause), deadline: deadline})
+	if err != nil || !slices.ContainsFunc(slices.Concat(o.parts...), o.lacksWitness) {
+		return err
+	}
+	_, err = o.scout.whenStuck(ctx, o.to.repeatKnown)
+	return err
 }
 
-// catchUp returns nil once samples of some time cannot make a held one too old, unless the receiver has refused that one alone.
+// catchUp returns nil once samples of some time cannot make a held one too old.
 func (o *outbox) catchUp(ctx context.Context, t int64) error {
 	o.gate.MustEnter()
 	defer o.gate.Leave()
-	return o.searchWhile(ctx, func() bool {
-		for _, s := range o.suspects {
-			if s.refused < len(s.Samples) && s.Samples[s.refused].T+maxLead.Milliseconds() < t {
-				return true
-			}
+	return o.searchWhile(ctx, func() bool { return len(o.suspects) > 0 && o.heldTimes().From+maxLead.Milliseconds() < t })
+}
+
+// heldTimes returns the times of the oldest and the newest held sample. It must not run beside a search's workers.
+func (o *outbox) heldTimes() pane.Span {
+	times := pane.Span{From: math.MaxInt64, To: math.MinInt64}
+	for _, s := range o.suspects {
+		if len(s.Samples) > 0 {
+			times = pane.Span{From: min(times.From, s.Samples[0].T), To: max(times.To, s.Samples[len(s.Samples)-1].T)}
 		}
-		return false
-	})
+	}
+	return times
+}
+
+// harmlessTime is the latest time of a held sample at which a probe leaves all others acceptable. The outbox must hold a sample.
+func (o *outbox) harmlessTime() int64 {
+	times := o.heldTimes()
+	return min(times.To, times.From+maxLead.Milliseconds())
 }
 
 // searchWhile searches while the export has to wait for that. It fails if the search can get no further.
@@ -224,11 +241,7 @@ func (o *outbox) searchWhile(ctx context.Context, waiting func() bool) error {
 		if o.changes.Load() != before {
 			continue
 		}
-		// No new sample can show that the receiver takes any, since all of them wait too.
-		taken, err := o.to.repeatKnown(ctx)
-		if err == nil && !taken {
-			taken, err = o.scoutAhead(ctx)
-		}
+		taken, err := o.scout.whenStuck(ctx, o.scout.goAhead)
 		if err != nil {
 			return err
 		}
@@ -239,12 +252,6 @@ func (o *outbox) searchWhile(ctx context.Context, waiting func() bool) error {
 		return fmt.Errorf("the receiver refuses every sample: %d %q", last.status, last.reason)
 	}
 	return nil
-}
-
-// scoutAhead reports whether the receiver has taken the oldest held sample, or one from after it. The outbox must not be empty.
-func (o *outbox) scoutAhead(ctx context.Context) (bool, error) {
-	oldest := slices.MinFunc(slices.Concat(o.parts...), func(a, b *suspect) int { return cmp.Compare(a.Samples[0].T, b.Samples[0].T) })
-	return o.scout.try(ctx, o.to, oldest.Samples[0].T, func() (bool, error) { return o.offerRun(ctx, oldest, 0, 1) })
 }
 
 // save writes the held samples as the body of a Remote Write request. What the search has learned of them is not kept.

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
@@ -26,6 +28,9 @@ const (
 	stopGrace = 5 * time.Second
 	// A batch is sent again after firstRetry, and after twice as long each time. Its read of the store stays open, so that ends after retryFor.
 	firstRetry, retryFor = 50 * time.Millisecond, time.Minute
+	// maxKnown is how many taken samples are kept to repeat. A receiver refuses the repeat of one if it has kept a later sample
+	// of that series from a request which it refused.
+	maxKnown = 8
 )
 
 // refusalStatuses are those that may be about a request's samples. Any other failure is retried unchanged.
@@ -53,8 +58,8 @@ type receiver struct {
 	mu sync.Mutex
 	// newest is the ticket of the latest request, and taken that of the latest one whose samples were taken.
 	newest, taken ticket
-	// known is the newest float that was taken.
-	known series.Series
+	// known has one float from each of the latest requests that were taken, latest first, and no series twice.
+	known []series.Series
 	// takesEmpty says that a request without samples was taken. Until then, emptyRefused is the ticket at the first refusal of one.
 	takesEmpty   bool
 	emptyRefused ticket
@@ -63,10 +68,7 @@ type receiver struct {
 
 // offer reports whether the receiver took a request. If not, it may have kept any part of it, or none.
 func (r *receiver) offer(ctx context.Context, all []series.Series) (taken bool, err error) {
-	r.mu.Lock()
-	r.newest++
-	began := r.newest
-	r.mu.Unlock()
+	began := r.begin()
 	refused, err := r.send(ctx, all)
 	if err != nil {
 		return false, err
@@ -77,14 +79,49 @@ func (r *receiver) offer(ctx context.Context, all []series.Series) (taken bool, 
 		r.lastRefusal = refused
 		return false, nil
 	}
-	for _, one := range all {
+	if len(all) > 0 {
 		r.taken = max(r.taken, began)
-		last := one.Samples[len(one.Samples)-1]
-		if last.H == nil && !last.Stale() && (r.known.Samples == nil || r.known.Samples[0].T <= last.T) {
-			r.known = series.Series{Labels: one.Labels, Samples: append(r.known.Samples[:0], last)}
-		}
+		r.remember(all)
 	}
 	return true, nil
+}
+
+// remember adds the newest float that ends a series of a request to the known ones. The caller holds mu.
+func (r *receiver) remember(all []series.Series) {
+	var newest series.Series
+	for _, one := range all {
+		last := one.Samples[len(one.Samples)-1:]
+		if last[0].H == nil && !last[0].Stale() && (newest.Samples == nil || newest.Samples[0].T <= last[0].T) {
+			newest = series.Series{Labels: one.Labels, Samples: last}
+		}
+	}
+	if newest.Samples == nil {
+		return
+	}
+	newest.Samples = slices.Clone(newest.Samples)
+	r.known = slices.DeleteFunc(r.known, func(one series.Series) bool { return labels.Equal(one.Labels, newest.Labels) })
+	r.known = slices.Insert(r.known[:min(len(r.known), maxKnown-1)], 0, newest)
+}
+
+// offerProbe reports whether the receiver took a probe. It tries only once, since a receiver may turn probes away for good with any status.
+func (r *receiver) offerProbe(ctx context.Context, probe series.Series) bool {
+	began := r.begin()
+	refused, err := r.post(ctx, remotewrite.Encode([]series.Series{probe}), false)
+	if err != nil || refused != (refusal{}) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.taken = max(r.taken, began)
+	return true
+}
+
+// begin returns the ticket of a new request.
+func (r *receiver) begin() ticket {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.newest++
+	return r.newest
 }
 
 // now returns a ticket that only requests which have yet to begin will exceed.
@@ -120,15 +157,21 @@ func (r *receiver) checkOpen(ctx context.Context) error {
 	return fmt.Errorf("the receiver refuses even an empty request, so check its URL: %d %q", r.lastRefusal.status, r.lastRefusal.reason)
 }
 
-// repeatKnown sends one sample again that the receiver has taken, to see whether it still takes any.
+// repeatKnown sends samples again that the receiver has taken, until it takes one, to see whether it still takes any.
 func (r *receiver) repeatKnown(ctx context.Context) (taken bool, err error) {
-	r.mu.Lock()
-	known := series.Series{Labels: r.known.Labels, Samples: slices.Clone(r.known.Samples)}
-	r.mu.Unlock()
-	if known.Samples == nil {
-		return false, nil
+	for _, known := range r.knownSamples() {
+		taken, err = r.offer(ctx, []series.Series{known})
+		if err != nil || taken {
+			break
+		}
 	}
-	return r.offer(ctx, []series.Series{known})
+	return taken, err
+}
+
+func (r *receiver) knownSamples() []series.Series {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.known)
 }
 
 func (r *receiver) latestRefusal() refusal {

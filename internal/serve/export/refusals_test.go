@@ -172,8 +172,7 @@ func randomReceiver(random *rand.Rand, written []series.Series) *moody {
 	if random.IntN(4) == 0 {
 		r.maxSamples = 1 + random.IntN(20)
 	}
-	// An ordered receiver that is mended in the middle of a series looks like one that finds the series' beginning too old,
-	// unless it has refused empty requests meanwhile, and takes them now.
+	// TestAnOutageOfAnOrderedReceiverCostsNoSoundSample has the ordered receivers that take empty requests in an outage.
 	if !r.ordered {
 		r.takesEmpty = random.IntN(2) == 0
 	}

@@ -14,10 +14,15 @@ import (
 
 // A refusal does not say which samples it is about, or whether the receiver kept the rest. The search finds out by trying.
 // It halves a part until the receiver takes it, or it has one series. It then walks through that series from the oldest sample,
-// since one that is taken early makes those before it out of order.
+// and passes none before it is taken or given up, since one that is taken early makes those before it out of order.
 
-// searchesAtOnce is how many requests of a search are under way together.
-const searchesAtOnce = 16
+const (
+	// searchesAtOnce is how many requests of a search are under way together.
+	searchesAtOnce = 16
+	// refusalsInStreak is how often a sample must be refused alone, with another taken between. One outage cannot explain that,
+	// wherever it begins or ends. A series' first bad sample takes one refusal more, in case the receiver refuses requests at random.
+	refusalsInStreak, refusalsAtFirst = 2, 3
+)
 
 // bounds limits a search to the parts that were held by some time, and to a deadline unless that is zero.
 type bounds struct{ heldBy, deadline time.Time }
@@ -38,38 +43,61 @@ func (o *outbox) search(ctx context.Context, within bounds) error {
 		return nil
 	}
 	defer o.report()
-	err := o.offerAny(ctx, slices.Concat(due...))
-	if err == nil {
-		err = o.to.checkOpen(ctx)
-	}
-	var walked []part
+	err := o.checkOpen(ctx, anyOf(slices.Concat(due...)))
+	var walked, blocked []part
 	for err == nil && len(due) > 0 && !within.over() {
 		var done []part
 		due, done, err = o.stepEach(ctx, due, within)
-		walked = append(walked, done...)
+		for _, p := range done {
+			if p[0].refusals > 0 {
+				blocked = append(blocked, p)
+			} else {
+				walked = append(walked, p)
+			}
+		}
+		if err == nil && len(due) == 0 && len(blocked) > 0 {
+			due, blocked, err = o.unblock(ctx, blocked)
+		}
 	}
 	if err == nil {
 		err = o.skipStreaks(ctx, slices.Concat(walked...))
 	}
-	o.parts = nil
-	for _, p := range slices.Concat(due, later, walked) {
-		p = o.withoutSettled(p)
-		if len(p) > 0 {
-			o.parts = append(o.parts, p)
-		}
+	o.parts = slices.Concat(due, later, blocked, walked)
+	o.forgetSettled()
+	return err
+}
+
+// checkOpen fails if the receiver takes no request at all, as at a wrong address. It first offers a suspect's oldest sample.
+// While nothing else is sent, that notices a receiver that was mended.
+func (o *outbox) checkOpen(ctx context.Context, s *suspect) error {
+	taken, err := o.offerRun(ctx, s, 1)
+	if err != nil || taken {
+		return err
+	}
+	err = o.to.checkOpen(ctx)
+	if err != nil && o.witness.probe(ctx, s.Labels, o.harmlessTime()) {
+		return nil
 	}
 	return err
 }
 
-// offerAny offers alone the oldest sample of a random series. While nothing else is sent, that notices a receiver that was mended.
-func (o *outbox) offerAny(ctx context.Context, among part) error {
-	s := anyOf(among)
-	if len(s.Samples) == 0 { // A scout has just sent its last.
-		return nil
+// unblock returns as due the single series whose last refusal has a witness. It asks for one only if none has.
+func (o *outbox) unblock(ctx context.Context, all []part) (due, blocked []part, err error) {
+	if !slices.ContainsFunc(all, func(p part) bool { return !o.lacksWitness(p[0]) }) {
+		_, err = o.witness.ask(ctx, anyOf(slices.Concat(all...)).Labels, o.harmlessTime())
 	}
-	_, err := o.offerRun(ctx, s, 0, 1)
-	return err
+	for _, p := range all {
+		if o.lacksWitness(p[0]) {
+			blocked = append(blocked, p)
+		} else {
+			due = append(due, p)
+		}
+	}
+	return due, blocked, err
 }
+
+// lacksWitness reports whether a suspect's first sample was refused alone, and the receiver has taken none since.
+func (o *outbox) lacksWitness(s *suspect) bool { return s.refusals > 0 && !o.to.tookSince(s.refusedAt) }
 
 func anyOf(p part) *suspect { return p[rand.IntN(len(p))] }
 
@@ -127,83 +155,74 @@ func (o *outbox) halve(ctx context.Context, p part) ([]part, error) {
 		return []part{slices.Clip(p[:len(p)/2]), p[len(p)/2:]}, nil
 	}
 	for i, s := range p {
-		o.remove(s, 0, counts[i])
+		o.remove(s, counts[i])
 	}
 	return []part{p}, nil
 }
 
-// walk settles the samples of one series that were refused before, and offers the others in order.
+// walk offers the samples of one series in order, until a refusal lacks a witness.
 // It offers one at a time after a refusal, and twice as many after each success.
 func (o *outbox) walk(ctx context.Context, s *suspect, within bounds) error {
-	err := o.confirm(ctx, s)
-	if err != nil || !o.mayWalk(s) {
-		return err
-	}
-	if s.refused > 0 { // If the receiver has changed its mind, the oldest sample must go first.
-		_, err = o.offerRun(ctx, s, 0, 1)
-	}
-	wasOpen := false
-	for count := 1; err == nil && o.mayWalk(s); {
-		var taken bool
-		taken, err = o.offerRun(ctx, s, s.refused, count)
+	for count := 1; o.mayWalk(s) && !o.lacksWitness(s) && !within.over(); {
+		taken, err := o.offerRun(ctx, s, count)
 		switch {
 		case err != nil:
-		case taken:
-			count, wasOpen = min(2*count, batchSamples), true
-		case count > 1:
-			count, wasOpen = 1, false
-		default:
-			// The walk passes a sample only if the receiver was open just before and just after it refused that.
-			err = o.to.checkOpen(ctx)
-			if err != nil || !wasOpen {
-				wasOpen = true
-				continue
-			}
-			o.charge(s)
-			s.refused++
-			s.refusedAt = o.to.now()
-			o.changes.Add(1)
-		}
-		if within.over() {
-			break
-		}
-	}
-	return err
-}
-
-// confirm offers once more each sample that was refused alone, if the receiver has since taken others. A second refusal is final.
-// One outage cannot explain both refusals, wherever it begins or ends.
-func (o *outbox) confirm(ctx context.Context, s *suspect) error {
-	for s.refused > 0 && o.to.tookSince(s.refusedAt) {
-		taken, err := o.offerRun(ctx, s, 0, 1)
-		if err != nil || taken {
 			return err
+		case taken:
+			count = min(2*count, batchSamples)
+		case count > 1:
+			count = 1
+		default:
+			o.countRefusal(s)
 		}
-		if s.passed == 0 {
-			o.streaks.extend(s.hash)
-		}
-		o.giveUp(s, 1)
 	}
 	return nil
 }
 
-// offerRun offers up to count samples of a series, beginning at an index, and removes them if they are taken.
-func (o *outbox) offerRun(ctx context.Context, s *suspect, at, count int) (taken bool, err error) {
-	var request batch
-	count = request.addRun(s.Labels, s.Samples[at:min(at+count, len(s.Samples))])
-	taken, err = o.to.offer(ctx, request.series)
-	if !taken {
-		return false, err
+// countRefusal gives a suspect's first sample up if it has now been refused alone often enough.
+func (o *outbox) countRefusal(s *suspect) {
+	s.refusals++
+	s.refusedAt = o.to.now()
+	needed := refusalsAtFirst
+	if o.streaks.has(s.hash) {
+		needed = refusalsInStreak
 	}
-	o.remove(s, at, count)
-	o.streaks.end(s.hash)
-	// If one of the refused samples was taken, then the receiver has changed its mind, and the walk begins again.
-	s.refused, s.passed = at, at
-	return true, nil
+	// An outage refuses each series once, which must not use the allowance up.
+	if s.refusals == needed-1 {
+		o.charge(s)
+	}
+	if s.refusals >= needed {
+		o.streaks.extend(s.hash)
+		o.giveUp(s, 1)
+	}
+}
+
+// offerRun offers up to count of a suspect's first samples, and removes them if they are taken.
+func (o *outbox) offerRun(ctx context.Context, s *suspect, count int) (taken bool, err error) {
+	var request batch
+	count = request.addRun(s.Labels, s.oldest(count))
+	taken, err = o.to.offer(ctx, request.series)
+	if taken {
+		o.remove(s, count)
+		o.streaks.end(s.hash)
+	}
+	return taken, err
+}
+
+// offerAhead offers one of a suspect's samples out of turn, and removes it if it is taken. That may put those before it out of order.
+func (o *outbox) offerAhead(ctx context.Context, s *suspect, at int) (taken bool, err error) {
+	sample := s.Samples[at]
+	taken, err = o.to.offer(ctx, []series.Series{{Labels: s.Labels, Samples: []series.Sample{sample}}})
+	if taken {
+		copy(s.Samples[1:], s.Samples[:at])
+		s.Samples[0] = sample
+		o.remove(s, 1)
+	}
+	return taken, err
 }
 
 func (o *outbox) giveUp(s *suspect, count int) {
-	o.remove(s, 0, count)
+	o.remove(s, count)
 	o.givenUp.Add(int64(count))
 }
 

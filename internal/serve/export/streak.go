@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -11,7 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// To refuse a sample alone costs three requests. A receiver that refuses thousands of series for good would so hold the export
+// To refuse a sample alone costs two requests or more. A receiver that refuses thousands of series for good would so hold the export
 // back until it lost everything. Past an allowance, the samples of a series that keeps being refused are therefore offered only
 // together with others of their kind, and given up if that request is refused. Ever fewer of them are still offered alone.
 const (
@@ -77,13 +78,11 @@ func (s *streaks) end(hash seriesHash) {
 
 // mayWalk reports whether a suspect has a sample that is to be offered alone now.
 func (o *outbox) mayWalk(s *suspect) bool {
-	return s.refused < len(s.Samples) && (o.allowance.Tokens() >= 1 || o.needsTest(s))
+	return len(s.Samples) > 0 && (s.refusals > 0 || o.allowance.Tokens() >= 1 || o.needsTest(s))
 }
 
 // needsTest reports whether a suspect's next sample is offered alone even without an allowance.
-func (o *outbox) needsTest(s *suspect) bool {
-	return o.streaks.get(s.hash).skips == 0 && s.refused == s.passed
-}
+func (o *outbox) needsTest(s *suspect) bool { return o.streaks.get(s.hash).skips == 0 }
 
 // charge counts the refusal of a suspect's next sample. Several walks may have counted on the allowance's last one, so that can go into debt.
 func (o *outbox) charge(s *suspect) {
@@ -95,30 +94,29 @@ func (o *outbox) charge(s *suspect) {
 }
 
 // skipStreaks offers together the samples that may be skipped, once the allowance is used up.
-// It waits until the receiver has taken a sample since the last time, so an outage can cost streaks only what was held at its start.
 func (o *outbox) skipStreaks(ctx context.Context, walked []*suspect) error {
 	byOrigin := map[origin]part{}
 	for _, s := range walked {
-		if len(s.Samples) > 0 && s.refused == 0 && !o.mayWalk(s) {
+		if len(s.Samples) > 0 && !o.mayWalk(s) {
 			byOrigin[originOf(s.Labels)] = append(byOrigin[originOf(s.Labels)], s)
 		}
 	}
-	if len(byOrigin) == 0 || !o.to.tookSince(o.skippedAt) {
+	if len(byOrigin) == 0 {
 		return nil
 	}
-	defer func() { o.skippedAt = o.to.now() }()
+	harmless := o.harmlessTime()
 	var group errgroup.Group
 	group.SetLimit(searchesAtOnce)
 	for _, p := range byOrigin {
 		for chunk := range slices.Chunk(p, batchSamples) {
-			group.Go(func() error { return o.offerTogether(ctx, chunk) })
+			group.Go(func() error { return o.offerTogether(ctx, chunk, harmless) })
 		}
 	}
 	return group.Wait()
 }
 
-// offerTogether goes forward in time, a stretch at once.
-func (o *outbox) offerTogether(ctx context.Context, p part) error {
+// offerTogether goes forward in time, a stretch at once, until a refusal lacks a witness. A probe must be no later than harmless.
+func (o *outbox) offerTogether(ctx context.Context, p part, harmless int64) error {
 	for {
 		request, counts := o.packStreaks(p)
 		if request.samples == 0 {
@@ -128,30 +126,36 @@ func (o *outbox) offerTogether(ctx context.Context, p part) error {
 		if err != nil {
 			return err
 		}
-		if !taken {
-			err = o.settleRefused(ctx, counts)
-			if err != nil {
-				return err
+		if taken {
+			for s, count := range counts {
+				o.remove(s, count)
+				o.streaks.end(s.hash)
 			}
 			continue
 		}
-		for s, count := range counts {
-			o.remove(s, 0, count)
-			o.streaks.end(s.hash)
+		witnessed, err := o.witness.ask(ctx, anyOf(p).Labels, harmless)
+		if err != nil || !witnessed {
+			return err
+		}
+		err = o.settleRefused(ctx, counts)
+		if err != nil {
+			return err
 		}
 	}
 }
 
-// settleRefused gives up the first samples of some series, unless the receiver takes the newest of them in a random series.
+// settleRefused gives up the first samples of some series, unless the receiver takes one of them in the series that reaches furthest.
 // Then most may be sound, as at the end of a time that was too old, and all go back to being offered alone.
-func (o *outbox) settleRefused(ctx context.Context, counts map[*suspect]int) error {
-	tested := anyOf(slices.Collect(maps.Keys(counts)))
-	taken, err := o.offerRun(ctx, tested, counts[tested]-1, 1)
-	if err == nil && !taken {
-		err = o.to.checkOpen(ctx)
-	}
-	if err != nil {
-		return err
+func (o *outbox) settleRefused(ctx context.Context, counts map[*suspect]int) (err error) {
+	tested := slices.MaxFunc(slices.Collect(maps.Keys(counts)), func(a, b *suspect) int {
+		return cmp.Compare(a.Samples[counts[a]-1].T, b.Samples[counts[b]-1].T)
+	})
+	taken := false
+	for at := 0; at < counts[tested] && !taken; at++ {
+		taken, err = o.offerAhead(ctx, tested, at)
+		if err != nil {
+			return err
+		}
 	}
 	for s, count := range counts {
 		if taken {

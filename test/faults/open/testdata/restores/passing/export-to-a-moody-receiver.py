@@ -50,7 +50,8 @@ def fields(b):
 def decode(body):
     for _, s in fields(unsnappy(body)):
         labels = {d[1].decode(): d[2].decode() for k, v in fields(s) if k == 1 for d in [dict(fields(v))]}
-        yield from ((labels["host"], labels["k"], dict(fields(v))[2] // 1000) for k, v in fields(s) if k == 2)
+        which = labels["k"] if labels["__name__"] == "m" else "probe"
+        yield from ((labels["host"], which, dict(fields(v))[2] // 1000) for k, v in fields(s) if k == 2)
 
 
 def check(rig):

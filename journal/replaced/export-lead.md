@@ -1,7 +1,7 @@
 # An export that goes ahead of refused samples
 
-[The patch](export-lead.patch) narrows the second of [the export's two losses](../measurements/review-of-changed-tests-and-limits.md#the-exports-two-losses).
-It does not end it, and is not merged. It has had no review, no run with `-race`, no lint and no run against real receivers. The manual is not updated.
+Replaced by [An export passes no held sample](../decisions/an-export-passes-no-held-sample.md). This patch narrowed the second of
+[the export's two losses](../measurements/review-of-changed-tests-and-limits.md#the-exports-two-losses). It was never merged, and its code is in commit 67e31907.
 
 ## Causes
 
