@@ -91,7 +91,7 @@ var rareBugs = []bug{
 	}}},
 	{"TestEnginesComeAndGoUnderLateWrites", copyFromBehind},
 	{"TestAMergerWhoseCatalogLagsMergesANewShard", []edit{{
-		"internal/role/aggregator/panes.go", "		missing.Wants = wants\n",
+		"internal/role/aggregator/regions.go", "		missing.Wants = wants\n",
 		"		missing.Wants, missing.Floors = wants, request.Floors[:min(len(request.Floors), len(a.follower.Catalog().Shards))]\n",
 	}}},
 	{"TestAMergerKeepsNothingPastItsFloors", []edit{{
