@@ -41,7 +41,7 @@ func (o options) isolate(ctx context.Context) (err error) {
 		err = buildTerrace(ctx, os.DevNull)
 	}
 	for _, program := range []peers.Program{peers.VictoriaMetrics, peers.VMAlert} {
-		if err == nil && !o.NoPeers {
+		if err == nil && !o.NoPeers && slices.Contains(o.Rows, linksRow) {
 			_, err = peers.Binary(program)
 		}
 	}

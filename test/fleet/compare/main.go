@@ -24,9 +24,10 @@ import (
 )
 
 type options struct {
-	Rows        []string      `arg:"" optional:"" enum:"day,raw,store,logs,hosts,top,cost,scrape,incident,links" help:"Rows to run: day, raw, store, logs, hosts, top, cost, scrape, incident or links. The default is all but links, which needs root."`
+	Rows        []string      `arg:"" optional:"" enum:"day,raw,store,logs,hosts,top,cost,scrape,incident,links,far,scaled" help:"Rows to run: day, raw, store, logs, hosts, top, cost, scrape, incident, links, far or scaled. The default is all but the last three, which need root."`
 	Hosts       int           `default:"250" help:"Hosts in the fleet."`
-	Day         time.Duration `default:"24h" help:"Longest range and window of the day row."`
+	RegionHosts int           `default:"12" help:"Real hosts in each region of the scaled row."`
+	Day         time.Duration `default:"24h" help:"Longest range and window of the day, far and scaled rows."`
 	History     time.Duration `default:"30m" help:"History of the cost row's hosts."`
 	Scraped     int           `default:"15000" help:"Series of the scrape row's target."`
 	Phase       time.Duration `default:"10s" help:"How long each load is timed."`
@@ -54,8 +55,9 @@ type plotCommand struct {
 
 func main() {
 	var commands struct {
-		Run  options     `cmd:"" default:"withargs" help:"Run the comparison."`
-		Plot plotCommand `cmd:"" help:"Print the day row's latency against load as SVG."`
+		Run      options         `cmd:"" default:"withargs" help:"Run the comparison."`
+		Plot     plotCommand     `cmd:"" help:"Print the day row's latency against load as SVG."`
+		Simulate simulateCommand `cmd:"" hidden:""`
 	}
 	log.SetFlags(log.Ltime)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -71,17 +73,23 @@ var rows = []struct {
 }{
 	{"day", (*bench).day}, {"raw", (*bench).raw}, {"store", (*bench).store}, {"logs", (*bench).logs},
 	{"hosts", (*bench).hosts}, {"top", (*bench).top}, {"cost", (*bench).cost}, {"scrape", (*bench).scrape},
-	{"incident", (*bench).incident}, {linksRow, (*bench).links},
+	{"incident", (*bench).incident}, {linksRow, (*bench).links}, {farRow, (*bench).far}, {scaledRow, (*bench).scaled},
 }
+
+// needsRoot reports whether a row runs in network namespaces.
+func needsRoot(row string) bool { return row == linksRow || row == farRow || row == scaledRow }
 
 func (o options) Run(ctx context.Context) error {
 	if o.Hosts < 1 || o.Rounds < 1 || o.Repeats < 1 || o.Phase <= 0 || o.Streams < time.Hour || o.Day < o.Streams {
 		return errors.New("--hosts, --rounds, --repeats and --phase must be above 0, and --streams from 1h up to --day")
 	}
+	if o.RegionHosts < 1 || o.RegionHosts >= regionAgents {
+		return fmt.Errorf("--region-hosts must be from 1 to %d", regionAgents-1)
+	}
 	if o.Seed == 0 {
 		o.Seed = 1 + rand.Uint64N(1e6)
 	}
-	if slices.Contains(o.Rows, linksRow) && !rig.Isolated() {
+	if slices.ContainsFunc(o.Rows, needsRoot) && !rig.Isolated() {
 		return o.isolate(ctx)
 	}
 	_ = os.Unsetenv("GOMAXPROCS") // Servers would inherit it, and it overrides what an agent chooses for itself.
@@ -104,7 +112,7 @@ func (o options) Run(ctx context.Context) error {
 	figures := new(figures)
 	defer func() { fmt.Printf("# seed %d\n%s", o.Seed, figures) }()
 	for _, row := range rows {
-		if (len(o.Rows) > 0 || row.name == linksRow) && !slices.Contains(o.Rows, row.name) {
+		if (len(o.Rows) > 0 || needsRoot(row.name)) && !slices.Contains(o.Rows, row.name) {
 			continue
 		}
 		for repeat := range uint64(o.Repeats) {

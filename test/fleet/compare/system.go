@@ -257,7 +257,9 @@ func get(ctx context.Context, url string) ([]byte, error) {
 	return send(request)
 }
 
-func send(request *http.Request) ([]byte, error) {
+func send(request *http.Request) ([]byte, error) { return sendBy(client, request) }
+
+func sendBy(client *http.Client, request *http.Request) ([]byte, error) {
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err

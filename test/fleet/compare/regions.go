@@ -1,0 +1,217 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+const (
+	// regionAgents is how many agents one aggregator has on the whole fleet, if it serves three shards.
+	regionAgents   = 375
+	centralEngines = 12
+)
+
+// roundTrips are those from each of fleet.Regions to the centre.
+var roundTrips = []time.Duration{70 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond, 30 * time.Millisecond}
+
+// shape is a fleet in small. The store, the controller and all engines are at the centre. Each region has one aggregator
+// with its full number of agents, most of which are simulated.
+type shape struct {
+	// hosts is the number of real agents in each region, each with a full host.
+	regions, hosts int
+	engineFlags    string
+}
+
+// spreadSystem is a running shape.
+type spreadSystem struct {
+	*system
+	shape
+	binary, dir string
+	wan         *rig.WAN
+	// clusters has the centre's, and then each region's.
+	clusters   []*rig.Cluster
+	simulators []*rig.Child
+}
+
+// spread starts a shape as an operator would, with mutual TLS, and loads a day of history.
+func (b *bench) spread(ctx context.Context, shape shape, hosts fleet.Model) (_ *spreadSystem, err error) {
+	s := &spreadSystem{system: &system{name: "terrace"}, shape: shape, binary: b.Terrace, dir: filepath.Join(b.dir, "terrace")}
+	s.wan, err = rig.NewWAN(roundTrips[:shape.regions]...)
+	if err != nil {
+		return nil, err
+	}
+	b.cleanups = append(b.cleanups, s.wan.Close)
+	if err := s.startNodes(ctx); err != nil {
+		return nil, err // Those that started die with this process.
+	}
+	s.cluster = s.clusters[0]
+	if _, err := b.addTerrace(s.system, s.clusters...); err != nil {
+		return nil, err
+	}
+	for _, region := range s.clusters[1:] {
+		s.writes = append(s.writes, region.WriteURLs()...)
+	}
+	start := time.Now().Add(-b.Day - 30*time.Minute)
+	// The real agents write first, and so are dealt evenly to the shards.
+	if err := b.feed(ctx, s.system, hosts, shape.regions*shape.hosts, start); err != nil {
+		return nil, err
+	}
+	b.cleanups = append(b.cleanups, s.stopSimulators)
+	if err := s.startSimulators(ctx, start); err != nil {
+		return nil, err
+	}
+	s.wan.Delay()
+	return s, nil
+}
+
+func (s *spreadSystem) certs(name string) string { return filepath.Join(s.dir+"-certs", name) }
+
+func (s *spreadSystem) startNodes(ctx context.Context) error {
+	description := s.dir + "-fleet.yaml"
+	file := fmt.Appendf(nil, `roles:
+  raw: {flags: {max-memory: 8GiB}}
+  agent: {expose: true, web_config: /dev/null}
+  aggregator: {env: {GOMAXPROCS: "4"}}
+  engine: {flags: {disk: 64GiB, %s}, env: {GOMAXPROCS: "4"}}
+machines:
+  - {name: centre, address: %s, run: {raw: 1, controller: 1, engine: %d}}
+`, s.engineFlags, rig.CentreAddress, centralEngines)
+	for i, m := range s.wan.Regions {
+		file = fmt.Appendf(file, "  - {name: %[1]s, region: %[1]s, address: %s, run: {aggregator: 1, agent: %d}}\n", fleet.Regions[i], m.Address, s.hosts)
+	}
+	if err := os.WriteFile(description, file, 0o644); err != nil {
+		return err
+	}
+	args := []string{"certs", "--dir", s.certs(""), "--fleet", description}
+	if help, _ := rig.Command(ctx, s.binary, "help", "certs"); strings.Contains(string(help), "--sources") {
+		args = append(args, "--sources", "any")
+	}
+	if _, err := rig.Command(ctx, s.binary, args...); err != nil {
+		return err
+	}
+	names := append([]string{"centre"}, fleet.Regions...)
+	for i, m := range append([]*rig.Machine{nil}, s.wan.Regions...) {
+		config := rig.Config{Binary: s.binary, Dir: filepath.Join(s.dir, names[i]), Fleet: description, Args: []string{"--machine", names[i], "--certs", s.certs(names[i])}}
+		if err := m.Inside(func() error {
+			c, err := rig.Up(ctx, config)
+			s.clusters = append(s.clusters, c)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startSimulators fills each region up with simulated agents, whose sources begin at some time.
+func (s *spreadSystem) startSimulators(ctx context.Context, start time.Time) error {
+	authority, _, err := certs.OpenAuthority(s.certs(""))
+	if err != nil {
+		return err
+	}
+	metrics, err := dashboardMetrics()
+	if err != nil {
+		return err
+	}
+	for i, m := range s.wan.Regions {
+		region, identities := fleet.Regions[i], make([]wire.Identity, regionAgents-s.hosts)
+		for n := range identities {
+			identities[n] = simulatedIdentity(region, n)
+		}
+		name := "simulated-" + region
+		if _, err := authority.Granting(certs.GrantAny).Issue(s.certs(name), identities, 7*24*time.Hour, time.Time{}); err != nil {
+			return err
+		}
+		command := exec.CommandContext(context.WithoutCancel(ctx), "/proc/self/exe", "simulate", "--agents", fmt.Sprint(len(identities)),
+			"--region", region, "--address", m.Address, "--certs", s.certs(name), "--metrics", strings.Join(metrics, ","), "--start", start.Format(time.RFC3339),
+			"--store", fmt.Sprintf("https://%s:%d", rig.CentreAddress, node.DefaultPorts[wire.Raw].Peer))
+		if err := m.Inside(func() error {
+			child, err := rig.Cores{}.Spawn(command, filepath.Join(s.dir, name+".log"))
+			if err == nil {
+				s.simulators = append(s.simulators, child)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	for _, err = s.historyCalls(ctx); err != nil; _, err = s.historyCalls(ctx) {
+		if slices.ContainsFunc(s.simulators, func(c *rig.Child) bool { return !c.Running() }) || !await.Sleep(ctx, time.Second) {
+			return fmt.Errorf("the simulated agents did not start: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *spreadSystem) stopSimulators() (err error) {
+	for _, child := range s.simulators {
+		err = errors.Join(err, child.Stop(syscall.SIGKILL))
+	}
+	return err
+}
+
+// dashboardMetrics returns the names of all that the 50 panels read.
+func dashboardMetrics() (metrics []string, _ error) {
+	for _, panel := range fleet.Dashboard() {
+		expr, err := dialect.Parse(panel.Query(time.Minute, ""))
+		if err != nil {
+			return nil, err
+		}
+		for _, selector := range parser.ExtractSelectors(expr) {
+			for _, m := range selector {
+				if m.Name == model.MetricNameLabel {
+					metrics = append(metrics, m.Value)
+				}
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(metrics))), nil
+}
+
+// historyCalls returns how many calls for history a simulated agent has had so far, on average.
+func (s *spreadSystem) historyCalls(ctx context.Context) (float64, error) {
+	var calls int64
+	for _, m := range s.wan.Regions {
+		var counts simulatedCounts
+		body, err := get(ctx, fmt.Sprintf("http://%s:%d", m.Address, countsPort))
+		if err == nil {
+			err = json.Unmarshal(body, &counts)
+		}
+		if err != nil {
+			return 0, err
+		}
+		calls += counts.HistoryCalls
+	}
+	return float64(calls) / float64(s.regions*(regionAgents-s.hosts)), nil
+}
+
+// coreSeconds returns the processor time that all nodes of a role have used.
+func (s *spreadSystem) coreSeconds(role string) (seconds float64) {
+	for _, c := range s.clusters {
+		used, _ := usage(pidsOf(c, role)...)
+		seconds += used
+	}
+	return seconds
+}
