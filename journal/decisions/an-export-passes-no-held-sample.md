@@ -51,10 +51,10 @@ A backlog of 5 hours of 100 series, for receivers without a window for samples o
 
 In simulated time, at 10 ms a request:
 
-- The same backlog lost nothing in 1,414 outages, nearly all of random lengths from 10 ms to 8.5 minutes. That does not show that none can. About 80 ms of the try at 35 s are unlucky,
-  and each later try has about 300 ms more, in which one series is at stake.
+- The same backlog was sent through 2,421 outages, nearly all of random lengths from 10 ms to 8.5 minutes. Two lost samples: 9,100 after 75.9 s, and 24 after 158.3 s.
+  Both ended at the time of one of the scout's tries. About 80 ms of each try put the backlog at stake, and from the second on about 300 ms more put one series at stake.
 - An outage was ended at each of the first 520 requests of a smaller backlog. In 86 it ended just before a step, and cost samples. No other cost any.
-- 4,500 seeds of `TestAnOutageOfAnOrderedReceiverCostsNoSoundSample`, and 1,500 of the older seeded test, passed.
+- 6,000 seeds of `TestAnOutageOfAnOrderedReceiverCostsNoSoundSample`, and 1,500 of the older seeded test, passed.
 - 1,000, 6,000 and 54,000 bad samples of 100 series cost 2,252, 12,304 and 20,705 requests, and 1,000 of one series 3,099. Two for each sample is the least, short of a streak,
   since an outage can cover any one request. So 23.4 stays as it is.
 
