@@ -10,8 +10,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// A grade says how much of a replica's round has come. It is stored as a beat whose replica's name has a suffix,
-// so all that keeps, hides or fetches beats does the same for it. A healthy pair has none.
+// A grade is what a log's owner has found out about a replica's round, such as how much of it has come.
+// It is stored as a beat whose replica's name has a suffix,
+// so all that keeps, hides or fetches beats does the same for it. A healthy pair has none, unless it is slower than hourly.
 //
 // A stored sample never changes. So a round that is found short, and then completed, gets a second grade.
 type grade string
@@ -23,9 +24,13 @@ const (
 	owing grade = " (owing)"
 	// completed says that the overdue series have come since.
 	completed grade = " (completed)"
+	// standby says that a round is a follower's, on a target that is too slow for an election to tell. See Standbys.
+	standby grade = " (standby)"
+	// serving says that a round is shown, whoever an election has in the lead.
+	serving grade = " (serving)"
 )
 
-var allGrades = []grade{short, owing, completed}
+var allGrades = []grade{short, owing, completed, standby, serving}
 
 // IsGrade reports whether a stored series is one of grades. Unlike other beats, those cannot be made again from the samples.
 func IsGrade(stored labels.Labels) bool {
@@ -51,15 +56,18 @@ func subjectOf(vote labels.Labels) (replica string, _ grade) {
 func (v grade) on(beats labels.Labels, times []int64) series.Series {
 	s := series.Series{Labels: labels.NewBuilder(beats).Set(Label, beats.Get(Label)+string(v)).Labels()}
 	for _, t := range slices.Sorted(slices.Values(times)) {
-		s.Samples = append(s.Samples, series.Sample{T: t, F: 1})
+		s.Samples = append(s.Samples, gradeAt(t))
 	}
 	return s
 }
+
+func gradeAt(t int64) series.Sample { return series.Sample{T: t, F: 1} }
 
 // markPassedOver finds the short rounds that are left out of every series, so that another replica's round takes their place whole.
 //
 // The lead passes only at a beat of the new leader, which on a slow target comes too late for its term to reach back to the first
 // short round. So a short round is left out if another replica was sound at its last beat, and could not yet take the lead then.
+// So is a round that stands by.
 func markPassedOver(witnesses []*witness) {
 	for _, w := range witnesses {
 		for _, round := range w.short {
@@ -67,6 +75,8 @@ func markPassedOver(witnesses []*witness) {
 				w.passedOver = append(w.passedOver, round.T)
 			}
 		}
+		w.passedOver = append(w.passedOver, series.Times(w.standby)...)
+		slices.Sort(w.passedOver)
 	}
 }
 

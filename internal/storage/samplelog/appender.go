@@ -73,6 +73,8 @@ type appender struct {
 	watch *replica.Watch
 	// grader, unless it is nil, has seen each of those that was not mending.
 	grader *replica.Grader
+	// standbys grades the pairs that are too slow for it.
+	standbys replica.Standbys
 
 	// defined is how many series the dictionary of period has, once the queued records are applied.
 	period  uint32

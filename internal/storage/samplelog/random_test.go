@@ -88,6 +88,8 @@ type story struct {
 	// added has the new samples of each write and import, and marks the head before each.
 	added [][]series.Series
 	marks []objectlog.Position
+	// grades are those that the owner was seen to add.
+	grades []series.Series
 	// shards has the shard that each source was first given.
 	shards map[plan.Source]int
 	upkeep sync.WaitGroup
@@ -218,9 +220,20 @@ func requireTrueHints(t *testing.T, all []series.Series) {
 	}
 }
 
+// learnGrades adds to the model those that it lacks, since it cannot work them out. From then on they must stay, as samples do.
+func (s *story) learnGrades(snapshot *Snapshot) {
+	for _, one := range read(s.t, snapshot, allTime.From, allTime.To, labels.MustNewMatcher(labels.MatchEqual, "__name__", replica.BeatName)) {
+		if replica.IsGrade(one.Labels) {
+			news, _ := s.model.add(one)
+			s.grades = append(s.grades, news)
+		}
+	}
+}
+
 func (s *story) check() {
 	s.checkShown()
 	snapshot := s.look()
+	s.learnGrades(snapshot)
 	q := s.question()
 	s.checkLookUps(snapshot, q.matchers)
 	want := s.model.answer(q)
@@ -309,6 +322,7 @@ func TestRandomHistoriesEqualPrometheus(t *testing.T) {
 				w.must(w.Compact)
 				w.restart()
 				require.Positive(w.t, w.Stats().Blocks)
+				s.learnGrades(w.look())
 				for range 10 {
 					q := s.question()
 					questions = append(questions, q)
@@ -317,7 +331,7 @@ func TestRandomHistoriesEqualPrometheus(t *testing.T) {
 				}
 			})
 
-			db := prometheusWith(t, withBeats(slices.Concat(s.added...)...))
+			db := prometheusWith(t, append(withBeats(slices.Concat(s.added...)...), s.grades...))
 			for i, q := range questions {
 				requireSame(t, read(t, db, q.From, q.To, slices.Clone(q.matchers)...), answers[i])
 				require.Equal(t, lookUps(t, db, q.matchers[1:]), found[i], q)

@@ -284,7 +284,7 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 			if t.rules.mending && index != addedBeat {
 				t.displaced = append(t.displaced, displacedValue{name: s.Labels, lost: sample, kept: stored})
 			}
-		case t.rules.acceptsTime(sample.T) && sample.T >= t.view.Forgotten:
+		case t.takesTime(index, sample.T):
 			kept = append(kept, sample)
 		default:
 			err := t.refuseForAge(index, sample.T)
@@ -294,6 +294,11 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 		}
 	}
 	return kept, nil
+}
+
+// takesTime reports whether a series of the write may get a sample at a time. The owner's own grades may be of any age.
+func (t *transaction) takesTime(index int, at int64) bool {
+	return (t.rules.acceptsTime(at) || index == addedBeat) && at >= t.view.Forgotten
 }
 
 func (t *transaction) noteResent(name labels.Labels, sample series.Sample) {

@@ -16,7 +16,7 @@ import (
 
 // These are more histories that look alike, as in alike_test.go. Each test is a limit or a choice that docs/formats/replicas.md states.
 
-const hour = 60 * minute
+const hour, day = 60 * minute, 24 * 60 * minute
 
 // page returns the series that a target has at a time, with their values.
 type page func(t int64) map[string]float64
@@ -94,17 +94,17 @@ func healthyAnswer(t *testing.T, s scraper, target page, expr string, at int64) 
 	return answer[0].Floats[0].F
 }
 
-// This is a choice. The same two histories exist at any interval, and Terrace takes the pair for healthy as far back as an election looks.
-func TestADailyPairLooksLikeTwoReplicasThatFailInTurn(t *testing.T) {
-	const days, count = 6 * 24 * hour, "count_over_time(x[4d])"
-	daily := scraper{name: "a", interval: 24 * hour}
-	healthy := traceOf(daily.play(steady, days), scraper{name: "b", phase: 12 * hour, interval: 24 * hour}.play(steady, days))
+// Terrace shows both rounds, and leaves the follower's out once either replica has made a second.
+func TestTheFirstRoundsOfADailyPairLookLikeOneSenderWithANewName(t *testing.T) {
+	const count = "count_over_time(x[1d])"
+	daily := scraper{name: "a", interval: day}
+	pair := traceOf(daily.play(steady, day), scraper{name: "b", phase: 12 * hour, interval: day}.play(steady, day))
 
-	twiceDaily := scraper{name: "a", interval: 12 * hour, loses: func(_ string, t int64) bool { return t%(24*hour) != 0 }}
-	partner := scraper{name: "b", interval: 12 * hour, loses: func(_ string, t int64) bool { return t%(24*hour) == 0 }}
-	requireAlike(t, healthy, traceOf(twiceDaily.play(steady, days), partner.play(steady, days)))
-	require.InDelta(t, 4, healthyAnswer(t, daily, steady, count, days-1), 0)
-	require.InDelta(t, 8, healthyAnswer(t, twiceDaily, steady, count, days-1), 0)
+	twiceDaily := scraper{name: "a", interval: 12 * hour, downIn: []pane.Span{{From: 1, To: day}}}
+	renamed := scraper{name: "b", interval: 12 * hour, downIn: []pane.Span{{To: 1}}}
+	requireAlike(t, pair, traceOf(twiceDaily.play(steady, day), renamed.play(steady, day)))
+	require.InDelta(t, 1, healthyAnswer(t, daily, steady, count, day-1), 0)
+	require.InDelta(t, 2, healthyAnswer(t, twiceDaily, steady, count, day-1), 0)
 }
 
 // Terrace keeps the leader, and shows the follower's series after a delay. This is a choice, since the follower's whole target would suit both.

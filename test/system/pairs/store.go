@@ -80,20 +80,22 @@ func (tr Trace) stored() []Sent {
 // The log gets a new owner at each of some times, which rise.
 func withGrades(stored []Sent, takeovers []int64) (all []Sent) {
 	var grader replica.Grader
+	var standbys replica.Standbys
 	earlier := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) { return newStore(all).Querier(from, to) })
 	for len(stored) > 0 {
 		now := stored[0].At
 		for len(takeovers) > 0 && takeovers[0] <= now {
-			grader, takeovers = replica.Grader{}, takeovers[1:]
+			grader, standbys, takeovers = replica.Grader{}, replica.Standbys{}, takeovers[1:]
 		}
 		n := sort.Search(len(stored), func(i int) bool { return stored[i].At > now })
 		write := seriesOf(stored[:n])
-		err := grader.Recall(context.Background(), earlier, write)
+		slow, err := standbys.Grade(context.Background(), earlier, write)
+		err = cmp.Or(err, grader.Recall(context.Background(), earlier, write))
 		if err != nil {
 			panic(err) // A store in memory has no errors.
 		}
 		all = append(all, stored[:n]...)
-		for _, grades := range grader.Grade(write) {
+		for _, grades := range append(slow, grader.Grade(write)...) {
 			for _, s := range grades.Samples {
 				all = append(all, Sent{Labels: grades.Labels, Sample: s, At: now})
 			}
