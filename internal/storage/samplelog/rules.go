@@ -70,7 +70,7 @@ func (t *transaction) refuseForAge(index int, at int64) error {
 	case at < t.view.Forgotten:
 		t.refuse(index, series.KindAge, "too old: it is past the raw store's retention", at)
 	case r.byOwner.Has(at):
-		return fmt.Errorf("%w: only by the raw node's is a sample at %d not too far ahead; check that and the sender's, and retry", ErrClock, at)
+		return fmt.Errorf("%w: by most nodes' clocks, though not by the raw node's, a sample at %d is too far ahead; check them, and retry", ErrClock, at)
 	case r.byWriter.Has(at):
 		return fmt.Errorf("%w: by the raw node's, a sample at %d is too old or too new; check both, and retry", ErrClock, at)
 	case at < r.byOwner.From:
