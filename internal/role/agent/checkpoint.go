@@ -65,7 +65,7 @@ func (a *Agent) load() error {
 
 // openSamples also sets the holdings to those that describe them.
 func (a *Agent) openSamples() (Samples, error) {
-	saved := holdings{Began: endOfTime}
+	saved := holdings{lifetime: lifetime{Began: endOfTime}}
 	store, err := a.opts.Disk.OpenSamples(a.layout.SourceLabels)
 	if err == nil && store.Note() != nil {
 		saved, err = decodeFile[holdings](store.Note())
@@ -74,7 +74,7 @@ func (a *Agent) openSamples() (Samples, error) {
 		}
 	}
 	if errors.Is(err, samples.ErrCorrupt) || errors.Is(err, errDamaged) {
-		saved = holdings{Began: endOfTime}
+		saved = holdings{lifetime: lifetime{Began: endOfTime}}
 		store, err = a.wipeSamples(err)
 	}
 	if err != nil {

@@ -50,7 +50,7 @@ func (a *Agent) addPiece(kept []series.Series, receipts []header.Receipt, confir
 	a.mu.Lock()
 	for _, receipt := range receipts {
 		confirmed := confirms(receipt)
-		a.holdings.noteStoreTime(receipt.Position.Time)
+		a.holdings.noteRecord(receipt.Position.Time)
 		h := a.holdings.getOrCreate(receipt.Source)
 		held[receipt.Source] = h
 		if h == nil {

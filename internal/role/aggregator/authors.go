@@ -20,7 +20,7 @@ func (s *shard) authors() (all []header.Author) {
 	}
 	for _, src := range s.table.sources {
 		for _, w := range src.writers {
-			all = append(all, header.Author{Agent: w.agent.id, Source: header.HashSource(src.name), Wrote: w.agent.wrote})
+			all = append(all, header.Author{Agent: w.agent.id, Source: header.HashSource(src.name), Wrote: w.agent.wrote, Newest: src.span.To})
 		}
 	}
 	return all

@@ -19,6 +19,8 @@ func TestALostValueKeepsItsPlaceIfOnlyAnAggregatorKnowsItsAgent(t *testing.T) {
 		for name, isKnown := range map[string]bool{"an unknown agent": false, "a moved host": true} {
 			t.Run(loss+", "+name, func(t *testing.T) {
 				inWorld(t, func(w *world) {
+					w.agent("live")
+					w.agent("dead")
 					write := func(agent, host string, at int64, value float64) error {
 						_, err := w.raw.Client(wire.Agent, agent).Append(w.Context(), storeapi.Write{
 							Writer: header.Writer{ID: agent, Address: "http://" + agent}, Series: []series.Series{sample("x", host, at, value)},
@@ -32,17 +34,20 @@ func TestALostValueKeepsItsPlaceIfOnlyAnAggregatorKnowsItsAgent(t *testing.T) {
 					}
 					goBack := save(w.raw)
 					w.round()
+					ahead := w.at + 6*minute
 					require.NoError(w, write("dead", "moved", w.at, 1))
+					require.NoError(w, write("dead", "moved", ahead, 1))
 					w.round()
 					time.Sleep(time.Second)
 					goBack()
 					_, _ = w.tryRound() // It fails, since the engine's cursor is lost too.
 					w.raw.Down()        // A later owner must know the agent's hosts too.
 					w.raw.Up()
-					time.Sleep(time.Hour)
+					time.Sleep(time.Until(time.UnixMilli(ahead)))
 
-					require.NoError(w, write("live", "stayed", w.at, 2))
-					require.NoError(w, write("live", "moved", time.Now().UnixMilli(), 2))
+					require.Equal(w, loss == "a snapshot", write("live", "stayed", w.at, 2) == nil, "only a blind restore holds up other hosts")
+					require.NoError(w, write("live", "moved", ahead+1, 2))
+					require.ErrorContains(w, write("live", "moved", ahead, 2), "waits for the agent dead")
 					require.ErrorContains(w, write("live", "moved", w.at, 2), "waits for the agent dead")
 				})
 			})

@@ -247,7 +247,7 @@ func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark, writers
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.Head.Time)
 		gap.BackedUp = mark.Began
-		gap.Roster = writers[log].asRoster()
+		gap.Roster = writers[log].asRoster(gap.Written)
 		gap.WholeAt = m.wholeAt(min(mark.Began, m.Head.Time))
 		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
 		if err != nil {

@@ -17,7 +17,9 @@ type Roster struct {
 	// CopyBy has, for some of the writers, the time by which a copy must have begun if it is to have all of that writer's lost samples.
 	// For the others that is the gap's FoundAt.
 	CopyBy map[string]int64 `cbor:",omitempty"`
-	// Ahead has the first and last times of the samples that were held back while they lay in the future, by the hash of their source.
+	// LastWrote has when some of the writers last wrote, by a replaced store or by an aggregator.
+	LastWrote map[string]int64 `cbor:",omitempty"`
+	// Ahead has the first and last times, by the hash of their source, of the samples that lay in the future when they were lost or held back.
 	Ahead map[uint32][2]int64 `cbor:",omitempty"`
 	// HasReplaced says that Wrote has those of a replaced store. What aggregators know lacks the last seconds.
 	HasReplaced bool `cbor:",omitempty"`
@@ -28,7 +30,7 @@ type Roster struct {
 // equal does not compare CopyBy, which changes only with the lists.
 func (r Roster) equal(other Roster) bool {
 	return r.Begun == other.Begun && slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Owing, other.Owing) &&
-		maps.Equal(r.Ahead, other.Ahead) && maps.EqualFunc(r.Wrote, other.Wrote, slices.Equal)
+		maps.Equal(r.Ahead, other.Ahead) && maps.Equal(r.LastWrote, other.LastWrote) && maps.EqualFunc(r.Wrote, other.Wrote, slices.Equal)
 }
 
 // Roster returns that of a gap. The caller must not change its lists.
@@ -102,8 +104,10 @@ type Writers map[string]Writes
 type Writes struct {
 	// Sources has the hashes of their sources, in any order.
 	Sources []uint32
-	// CopyBy is as in a Roster, or 0 if it is not known.
-	CopyBy int64
+	// CopyBy and LastWrote are as in a Roster, or 0 if they are not known.
+	CopyBy, LastWrote int64
+	// Newest has the time of the newest sample of some of the sources.
+	Newest map[uint32]int64
 }
 
 func (w Writers) add(writer string, more Writes) {
@@ -111,6 +115,13 @@ func (w Writers) add(writer string, more Writes) {
 	all.Sources = append(all.Sources, more.Sources...)
 	if all.CopyBy == 0 || more.CopyBy != 0 && more.CopyBy < all.CopyBy {
 		all.CopyBy = more.CopyBy
+	}
+	all.LastWrote = max(all.LastWrote, more.LastWrote)
+	if all.Newest == nil {
+		all.Newest = map[uint32]int64{}
+	}
+	for source, newest := range more.Newest {
+		all.Newest[source] = max(all.Newest[source], newest)
 	}
 	w[writer] = all
 }
@@ -121,16 +132,25 @@ func (w Writers) addAll(others Writers) {
 	}
 }
 
-// asRoster returns a roster on which they are all silent.
-func (w Writers) asRoster() Roster {
+// asRoster returns a roster on which they are all silent, for a gap that is written at some time.
+func (w Writers) asRoster(written int64) Roster {
 	if len(w) == 0 {
 		return Roster{}
 	}
-	r := Roster{Silent: slices.Sorted(maps.Keys(w)), Wrote: map[string][]uint32{}, CopyBy: map[string]int64{}, HasReplaced: true}
+	r := Roster{
+		Silent: slices.Sorted(maps.Keys(w)), HasReplaced: true,
+		Wrote: map[string][]uint32{}, CopyBy: map[string]int64{}, LastWrote: map[string]int64{}, Ahead: map[uint32][2]int64{},
+	}
 	for writer, writes := range w {
 		r.Wrote[writer] = slices.Compact(slices.Sorted(slices.Values(writes.Sources)))
 		if writes.CopyBy != 0 {
 			r.CopyBy[writer] = writes.CopyBy
+		}
+		r.LastWrote[writer] = writes.LastWrote
+		for source, newest := range writes.Newest {
+			if newest >= written {
+				r.Ahead[source] = [2]int64{written, max(r.Ahead[source][1], newest)}
+			}
 		}
 	}
 	return r
@@ -141,7 +161,9 @@ func (m *manifest) awaited() Writers {
 	writers := Writers{}
 	for _, gap := range m.Gaps {
 		for _, writer := range slices.Concat(gap.Roster.Silent, gap.Roster.Owing) {
-			writers.add(writer, Writes{Sources: gap.Roster.Wrote[writer], CopyBy: cmp.Or(gap.Roster.CopyBy[writer], gap.FoundAt())})
+			writers.add(writer, Writes{
+				Sources: gap.Roster.Wrote[writer], CopyBy: cmp.Or(gap.Roster.CopyBy[writer], gap.FoundAt()), LastWrote: gap.Roster.LastWrote[writer],
+			})
 		}
 	}
 	return writers

@@ -21,6 +21,7 @@ import (
 //
 // Once it is taken to be down, it gets nothing in the sources that are known only under other agents. Senders keep their
 // samples in order, and all have a backlog after an outage, so one dead agent would otherwise stop the whole fleet's writes.
+// The exception is a blind restore. Any host may have moved to the agent since the backup, and an admin is there to give it up.
 
 const (
 	// A fresh sample is at most freshFor behind its source's clock, and clockSlack ahead of it.
@@ -34,17 +35,20 @@ type doubt struct {
 	gap objectlog.Gap
 	// replacedSources has the hashes of the sources that a restore has found in the store that it replaced.
 	replacedSources map[uint32]bool
+	// hasReplaced says that it could read that store.
+	hasReplaced bool
 
 	mu sync.Mutex
 	// ahead covers the times of the samples that were refused while they lay in the future, by the hash of their source.
 	// Their senders repeat them until they no longer do, and they must not then pass for fresh.
+	// It also covers the future samples that a replaced store or an aggregator shows to be lost.
 	ahead map[uint32]pane.Span
 	// isChanged says that the roster has yet to take a change of ahead.
 	isChanged bool
 }
 
 func newDoubt(gap objectlog.Gap, stored objectlog.Roster) *doubt {
-	d := &doubt{gap: gap, replacedSources: map[uint32]bool{}, ahead: map[uint32]pane.Span{}}
+	d := &doubt{gap: gap, hasReplaced: stored.HasReplaced, replacedSources: map[uint32]bool{}, ahead: map[uint32]pane.Span{}}
 	for hash, times := range stored.Ahead {
 		d.ahead[hash] = pane.Span{From: times[0], To: times[1]}
 	}
@@ -58,6 +62,9 @@ func newDoubt(gap objectlog.Gap, stored objectlog.Roster) *doubt {
 	}
 	return d
 }
+
+// isBlindRestore reports whether the gap is that of a restore which could not see who wrote what since the backup.
+func (d *doubt) isBlindRestore() bool { return d.gap.Cause == objectlog.Restored && !d.hasReplaced }
 
 // allTimes returns the times of the samples that the gap may have taken.
 func (d *doubt) allTimes() pane.Spans {
@@ -113,16 +120,30 @@ func (d *doubt) noteRefused(name plan.Source, row *source, refused []keptSeries)
 		if first == len(k.samples) {
 			continue
 		}
-		times := pane.Span{From: k.samples[first].T, To: k.samples[len(k.samples)-1].T}
-		before, found := d.ahead[hash]
-		switch {
-		case found:
-			d.ahead[hash] = pane.Set(before, times).Hull()
-		case len(d.ahead) < maxAheadSources:
-			d.ahead[hash] = times
-		}
-		d.isChanged = d.isChanged || d.ahead[hash] != before
+		d.addAhead(hash, pane.Span{From: k.samples[first].T, To: k.samples[len(k.samples)-1].T})
 	}
+}
+
+// noteNewest takes in the time of the newest sample that a source had before the loss.
+func (d *doubt) noteNewest(hash uint32, newest int64) {
+	if newest < d.gap.Written {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.addAhead(hash, pane.Span{From: d.gap.Written, To: newest})
+}
+
+// addAhead must be called with d.mu held.
+func (d *doubt) addAhead(hash uint32, times pane.Span) {
+	before, found := d.ahead[hash]
+	switch {
+	case found:
+		d.ahead[hash] = pane.Set(before, times).Hull()
+	case len(d.ahead) < maxAheadSources:
+		d.ahead[hash] = times
+	}
+	d.isChanged = d.isChanged || d.ahead[hash] != before
 }
 
 // takeChange reports whether ahead has changed since the last call.

@@ -16,11 +16,13 @@ type agentFinder struct {
 	backedUp int64
 	// agents has when each one last wrote each of its sources, by the source's hash.
 	agents map[string]map[uint32]int64
+	// newest has the time of each source's newest sample.
+	newest map[uint32]int64
 }
 
 // FindAgents is the objectlog.RestoreOptions.FindWriters of a log of samples.
 func FindAgents(backedUp int64) objectlog.WriterFinder {
-	return &agentFinder{backedUp: backedUp, agents: map[string]map[uint32]int64{}}
+	return &agentFinder{backedUp: backedUp, agents: map[string]map[uint32]int64{}, newest: map[uint32]int64{}}
 }
 
 func (f *agentFinder) Load(ctx context.Context, stored objectlog.Checkpoint, data bucket.Bucket) error {
@@ -40,6 +42,11 @@ func (f *agentFinder) noteRow(r row) error {
 	for _, w := range r.writers {
 		f.note(w.Writer, r.name, w.wrote)
 	}
+	for _, e := range r.history {
+		if len(e.written) > 0 {
+			f.noteSample(r.name, e.written.Times().Hull().To, e.last.Time)
+		}
+	}
 	return nil
 }
 
@@ -50,8 +57,18 @@ func (f *agentFinder) Apply(r objectlog.Record) error {
 	}
 	for _, u := range decoded.updates {
 		f.note(decoded.writer, u.source, r.ID.Time)
+		if u.addition.segment != nil {
+			f.noteSample(u.source, u.addition.segment.span().To, r.ID.Time)
+		}
 	}
 	return nil
+}
+
+// noteSample passes over the samples that the backup has.
+func (f *agentFinder) noteSample(name plan.Source, at, wrote int64) {
+	if hash := header.HashSource(name); wrote >= f.backedUp {
+		f.newest[hash] = max(f.newest[hash], at)
+	}
 }
 
 func (f *agentFinder) note(writer header.Writer, name plan.Source, wrote int64) {
@@ -68,7 +85,11 @@ func (f *agentFinder) note(writer header.Writer, name plan.Source, wrote int64) 
 func (f *agentFinder) Writers() objectlog.Writers {
 	writers := objectlog.Writers{}
 	for agent, sources := range f.agents {
-		writers[agent] = objectlog.Writes{Sources: slices.Collect(maps.Keys(sources)), CopyBy: f.copyBy(sources)}
+		writes := objectlog.Writes{Sources: slices.Collect(maps.Keys(sources)), CopyBy: f.copyBy(sources), Newest: map[uint32]int64{}}
+		for source, wrote := range sources {
+			writes.LastWrote, writes.Newest[source] = max(writes.LastWrote, wrote), f.newest[source]
+		}
+		writers[agent] = writes
 	}
 	return writers
 }

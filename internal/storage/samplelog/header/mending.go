@@ -39,6 +39,9 @@ type Debt struct {
 	CopyBegan int64 `cbor:",omitempty"`
 	// Recalled is when the log told the agent of all that it had written before CopyBegan, or 0.
 	Recalled int64 `cbor:",omitempty"`
+	// Absences has at most MaxOwedSpans in which the agent seems to have been down, by the store's clock.
+	// If it wrote at such a time, its disk has gone back.
+	Absences pane.Spans `cbor:",omitempty"`
 }
 
 // Author is an aggregator's word that an agent has written a source.
@@ -48,6 +51,8 @@ type Author struct {
 	Source uint32
 	// Wrote is when the agent last wrote any source, or 0 if that is not known.
 	Wrote int64
+	// Newest is the time of the source's newest sample.
+	Newest int64
 }
 
 // HashSource shortens a source's name for a Debt.
