@@ -86,6 +86,7 @@ export interface Generation {
   summaries: number;
   ready_summaries: number;
   progress: number;
+  seconds_left?: number;
   readiness?: { tier: Tier; ready: number; total: number }[];
 }
 

@@ -46,6 +46,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
             {percentDown(g.progress)}
           </span>
         </Fact>
+        {g.seconds_left ? <Fact name="Time left">about {duration(1000 * g.seconds_left)}</Fact> : null}
         <Fact name="Cause">{cause(g)}</Fact>
       </dl>
       <div class="tiers gauges">
