@@ -148,6 +148,9 @@ func (r *request) warnOfDating(req Request, lag time.Duration, refusal error) {
 	// The refusal is flattened, so that no warning passes for a failure. Only the first has it.
 	cause := " Nothing better can be had: " + refusal.Error()
 	warn := func(format string, args ...any) {
+	if silent, ok := errors.AsType[silentStore](refusal); ok {
+		refusal = silent // The rest of it tells of the silence's effects, in terms that a viewer cannot act on.
+	}
 		a.Annotations.Add(datedWarning{fmt.Errorf("%w: %s%s", annotations.PromQLWarning, fmt.Sprintf(format, args...), cause)})
 		cause = ""
 	}

@@ -37,6 +37,9 @@ func (r *request) explainFailure(err error) error {
 	if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany {
 		err = fmt.Errorf("%w: the limit is %d points; ask for fewer series or a longer step, or raise --query-max-points", err, r.limits.Points)
 	}
+	if errors.Is(err, raw.ErrSilent) {
+		err = silentStore{err, r.Raw.Store.Silence()}
+	}
 	notAgents := cmp.Or(r.attempt.AgentFailure(), r.answer.Stats.NotAgents)
 	if notAgents != "" && FailureOf(err) == Unavailable {
 		err = fmt.Errorf("%w. The agents could not answer because %s", err, notAgents)
@@ -49,6 +52,13 @@ func (r *request) explainFailure(err error) error {
 	}
 	return err
 }
+
+// silentStore is a refusal for the store's silence, in words that say how long that has lasted.
+type silentStore struct{ refusal, silence error }
+
+func (s silentStore) Error() string { return s.silence.Error() }
+
+func (s silentStore) Unwrap() error { return s.refusal }
 
 func (r *request) recordMetrics(took time.Duration, err error) {
 	source, failed := string(r.answer.Origin), int64(0)

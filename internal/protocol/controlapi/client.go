@@ -145,5 +145,8 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 			return nil, wire.Errorf(wire.Unavailable, "no controller answered: %v", ctx.Err())
 		}
 	}
+	if wire.Is(failure, wire.NotReady) { // The cause is often the raw store, and nothing is wrong with the controllers.
+		return nil, wire.Errorf(wire.NotReady, "a controller answers, but cannot do this now: %v", failure)
+	}
 	return nil, wire.Errorf(wire.ErrorOf(failure).Code, "no controller can serve: %v", failure)
 }

@@ -83,6 +83,12 @@ func (f storeFacts) isDown(shard int) bool {
 	return len(f.logs) > 0 && f.logs[f.layout.LogOfShard(shard)].Down
 }
 
+// hasListedWriters reports whether the log of a shard has ever told this controller of its sources and agents.
+// One that is first asked for a status during an outage knows of none.
+func (f storeFacts) hasListedWriters(shard int) bool {
+	return len(f.writers) > 0 && f.writers[shard%len(f.writers)] != nil
+}
+
 // describeSilence says which logs do not answer, and where they last were.
 func describeSilence(logs []admin.Log, failure error) string {
 	down, owners := 0, map[string]bool{}

@@ -32,7 +32,7 @@ func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
 	answerer.Splits = n.client.KnownSplits
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, n.metadataUnlessEmptied)
-	api.RegisterCardinality(queries, n.client.Cardinality)
+	api.RegisterCardinality(queries, answerer, n.client.Cardinality)
 	mux.Handle("/api/v1/", notForAgents(queries))
 
 	// These turns are not those of the logs' owners. A read holds one while it waits for them, and two nodes could otherwise wait for each other.

@@ -153,23 +153,32 @@ func forward[Request, Reply any](w http.ResponseWriter, r *http.Request, c *cont
 
 // statusOf returns the controller's status, with the controllers that this engine cannot reach. They do not know of each other.
 func statusOf(ctx context.Context, c *controlapi.Client) (Status, error) {
-	unready := make(chan map[string]error, 1)
-	go func() {
+	ping := func() map[string]error {
 		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 		defer cancel()
-		unready <- c.Unready(ctx)
-	}()
+		return c.Unready(ctx)
+	}
+	unready := make(chan map[string]error, 1)
+	go func() { unready <- ping() }()
 	status, err := controlapi.Ask(ctx, c, StatusMethod, wire.Empty{})
 	failures := <-unready
+	if err == nil && len(failures) == len(c.URLs) { // One of them has answered since.
+		failures = ping()
+	}
 	storeDown := slices.ContainsFunc(status.Problems, func(p Problem) bool { return p.Code == "raw_store" })
 	for _, url := range slices.Sorted(maps.Keys(failures)) {
-		if storeDown && wire.Is(failures[url], wire.NotReady) {
-			continue
+		switch {
+		case !wire.Is(failures[url], wire.NotReady):
+			status.Problems = append(status.Problems, Problem{
+				Code: "controller_down", Message: fmt.Sprintf("the controller at %s is not serving: %v", url, failures[url]),
+				Remedy: "Start it again. It needs no disk.",
+			})
+		case !storeDown:
+			status.Problems = append(status.Problems, Problem{
+				Code: "controller_down", Message: fmt.Sprintf("the controller at %s is up, but takes no installs yet: %v", url, failures[url]),
+				Remedy: "Nothing, if it has just started or resumed. Otherwise check that it can reach the raw store.",
+			})
 		}
-		status.Problems = append(status.Problems, Problem{
-			Code: "controller_down", Message: fmt.Sprintf("the controller at %s is not serving: %v", url, failures[url]),
-			Remedy: "Start it again. It needs no disk.",
-		})
 	}
 	return status, err
 }

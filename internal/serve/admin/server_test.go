@@ -85,3 +85,37 @@ func TestBadInstallsStopAtTheEngine(t *testing.T) {
 	}
 	require.Zero(t, installs.Load())
 }
+
+// problemsWith returns those of a status from one controller, whose ping is scripted.
+func problemsWith(t *testing.T, ping func(ctx context.Context, statusServed bool) error) []Problem {
+	var served atomic.Bool
+	peers, pinged := wire.HTTPServer{Mux: http.NewServeMux()}, make(chan struct{}, 2)
+	controlapi.Ping.Handle(peers, func(ctx context.Context, _ wire.Empty) (wire.Empty, error) {
+		defer func() { pinged <- struct{}{} }()
+		return wire.Empty{}, ping(ctx, served.Load())
+	})
+	StatusMethod.Handle(peers, func(context.Context, wire.Empty) (Status, error) {
+		<-pinged
+		served.Store(true)
+		return Status{}, nil
+	})
+	controller := httptest.NewServer(peers.Mux)
+	defer controller.Close()
+	status, err := statusOf(t.Context(), &controlapi.Client{Transport: wire.HTTPTransport{Client: controller.Client()}, URLs: []string{controller.URL}})
+	require.NoError(t, err)
+	return status.Problems
+}
+
+func TestAControllerThatHasJustServedIsNotSaidToBeDown(t *testing.T) {
+	require.Empty(t, problemsWith(t, func(_ context.Context, statusServed bool) error {
+		if statusServed {
+			return nil
+		}
+		return wire.Errorf(wire.Unavailable, "it is paused")
+	}))
+
+	problems := problemsWith(t, func(context.Context, bool) error { return wire.Errorf(wire.NotReady, "its catalog is old") })
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].Message, "is up, but")
+	require.NotContains(t, problems[0].Remedy, "Start it")
+}

@@ -10,15 +10,23 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 )
 
 // CardinalityFunc reports where the store's series are, with enough for the first few of each list.
 type CardinalityFunc func(ctx context.Context, limit int) (cardinality.Report, error)
 
-// RegisterCardinality serves /api/v1/status/tsdb.
-func RegisterCardinality(mux *http.ServeMux, report CardinalityFunc) {
-	mux.Handle("GET /api/v1/status/tsdb", compressed(handler(report.serve)))
+// RegisterCardinality serves /api/v1/status/tsdb. The answerer tells a store that is silent from one that takes long to report.
+func RegisterCardinality(mux *http.ServeMux, answerer *query.Answerer, report CardinalityFunc) {
+	var watched CardinalityFunc = func(ctx context.Context, limit int) (found cardinality.Report, err error) {
+		err = answerer.Raw.Store.WhileAnswering(ctx, func(ctx context.Context) (err error) {
+			found, err = report(ctx, limit)
+			return err
+		})
+		return found, err
+	}
+	mux.Handle("GET /api/v1/status/tsdb", compressed(handler(watched.serve)))
 }
 
 // tsdbStatus has Prometheus's fields, and then three more.

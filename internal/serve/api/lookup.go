@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -118,8 +119,10 @@ func (s *server) metricMetadata(w http.ResponseWriter, r *http.Request) error {
 	a := s.rawAnswer()
 	var all map[string][]metadata.Metadata
 	if s.metadata != nil {
-		var err error
-		all, err = s.metadata(r.Context(), p.get("metric"))
+		err := s.answerer.Raw.Store.WhileAnswering(r.Context(), func(ctx context.Context) (err error) {
+			all, err = s.metadata(ctx, p.get("metric"))
+			return err
+		})
 		if err != nil {
 			return unavailable{fmt.Errorf("the raw store gave no metadata; check that it is up, and try again: %w", err)}
 		}

@@ -30,7 +30,17 @@ const (
 )
 
 // ErrSilent is why a request that waited on the store was given up.
-var ErrSilent = fmt.Errorf("the raw store has not answered for %s or more; check that it is up, and try again", ProbeTimeout)
+// Watcher.Silence returns an error that matches it, and says how long the silence has lasted.
+var ErrSilent error = silence(ProbeTimeout)
+
+// silence is how long the store is known not to have answered.
+type silence time.Duration
+
+func (s silence) Error() string {
+	return fmt.Sprintf("the raw store has not answered for %s or more; check that it is up, and try again", time.Duration(s))
+}
+
+func (silence) Is(target error) bool { return target == ErrSilent }
 
 // Probe selects nothing.
 var Probe = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "terrace_no_such_metric")
@@ -44,6 +54,10 @@ type Watcher struct {
 	probes singleflight.Group
 	// failed is when the last probe ended, if it went unanswered.
 	failed atomic.Pointer[time.Time]
+	// silentSince is when the first of the probes began that have gone unanswered in a row.
+	silentSince atomic.Pointer[time.Time]
+	// returned is when a probe was last answered after a silence.
+	returned atomic.Pointer[time.Time]
 	// sent is when the oldest probe that is under way began, if one is.
 	sent atomic.Pointer[time.Time]
 	// newest is when the last probe began, and answered when one last ended well.
@@ -63,6 +77,35 @@ func (w *Watcher) Unanswered() time.Duration {
 func (w *Watcher) Silent() bool {
 	at := w.failed.Load()
 	return at != nil && time.Since(*at) < silenceLasts
+}
+
+// Returned returns when the store's last silence ended, or the zero time if none has.
+func (w *Watcher) Returned() time.Time {
+	if at := w.returned.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
+}
+
+// Silence returns ErrSilent, with the length of the present silence.
+func (w *Watcher) Silence() error {
+	since := w.silentSince.Load()
+	if since == nil || !w.Silent() {
+		return ErrSilent
+	}
+	return silence(max(time.Since(*since).Truncate(time.Second), ProbeTimeout))
+}
+
+// WhileAnswering makes a call to the store, and gives it up with Silence if the store is found silent meanwhile.
+func (w *Watcher) WhileAnswering(ctx context.Context, call func(context.Context) error) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer w.Watch(ctx, func() { end(w.Silence()) })()
+	err := call(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrSilent) {
+		return cause
+	}
+	return err
 }
 
 // Watch calls silent each time that it finds the store so, until ctx ends. Most requests end, and call stop,
@@ -133,8 +176,11 @@ func (w *Watcher) sharedProbe(ctx context.Context) <-chan singleflight.Result {
 }
 
 // note takes in the outcome of a probe. Its silence counts for nothing if another was answered meanwhile.
-func (w *Watcher) note(began time.Time, silence error) error {
-	if silence == nil {
+func (w *Watcher) note(began time.Time, unanswered error) error {
+	if unanswered == nil {
+		if w.Silent() {
+			w.returned.Store(new(time.Now()))
+		}
 		w.answered.Store(new(time.Now()))
 		w.failed.Store(nil)
 		w.sent.Store(nil)
@@ -144,8 +190,11 @@ func (w *Watcher) note(began time.Time, silence error) error {
 	if answered := w.answered.Load(); answered != nil && answered.After(began) {
 		return nil
 	}
+	if !w.Silent() {
+		w.silentSince.Store(&began)
+	}
 	w.failed.Store(new(time.Now()))
-	return silence
+	return unanswered
 }
 
 // probe fails only for silence. A store that returns errors returns them to the requests too.
@@ -159,8 +208,8 @@ func (w *Watcher) probe(ctx context.Context) error {
 	defer cancel()
 	// Across a broken link the probe's own connection times out first, while the requests wait on older ones.
 	err := SelectNothing(ctx, w.Store)
-	if silence, ok := errors.AsType[net.Error](err); ok && silence.Timeout() {
-		return silence
+	if timedOut, ok := errors.AsType[net.Error](err); ok && timedOut.Timeout() {
+		return timedOut
 	}
 	return ctx.Err()
 }

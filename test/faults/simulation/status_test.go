@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
@@ -141,5 +144,71 @@ func TestAnAgentWithHostsInSeveralShardsCountsOnce(t *testing.T) {
 		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
 		require.NoError(s.t, err)
 		require.Equal(s.t, admin.Readiness{Tier: plan.Agent, Ready: 1, Total: 1}, status.Generations[len(status.Generations)-1].Readiness[0])
+	})
+}
+
+func TestWithoutTheStoreAStatusSaysWhatIsUnknown(t *testing.T) {
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: time.Hour.Milliseconds()}})
+		s.scrape(0, 1)
+		s.pause(true, s.all("raw")...)
+		defer s.pause(false, s.machines...)
+		for _, after := range []time.Duration{10 * time.Second, 2 * time.Minute} {
+			time.Sleep(after)
+			status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
+			require.NoError(s.t, err)
+			g := status.Generations[len(status.Generations)-1]
+			require.Equal(s.t, admin.Readiness{Tier: plan.Agent, Total: 2, Unknown: 2}, g.Readiness[0])
+			require.Positive(s.t, g.Readiness[1].Ready, "aggregators are up")
+			require.Equal(s.t, g.Readiness[1].Total, g.Readiness[1].Ready)
+			require.NotContains(s.t, g.ReadyText(), "(0% of history)")
+		}
+
+		r := lastHalfHour()
+		a, err := s.all("engine")[0].engine.Queries.Query(s.ctx, r)
+		require.NoError(s.t, err)
+		defer a.Close()
+		warnings, _ := a.Notes(r.Query)
+		require.Regexp(s.t, `the raw store has not answered for [12]m\d+s or more; check that it is up, and try again$`, warnings[0])
+	})
+}
+
+func TestAQueryThatIsBeingBuiltSaysSo(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, _, _ := s.threeEngines()
+		old := asker.engine.Active().Generation
+		s.meddle(func(m message) fate {
+			return fate{loseRequest: slices.ContainsFunc(pulled(m).Wants, func(w pull.Want) bool { return w.Key.Generation > old })}
+		})
+		reason := func() string {
+			r := lastHalfHour()
+			r.Query = unplanned[0].expr
+			a, err := asker.engine.Queries.Query(s.ctx, r)
+			require.NoError(s.t, err)
+			defer a.Close()
+			return a.Reason
+		}
+		require.NotContains(s.t, reason(), "being built")
+		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: unplanned[0].expr, History: time.Hour.Milliseconds()}})
+		time.Sleep(10 * time.Second)
+		require.Regexp(s.t, "is still being built$", reason())
+	})
+}
+
+func TestAControllerThatHasNeverSeenTheWritersDoesNotSayThatNoneIsLate(t *testing.T) {
+	tell(t, func(s *story) {
+		s.scrape(0, 1)
+		s.pause(true, s.all("raw")...)
+		defer s.pause(false, s.machines...)
+		time.Sleep(time.Minute)
+		for _, m := range s.all("controller") {
+			s.pause(true, s.all("controller")...)
+			s.pause(false, m)
+			status, err := admin.StatusMethod.Call(s.ctx, s.client, wire.Peer{URL: m.id}, wire.Empty{})
+			require.NoError(s.t, err)
+			var text strings.Builder
+			require.NoError(s.t, status.WriteText(&text))
+			require.Contains(s.t, text.String(), "Late agents: unknown", m.id)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -34,7 +35,7 @@ func TestWithNoAggregatorNothingIsKnownOfTheAgents(t *testing.T) {
 	b.expect(section("Problems"), "1 of 1 aggregators are down")
 	b.screenshot("outage")
 	b.visit("#/rollout")
-	b.expect("[data-tier=agent]", "0 of 1 agent ready")
+	b.expect("[data-tier=agent]", "1 agent, readiness unknown")
 	b.expect("[data-tier=aggregator]", "0 of 1 aggregator ready")
 	b.visit("#/plan")
 	b.expect(fact("In use"), "unknown")
@@ -43,10 +44,24 @@ func TestWithNoAggregatorNothingIsKnownOfTheAgents(t *testing.T) {
 	require.Contains(t, string(status), "Late agents: unknown")
 }
 
-func TestAFrozenRawStoreShowsOnTheFleetPage(t *testing.T) {
+func TestEveryPageNamesAFrozenRawStore(t *testing.T) {
 	b, c := openServing(t)
 	c.Pause("raw")
 	b.expect(section("Problems"), "the raw store does not answer")
+	b.fill(section("Find a host")+"input", "a"+kb.Enter)
+	b.expect(section("Find a host"), "a controller answers", "the raw store, which lists the hosts, does not answer")
+	b.visit("#/rollout")
+	b.expect("[data-tier=agent]", "1 agent, readiness unknown")
+	b.visit("#/series")
+	b.expect("[role=alert]", "the raw store has not answered for")
+
+	t.Log("With no controller, the console keeps what it last knew of writes.")
+	for _, p := range c.Processes {
+		if p.Role == "controller" {
+			c.Pause(p.ID)
+		}
+	}
+	b.expect("[role=alert]", "Writes have stopped", "nothing is known since")
 }
 
 func TestALateAgentIsNotSaidToBeHarmless(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ type echo struct {
 	*mock
 	// pause holds back every answer while it is locked.
 	pause sync.RWMutex
+	// ahead is how far its clock is ahead of the browser's.
+	ahead atomic.Int64
 }
 
 func openEcho(t *testing.T) (*tab, *echo) {
@@ -38,7 +41,18 @@ func openEcho(t *testing.T) (*tab, *echo) {
 		}
 		_, _ = fmt.Fprintf(w, `{"status":"success","data":%s}`, data)
 	})
-	return open(t, mux), e
+	return open(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Date", time.Now().Add(time.Duration(e.ahead.Load())).UTC().Format(http.TimeFormat))
+		mux.ServeHTTP(w, r)
+	})), e
+}
+
+// reasons are what the echo gives for some queries. They are worded as package query words them.
+var reasons = map[string]string{
+	"unplanned": "the plan has no summary for it",
+	"staged":    "the plan has no summary for it; a plan that serves it is still being built",
+	"future":    "2027-01-01T00:00:00Z is in the future, for which there are no panes; ask for no later time than now, or check the caller's clock",
+	"old":       "2027-01-01T00:00:00Z is older than the 24h0m0s of history that the summary up keeps; plan a longer history",
 }
 
 // answer has one series that lasts the whole range, and one that ends at the first step.
@@ -49,8 +63,8 @@ func (e *echo) answer(w http.ResponseWriter, r *http.Request) {
 	_, _ = fmt.Fprintf(w, `{"status":"success","data":{"resultType":"matrix","result":[`+
 		`{"metric":{"__name__":"asked","query":%q},"values":[[%.0[2]f,"1e11"],[%.0[3]f,"3.9e11"]]},`+
 		`{"metric":{"pod":"checkout-5f7d8c9b6d-gone-since-the-last-deployment"},"values":[[%.0[2]f,"77"]]}]},`+
-		`"terrace":{"source":"summary","error":{"relative":0,"absolute":0},"evaluated_at":%.0[3]f,"as_of":%[4]d,"sources_behind":0}}`,
-		r.FormValue("query"), start, end, time.Now().Unix())
+		`"terrace":{"source":"summary","error":{"relative":0,"absolute":0},"evaluated_at":%.0[3]f,"as_of":%[4]d,"sources_behind":0,"reason":%[5]q}}`,
+		r.FormValue("query"), start, end, time.Now().Unix(), reasons[r.FormValue("query")])
 }
 
 // expectAnswerTo waits for the echo of a query.
@@ -169,4 +183,22 @@ func TestAnAnswerThatIsNotRefreshedSaysSo(t *testing.T) {
 		b.screenshot("overdue")
 	}()
 	b.until(`!document.querySelector(".stale, .notice")`)
+}
+
+func TestAnAnswerThatIsLeftOpenSaysThatItIsOld(t *testing.T) {
+	b, e := openEcho(t)
+	b.visit(queryLink("up", ""))
+	b.expectAnswerTo("up")
+	e.ahead.Store(int64(5 * time.Minute))
+	b.expect("[role=status]", " min old.", "Run it again")
+	b.expect(fact("Lag"), "unknown")
+}
+
+func TestTheAdviceFitsTheReason(t *testing.T) {
+	b, _ := openEcho(t)
+	for expr, advice := range map[string]string{"unplanned": "history: 31d", "staged": "Nothing is needed", "future": "Set End", "old": "a longer history."} {
+		b.visit(queryLink(expr, "&range=30d1h"))
+		b.expectAnswerTo(expr)
+		b.expect(".notice p", advice)
+	}
 }

@@ -85,7 +85,7 @@ func TestARunningClusterMovesToNewCertificatesAndANewAuthority(t *testing.T) {
 	}
 	// The controller that comes back has only new links, and is the only one left to lead.
 	require.NoError(t, c.Node("controller-0").Kill(c.Context()))
-	awaitStatus("all replicas", func(status string) bool { return !strings.Contains(status, "is not serving") })
+	awaitStatus("all replicas", func(status string) bool { return !strings.Contains(status, "the controller at ") })
 	c.Pause("controller-1")
 	c.Pause("controller-2")
 	writeNewHost()

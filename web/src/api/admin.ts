@@ -87,7 +87,16 @@ export interface Generation {
   ready_summaries: number;
   progress: number;
   seconds_left?: number;
-  readiness?: { tier: Tier; ready: number; total: number }[];
+  /** No round can end, so progress counts none of the panes that engines keep. */
+  stalled?: boolean;
+  readiness?: Readiness[];
+}
+
+export interface Readiness {
+  tier: Tier;
+  ready: number;
+  total: number;
+  unknown?: number;
 }
 
 /** All the memory of a process. The ceiling is 0 if the node has not reported one. */

@@ -22,7 +22,8 @@ interface Refusal {
 }
 
 const noController =
-  "No controller answers. Queries and writes need none. " + "Start one: see TerraceNoController in the runbook.";
+  "No controller answers, so the state of the store and of writes is unknown. Neither needs a controller to go on. " +
+  "Start one: see TerraceNoController in the runbook.";
 
 async function explain(response: Response): Promise<Error> {
   if (response.status === 401)

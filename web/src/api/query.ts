@@ -74,7 +74,7 @@ export async function ask(
   const body = new URLSearchParams({ query, limit: String(limit) });
   const times = typeof when === "number" ? { time: when } : { ...steps };
   for (const [name, ms] of Object.entries(times)) body.set(name, String(ms / 1000));
-  if (steps) body.set("draw", "true");
+  body.set("draw", "true");
   if (source) body.set("source", source);
 
   const started = performance.now();

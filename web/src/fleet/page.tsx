@@ -16,10 +16,11 @@ const Totals = ({ status: s }: { status: Status }) => (
     <dl class="facts">
       {s.tiers.map(({ tier, nodes, down }) => (
         <Fact name={`${tier}s`}>
-          {count(nodes)} {tier !== "agent" && down > 0 && <Toned tone="bad">({count(down)} down)</Toned>}
+          {tier === "agent" && nodes === 0 && s.fleet.unreported ? "unknown" : count(nodes)}{" "}
+          {tier !== "agent" && down > 0 && <Toned tone="bad">({count(down)} down)</Toned>}
         </Fact>
       ))}
-      <Fact name="Sources">{count(s.fleet.sources)}</Fact>
+      <Fact name="Sources">{s.fleet.sources === 0 && s.fleet.unreported ? "unknown" : count(s.fleet.sources)}</Fact>
       <Fact name="Late agents" hint="Agents that a stand-in answers for">
         <Late of={s.fleet} />
       </Fact>

@@ -3,6 +3,7 @@ import type { Plans, Status } from "../api/admin";
 import { clockSlack, now } from "../api/http";
 import { ask, type Answer } from "../api/query";
 import { clock, duration, timestamp } from "../format";
+import { maxLag } from "../health";
 import { useLoad, type Loaded } from "../load";
 import { go, href, type Params } from "../route";
 import { Empty, Live, Notice } from "../ui/parts";
@@ -93,6 +94,9 @@ function Result({ params, runs, outage, onChange, onCancel }: ResultProps) {
     onChange({ range: formatDuration(minutes * 60_000), end: timestamp(end) });
   };
   const current = !busy && !overdue;
+  // The page is drawn again with each status, so an answer that is left open is seen to age.
+  const age = now() - answer.asked;
+  const aged = current && !unless("now", params.end) && age >= every + maxLag;
   return (
     <>
       {overdue && (
@@ -100,9 +104,14 @@ function Result({ params, runs, outage, onChange, onCancel }: ResultProps) {
           The engine has not answered the latest request yet. {cancel}
         </Notice>
       )}
+      {aged && (
+        <Notice tone="warn" title={`This answer is ${duration(age)} old.`}>
+          It does not show what has happened since {clock(answer.asked)} UTC. Run it again, or set Refresh.
+        </Notice>
+      )}
       <div class={current ? "stack" : "stack stale"} aria-busy={!current}>
         {unless("now", params.end) && <Future answer={answer} />}
-        <Provenance answer={answer} expr={params.expr ?? ""} current={!overdue} />
+        <Provenance answer={answer} expr={params.expr ?? ""} current={!overdue && !aged} />
         {data.result.length === 0 ? (
           <NoSeries answer={answer} outage={outage} />
         ) : steps && data.resultType === "matrix" ? (

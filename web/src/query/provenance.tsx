@@ -72,7 +72,14 @@ export function Provenance({ answer, expr, current }: { answer: Answer; expr: st
           Rates and sums can be too low until those arrive. The error bound covers only what is stored.
         </Notice>
       )}
-      {reason && <WhyRaw served={source} reason={reason} expr={expr} />}
+      {reason && (
+        <WhyRaw
+          served={source}
+          reason={reason}
+          expr={expr}
+          history={answer.steps && answer.asked - answer.steps.start}
+        />
+      )}
       {answer.warnings?.map((text) => (
         <Notice tone="warn" title="Warning:">
           {text === truncated

@@ -1,7 +1,7 @@
-import { isInUse, type Generation, type Plans, type Status } from "../api/admin";
+import { isInUse, type Generation, type Plans, type Readiness, type Status } from "../api/admin";
 import { clock, count, duration, percentDown, plural, timestamp } from "../format";
 import { href } from "../route";
-import { Badge, Bar, Fact, NoPlan, Section } from "../ui/parts";
+import { Badge, Bar, Fact, NoPlan, Section, Toned } from "../ui/parts";
 import { Problems } from "../ui/problems";
 import { numberColumn, Table, type Column } from "../ui/table";
 import { Changes } from "./changes";
@@ -18,6 +18,13 @@ const contents = {
 };
 
 const cause = (g: Generation) => (g.owner && g.owner !== "default" ? `${g.owner}: ${g.reason}` : g.reason);
+
+function describe({ tier, ready, total, unknown }: Readiness): string {
+  if (total === 0) return `Nothing is known of any ${tier}`;
+  if (unknown === total) return `${plural(total, tier)}, readiness unknown`;
+  const known = `${count(ready)} of ${plural(total, tier)} ready`;
+  return unknown ? `${known}, ${count(unknown)} unknown` : known;
+}
 
 function InUse({ generation: g, time, plans }: { generation: Generation; time: number; plans?: Plans }) {
   const tone = (done: boolean) => (done ? "good" : g.state === "staged" ? "info" : "warn");
@@ -41,19 +48,23 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
           {count(g.ready_summaries)} of {count(g.summaries)}
         </Fact>
         <Fact name="History up to date">
-          <span class="gauge">
-            <Bar share={g.progress} tone={tone(g.ready_summaries === g.summaries)} />
-            {percentDown(g.progress)}
-          </span>
+          {g.stalled ? (
+            <Toned tone="warn">unknown until a round ends</Toned>
+          ) : (
+            <span class="gauge">
+              <Bar share={g.progress} tone={tone(g.ready_summaries === g.summaries)} />
+              {percentDown(g.progress)}
+            </span>
+          )}
         </Fact>
         {g.seconds_left ? <Fact name="Time left">about {duration(1000 * g.seconds_left)}</Fact> : null}
         <Fact name="Cause">{cause(g)}</Fact>
       </dl>
       <div class="tiers gauges">
-        {g.readiness?.map(({ tier, ready, total }) => (
-          <div data-tier={tier}>
-            <h3>{total > 0 ? `${count(ready)} of ${plural(total, tier)} ready` : `No ${tier} reports`}</h3>
-            <Bar share={ready / total} tone={tone(ready >= total)} />
+        {g.readiness?.map((r) => (
+          <div data-tier={r.tier}>
+            <h3>{describe(r)}</h3>
+            <Bar share={r.ready / r.total} tone={tone(r.ready >= r.total)} />
           </div>
         ))}
       </div>

@@ -1,4 +1,5 @@
 import type { Status } from "../api/admin";
+import { clock } from "../format";
 import type { Loaded } from "../load";
 import { href } from "../route";
 import { Notice, Section } from "./parts";
@@ -20,13 +21,14 @@ const stoppages: Record<string, string> = {
   agent_down: "Some hosts have stopped writing:",
 };
 
-export const stoppagesOf = (status: Loaded<Status>) =>
-  status.error ? [] : (status.data?.problems.filter((p) => stoppages[p.code]) ?? []);
+/** They are those of the last status, which may be old. */
+export const stoppagesOf = (status: Loaded<Status>) => status.data?.problems.filter((p) => stoppages[p.code]) ?? [];
 
 /** The problems that keep new samples out of every answer. */
 export const StoppedWrites = ({ status }: { status: Loaded<Status> }) =>
   stoppagesOf(status).map((p) => (
     <Notice tone="bad" title={stoppages[p.code] ?? ""}>
-      {p.message}. <a href={href("fleet")}>Fleet</a> has the remedy.
+      {p.message}. {status.error && status.at && `That was so at ${clock(status.at)} UTC, and nothing is known since. `}
+      <a href={href("fleet")}>Fleet</a> has the remedy.
     </Notice>
   ));
