@@ -30,8 +30,4 @@ may be the edit that removes a summary which is too heavy.
 
 The figures are in [the entry on what followed](newest-pane-first.md#measured).
 
-## What still takes from live panes
-
-- Unplanned queries. They have no dated answer, and a summary that stayed late would refuse them for good. Their lanes bound them.
-- Evaluations of rules, on purpose.
-- The measurement of an install that an admin makes meanwhile, and agents' refills.
+Work that has no dated answer to turn to is not refused. It has [the spare cores](spare-cores.md).

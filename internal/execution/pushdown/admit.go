@@ -23,6 +23,8 @@ const (
 type progress struct {
 	node              *Node
 	arrived, deadline time.Time
+	// priority is that of the request's turns.
+	priority schedule.Priority
 	// calls, within and yields are the request's.
 	yields bool
 	calls  float64
@@ -50,6 +52,10 @@ func (t batchTotals) perSource() float64 { return float64(t.took) / float64(max(
 func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources int) (*progress, error) {
 	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, yields: request.Yields, sources: sources, arrived: time.Now(), idleSince: time.Now()}
 	p.deadline, _ = ctx.Deadline()
+	p.priority = schedule.Query
+	if request.Defers {
+		p.priority = schedule.Background
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.admitted) >= maxAdmitted {
@@ -151,9 +157,11 @@ func (p *progress) workAhead() (ahead time.Duration) {
 	own, ownUnknown := p.left(), p.isUnknown()
 	unknown, longest := 0, time.Duration(0)
 	for _, other := range p.node.admitted[:slices.Index(p.node.admitted, p)] {
-		if ownUnknown && other.isUnknown() {
+		switch {
+		case other.priority > p.priority: // It gives way.
+		case ownUnknown && other.isUnknown():
 			unknown, longest = unknown+1, max(longest, other.left())
-		} else {
+		default:
 			ahead += min(other.left(), own)
 		}
 	}

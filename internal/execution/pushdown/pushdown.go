@@ -34,6 +34,9 @@ type Log interface {
 
 // Node has the cores that a raw node gives to queries, and the queries that it has admitted. It is safe for concurrent use.
 type Node struct {
+	// Spare is the budget of the requests that defer. The node shares it with its other Background work, and tells it of live work.
+	Spare *schedule.Spare
+
 	turns *schedule.Queue
 	// cores counts those that any query may use. A few more are kept for short ones, which makes workers.
 	cores, workers int
@@ -48,13 +51,15 @@ type Node struct {
 // NewNode returns the Node of a process with so many cores. Long queries leave a quarter of them to writes and short queries.
 func NewNode(cores int) *Node {
 	long, short := max(2, cores*3/4), max(1, cores/4)
-	queries := []schedule.Priority{schedule.Query}
+	queries := []schedule.Priority{schedule.Query, schedule.Background}
 	lanes := []schedule.Lane{
 		{Slots: long, WhileLive: short, Serves: queries},
 		{Slots: short, Limit: shortQuery, Serves: queries},
 		{Slots: math.MaxInt, Serves: []schedule.Priority{schedule.Urgent, schedule.Live}},
 	}
-	return &Node{turns: schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: lanes}}).Processor, cores: long, workers: min(long+short, cores)}
+	spare := schedule.NewSpare(cores)
+	turns := schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: lanes, Spare: spare}}).Processor
+	return &Node{Spare: spare, turns: turns, cores: long, workers: min(long+short, cores)}
 }
 
 // MakeRoom keeps queries to half of the cores until the turn is left, if the context's work is for a round or for live panes.

@@ -331,3 +331,24 @@ func TestARequestThatYieldsGetsNoCoreWhileLivePanesNeedTheNode(t *testing.T) {
 		require.Equal(t, 3000, sum)
 	})
 }
+
+func TestARequestThatDefersHasOnlyWhatLiveWorkLeavesAndEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, l, deferring := NewNode(4), newLog(100, host{10, time.Millisecond}), sumOf(1)
+		deferring.Defers = true
+		_, alone, err := ask(t.Context(), n, l, deferring)
+		require.NoError(t, err)
+
+		for range 4 {
+			defer n.Spare.Hold()()
+		}
+		sum, took, err := ask(t.Context(), n, l, deferring)
+		require.NoError(t, err)
+		require.Equal(t, 1000, sum)
+		require.Greater(t, took, 10*alone, "it has a fifth of one core, in place of three")
+
+		_, took, err = ask(t.Context(), n, l, sumOf(1))
+		require.NoError(t, err)
+		require.Less(t, took, 2*alone, "other requests are not slowed")
+	})
+}

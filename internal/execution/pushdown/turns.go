@@ -80,7 +80,7 @@ func (t *turns) await(work schedule.Work) (*schedule.Turn, error) {
 		t.stop(errWaitedTooLong)
 	})
 	defer watch.Stop()
-	turn, err := t.progress.node.turns.Enter(schedule.With(t.ctx, schedule.Query), work)
+	turn, err := t.progress.node.turns.Enter(schedule.With(t.ctx, t.progress.priority), work)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(t.ctx), err)
 	}

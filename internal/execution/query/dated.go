@@ -79,7 +79,10 @@ func (r *request) knownRefusal() error {
 	if r.Raw.Store.Silent() {
 		return spared{raw.ErrSilent}
 	}
-	if refusal := r.Raw.RecentlyThrottled(); refusal != nil && r.yields() && !fragment.Narrow(r.prepared.whole) {
+	if !r.yields() || fragment.Narrow(r.prepared.whole) {
+		return nil
+	}
+	if refusal := r.attempt.ExpectedRefusal(); refusal != nil {
 		return spared{refusal}
 	}
 	return nil
@@ -145,12 +148,12 @@ func (a *Answer) stopsShort(req Request, arrival int64) bool {
 func (r *request) warnOfDating(req Request, lag time.Duration, refusal error) {
 	a := r.answer
 	a.Outdated = true
-	// The refusal is flattened, so that no warning passes for a failure. Only the first has it.
-	cause := " Nothing better can be had: " + refusal.Error()
-	warn := func(format string, args ...any) {
 	if silent, ok := errors.AsType[silentStore](refusal); ok {
 		refusal = silent // The rest of it tells of the silence's effects, in terms that a viewer cannot act on.
 	}
+	// The refusal is flattened, so that no warning passes for a failure. Only the first has it.
+	cause := " Nothing better can be had: " + refusal.Error()
+	warn := func(format string, args ...any) {
 		a.Annotations.Add(datedWarning{fmt.Errorf("%w: %s%s", annotations.PromQLWarning, fmt.Sprintf(format, args...), cause)})
 		cause = ""
 	}

@@ -26,7 +26,7 @@ const (
 	Staged
 	// History is older panes that a generation needs before it can serve.
 	History
-	// Background is work that nobody is waiting for.
+	// Background is work that nobody is waiting for, or that must wait while live panes are late.
 	Background
 
 	priorities = iota

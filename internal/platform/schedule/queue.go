@@ -26,6 +26,7 @@ type Work struct {
 type Queue struct {
 	name    string
 	backlog int
+	spare   *Spare
 
 	// mu guards the rest, and every turn. Whenever it is free, no waiting turn fits a free slot.
 	mu    sync.Mutex
@@ -56,7 +57,7 @@ func (l *lane) fits(t *Turn) bool {
 }
 
 func newQueue(name string, r Resource) *Queue {
-	q := &Queue{name: name, backlog: r.Backlog, shares: map[shareKey]*share{}, costs: costs{}}
+	q := &Queue{name: name, backlog: r.Backlog, spare: r.Spare, shares: map[shareKey]*share{}, costs: costs{}}
 	for _, l := range r.Lanes {
 		q.lanes = append(q.lanes, &lane{Lane: l})
 	}
@@ -65,6 +66,37 @@ func newQueue(name string, r Resource) *Queue {
 
 // Enter waits for a turn, which the caller must leave before it ends ctx. It fails with ctx's error, or with ErrOverloaded.
 func (q *Queue) Enter(ctx context.Context, w Work) (*Turn, error) {
+	var spare *Spare
+	if q.spare != nil && PriorityOf(ctx) == Background {
+		spare = q.spare
+		if err := spare.enter(ctx); err != nil {
+			return nil, err
+		}
+	}
+	t, err := q.enterLane(ctx, w)
+	if err != nil {
+		if spare != nil {
+			spare.leave(0)
+		}
+		return nil, err
+	}
+	t.spare = spare
+	if spend, ok := ctx.Value(costKey{}).(func(context.Context, string)); ok {
+		spend(ctx, q.name)
+	}
+	return t, nil
+}
+
+type costKey struct{}
+
+// WithCost returns a context whose turns begin with a call of spend, which is told the name of the queue.
+// Work takes no time under a simulated clock, and this is how a simulation gives it some.
+func WithCost(ctx context.Context, spend func(ctx context.Context, queue string)) context.Context {
+	return context.WithValue(ctx, costKey{}, spend)
+}
+
+// enterLane is Enter for work that the node's Spare has admitted, or that needs no such thing.
+func (q *Queue) enterLane(ctx context.Context, w Work) (*Turn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

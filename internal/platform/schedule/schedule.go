@@ -1,9 +1,10 @@
 // Package schedule decides which work a node does next.
 //
 // Work takes its priority, deadline and client from its context, which carries them from node to node. A node has one
-// Scheduler, with a Queue for each thing that work competes for, and a queue has lanes of slots. Four rules apply:
+// Scheduler, with a Queue for each thing that work competes for, and a queue has lanes of slots. Five rules apply:
 //
 //   - Urgent work goes first, and has lanes that other work cannot fill.
+//   - Background work has only the cores that live work leaves, and a small share if that leaves none.
 //   - Cheap work never waits for costly work. Nobody need know the cost beforehand: work starts in a lane with a
 //     time limit, and moves on when it outruns that. If the next lane is full the work is evicted, and waits holding nothing.
 //   - Clients take turns, and one that holds several slots gives one up to a client that has none.
@@ -40,6 +41,8 @@ type Resource struct {
 	Lanes []Lane
 	// Backlog, if not 0, is how many queries may wait. Other work is bounded by the nodes that send it.
 	Backlog int
+	// Spare, if set, must admit each turn of Background work before that waits for a lane.
+	Spare *Spare
 }
 
 // Config describes a node's resources. One with no lanes must not be used.

@@ -19,6 +19,8 @@ type Turn struct {
 	arrived         time.Time
 	// decided is closed when a turn that had to wait gets a lane or a refusal.
 	decided chan struct{}
+	// spare is the budget that the turn counts against, or nil. It is set before Enter returns the turn.
+	spare *Spare
 
 	// These are guarded by the queue's lock. cost is how long the work is expected to take.
 	cost           time.Duration
@@ -58,8 +60,12 @@ func (t *Turn) Leave() {
 	}
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
-	if t.lane != nil {
-		t.queue.finish(t)
+	if t.lane == nil {
+		return
+	}
+	t.queue.finish(t)
+	if t.spare != nil {
+		t.spare.leave(time.Since(t.began))
 	}
 }
 

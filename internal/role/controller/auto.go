@@ -112,7 +112,8 @@ func (c *controller) planWhatIsDrawn(ctx context.Context) {
 			clear(all)
 			continue
 		}
-		all.note(c.reports.within(recent))
+		reports := c.reports.within(recent)
+		all.note(reports)
 		planned := autoQueries(state)
 		used := all.inUse(planned)
 		candidates := all.candidates(used)
@@ -122,6 +123,7 @@ func (c *controller) planWhatIsDrawn(ctx context.Context) {
 			err = c.changeAsLeader(ctx, func(ch *rules.Change) { ch.Vacate(plan.Auto) })
 		case len(candidates) == 0 && len(used) == len(planned):
 		case time.Since(changed) < autoGap, state.Catalog().Rollout(plan.Auto).Building(), state.Catalog().Restage != 0, !canServe(state.Catalog()):
+		case reports.CatchingUp(): // A change measures the fleet, and builds every automatic query again.
 		default:
 			err = guard.Run(func() error { return c.stageAuto(ctx, used, candidates) })
 			changed = time.Now()

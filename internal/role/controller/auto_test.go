@@ -45,6 +45,26 @@ func TestWhatIsDrawnAgainAndAgainIsPlannedInSpareRoom(t *testing.T) {
 	})
 }
 
+func TestNothingIsPlannedAutomaticallyWhileMostEnginesAreLate(t *testing.T) {
+	t.Parallel()
+	servingOnDisks(t, 8<<30, func(c *cluster) {
+		var engines []string
+		for _, n := range c.catalog().Nodes {
+			if n.Tier == plan.Engine {
+				engines = append(engines, n.ID)
+			}
+		}
+		c.script(func() { c.late = engines })
+		c.draw("sum by (k) (x)")
+		time.Sleep(time.Minute)
+		require.Empty(c, c.served(plan.Auto))
+
+		c.script(func() { c.late = engines[:1] })
+		time.Sleep(10 * time.Second)
+		require.Contains(c, c.served(plan.Auto), "x")
+	})
+}
+
 func TestAnAutomaticQueryLeavesWhenItIsNoLongerDrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all, planned := queryUsages{}, []plan.Query{{Expr: "used"}, {Expr: "unused"}}

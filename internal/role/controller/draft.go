@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
@@ -123,7 +124,7 @@ func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, que
 	if err != nil {
 		return nil, err
 	}
-	measured, notes := measure(ctx, c.node.Transport, g.catalog, g.candidates)
+	measured, notes := measure(schedule.With(ctx, c.measuringPriority()), c.node.Transport, g.catalog, g.candidates)
 	g.sizes = measured.Sizes
 	g.profiles = measured.Profiles
 	g.notes = notes

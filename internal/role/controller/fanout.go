@@ -25,13 +25,21 @@ const (
 	prepareTimeout = 5 * time.Second
 )
 
+// measuringPriority is that of a query, since someone is waiting for the install. While live panes are late, each node that
+// measures gives way to them. It is not refused, since the install may be the edit that mends them.
+func (c *controller) measuringPriority() schedule.Priority {
+	if c.reports.within(recent).CatchingUp() {
+		return schedule.Background
+	}
+	return schedule.Query
+}
+
 // measure returns each candidate's size over all shards, and notes on what could not be measured.
 // A shard that its first aggregator does not measure goes to its second, and counts once.
 func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ pull.MeasureReply, notes []string) {
 	if len(candidates) == 0 {
 		return pull.MeasureReply{}, nil
 	}
-	ctx = schedule.With(ctx, schedule.Query) // Someone is waiting for the install.
 	var failure error
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {

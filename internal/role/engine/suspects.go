@@ -108,8 +108,9 @@ func (e *Engine) learnSeriesHeld(ctx context.Context, selector pane.Selector, de
 	held, _ := e.seriesHeld.Get(key)
 	unknown := slices.DeleteFunc(slices.Clone(delays), func(d delay) bool { _, known := held.by[d]; return known })
 	// When rounds have stopped, the store is most likely down, and the answer should not wait for it.
+	// After an outage nearly every source has a delay, and the store has no time to spare. Those sources then count as behind.
 	roundsHaveStopped := e.clock.Now().UnixMilli()-round > collector.CensusLife.Milliseconds()
-	if len(unknown) == 0 || held.failedAt == round || roundsHaveStopped {
+	if len(unknown) == 0 || held.failedAt == round || roundsHaveStopped || e.collector.LivePanesLate() {
 		return held
 	}
 

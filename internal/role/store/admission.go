@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime"
@@ -28,6 +29,7 @@ const readBacklog = 4096
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
 //   - Queries that are evaluated here keep to half of the cores while a round or a live pane is being read.
 //   - Those of late summaries get no core at all while samples are being read for panes, or writes are queueing.
+//   - Background reads, and queries that defer, together have the cores that those reads and writes leave, or else a fifth of one.
 //   - Cuts and merges each have a quarter of the cores, and imports and reports of cardinality half.
 type admission struct {
 	writes, imports, reports await.Gate
@@ -36,25 +38,28 @@ type admission struct {
 	server                   *remoteread.Server
 }
 
-func newAdmission(folder bool, logger *slog.Logger) *admission {
-	cores := runtime.GOMAXPROCS(0)
+func newAdmission(cores int, folder bool, logger *slog.Logger) *admission {
+	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))
 	readers := 2 * cores // A read of a bucket spends most of its turn waiting.
 	if folder {
 		readers = max(2, cores*3/4)
 	}
-	reads := schedule.New(schedule.Config{Store: schedule.Resource{Backlog: readBacklog, Lanes: []schedule.Lane{
+	queries := pushdown.NewNode(cores)
+	reads := schedule.New(schedule.Config{Store: schedule.Resource{Backlog: readBacklog, Spare: queries.Spare, Lanes: []schedule.Lane{
 		// Rounds and the newest panes keep a lane that queries and history cannot fill.
 		{Slots: max(1, cores/4), Serves: []schedule.Priority{schedule.Urgent, schedule.Live}},
 		// Queries have a lane of their own, so no read for a summary ever waits behind one.
 		{Slots: readers, Serves: []schedule.Priority{schedule.Urgent, schedule.Live, schedule.Repair, schedule.Staged, schedule.History, schedule.Background}},
 		{Slots: readers, Serves: []schedule.Priority{schedule.Query}},
+		// What the spare budget admits while reads for panes fill their lanes must find a slot.
+		{Slots: 1, Serves: []schedule.Priority{schedule.Background}},
 	}}}).Store
 	return &admission{
 		writes:  await.NewGate(cores),
 		imports: await.NewGate(max(1, cores/2)),
 		reports: await.NewGate(max(1, cores/2)),
 		reads:   reads,
-		queries: pushdown.NewNode(cores),
+		queries: queries,
 		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
 	}
 }
@@ -65,14 +70,18 @@ const writesQueueAfter = 100 * time.Millisecond
 // enterWrite waits for a write's place. No pane can be fresh while a backlog of writes is waiting.
 func (a *admission) enterWrite(ctx context.Context) error {
 	defer time.AfterFunc(writesQueueAfter, a.queries.NoteNeeded).Stop()
+	defer a.queries.Spare.Hold()()
 	return a.writes.Enter(ctx)
 }
 
 // noteRead tells the queries of a read on which the panes that serve may depend: a stand-in's, or an agent's of its own sources.
-func (a *admission) noteRead(ctx context.Context, scope storeapi.Scope) {
-	if priority := schedule.PriorityOf(ctx); len(scope.Sources) > 0 && (priority <= schedule.Live || priority == schedule.Repair) {
-		a.queries.NoteNeeded()
+// The caller calls end when the read is over.
+func (a *admission) noteRead(ctx context.Context, scope storeapi.Scope) (end func()) {
+	if priority := schedule.PriorityOf(ctx); len(scope.Sources) == 0 || priority > schedule.Live && priority != schedule.Repair {
+		return func() {}
 	}
+	a.queries.NoteNeeded()
+	return a.queries.Spare.Hold()
 }
 
 // yieldWrite is a samplelog.Write's Yield.

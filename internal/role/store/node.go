@@ -56,7 +56,9 @@ type Env struct {
 	Credential *certs.Credential
 	// Account is nil if memory is not bounded.
 	Account *memory.Account
-	Logger  *slog.Logger
+	// Cores is how many the node shares out among its work. 0 means GOMAXPROCS.
+	Cores  int
+	Logger *slog.Logger
 }
 
 // Node is one raw node. It is safe for concurrent use.
@@ -110,7 +112,7 @@ func Start(env Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--advertise: %w", err)
 	}
-	n.admission = newAdmission(n.isFolder(), env.Logger)
+	n.admission = newAdmission(env.Cores, n.isFolder(), env.Logger)
 	n.metrics = newMetrics(n)
 	n.shareResources()
 	n.ctx, n.stop = context.WithCancelCause(context.Background())

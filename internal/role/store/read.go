@@ -124,7 +124,7 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	n.admission.noteRead(ctx, scope)
+	defer n.admission.noteRead(ctx, scope)()
 	room, err := n.admission.queries.MakeRoom(ctx)
 	if err != nil {
 		return err

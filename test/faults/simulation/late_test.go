@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/fragment"
@@ -15,8 +18,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
@@ -38,11 +44,14 @@ func (s *story) writeWithoutAgent(length time.Duration) {
 
 func TestTheQueriesOfLateSummariesYieldOnlyIfLivePanesNeedTheStore(t *testing.T) {
 	tell(t, func(s *story) {
-		asker, _, _ := s.threeEngines()
-		var fallbacks atomic.Int64
+		asker, holder, _ := s.threeEngines()
+		var fallbacks, deferring atomic.Int64
 		s.withholdPanes(asker.engine.Active().Generation, func(m message) {
 			if m.method == pull.LogPanes.Name {
 				fallbacks.Add(1)
+			}
+			if m.method == pull.LogPanes.Name && bytes.Contains(m.body, []byte("Defers")) {
+				deferring.Add(1)
 			}
 		})
 		ask := func(of shape, change func(*query.Request)) (query.Answer, error) {
@@ -82,11 +91,23 @@ func TestTheQueriesOfLateSummariesYieldOnlyIfLivePanesNeedTheStore(t *testing.T)
 		rule := func(r *query.Request) { r.Draw, r.Punctual = false, true }
 		requireFresh(shapes[0], rule, "a rule is live work")
 		requireFresh(unplanned[0], drawn, "an unplanned query has no other way")
-		_, err = ask(shapes[0], func(r *query.Request) { rule(r); r.Deferrable = true })
-		require.ErrorContains(s.t, err, "summaries are catching up")
+
+		asker = holder // Only an engine that holds late panes puts other work off.
+		deferring.Store(0)
+		requireFresh(shapes[0], rule, "a rule is live work")
+		require.Zero(s.t, deferring.Load())
+		requireFresh(unplanned[0], drawn, "an unplanned query is slowed, and not refused")
+		require.Positive(s.t, deferring.Swap(0))
+		requireFresh(shapes[0], func(r *query.Request) { rule(r); r.Deferrable = true }, "a mend must end too")
+		require.Positive(s.t, deferring.Swap(0))
 
 		time.Sleep(time.Minute)
 		requireFresh(shapes[0], drawn, "the stand-ins have ended")
+
+		time.Sleep(3 * time.Minute)
+		deferring.Store(0)
+		requireFresh(unplanned[0], drawn, "")
+		require.Zero(s.t, deferring.Load(), "a summary that stays late does not slow other queries for good")
 	})
 }
 
@@ -110,6 +131,29 @@ func TestARolloutWaitsForLatePanesButNotForEver(t *testing.T) {
 		require.Zero(s.t, history.Load())
 		time.Sleep(3 * time.Minute)
 		require.Greater(s.t, holder.engine.Active().Generation, old)
+	})
+}
+
+func TestAMeasurementGivesWayToLatePanes(t *testing.T) {
+	tell(t, func(s *story) {
+		s.installHistory(s.rng, time.Hour)
+		s.scrape(0)
+		var priority atomic.Int64
+		see := func(m message) {
+			if m.method == pull.AgentMeasure.Name {
+				priority.Store(int64(m.priority))
+			}
+		}
+		measuredAt := func() schedule.Priority {
+			planned, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.CheckMethod, admin.PlanRequest{Queries: s.someQueries(s.rng, 2)})
+			require.NoError(s.t, err)
+			require.Empty(s.t, planned.Notes)
+			return schedule.Priority(priority.Swap(0))
+		}
+		s.withholdPanes(s.all("engine")[0].engine.Active().Generation, see)
+		require.Equal(s.t, schedule.Query, measuredAt())
+		time.Sleep(90 * time.Second)
+		require.Equal(s.t, schedule.Background, measuredAt())
 	})
 }
 
@@ -192,5 +236,53 @@ func TestASummaryWithLongStepsIsBuiltThoughItsOlderPanesComeFirst(t *testing.T) 
 		defer cancel()
 		_, err := s.all("engine")[0].engine.Wait(ctx)
 		require.NoError(s.t, err)
+	})
+}
+
+// The store is slow from its return on, as one is that has a backlog. One host is behind, and has so many services
+// that only the store can say which selectors it has.
+func TestGraphsDoNotWaitForAStoreThatIsCatchingUp(t *testing.T) {
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: time.Hour.Milliseconds()}})
+		for range 4 {
+			var scrape []series.Series
+			for i := range 20 {
+				scrape = append(scrape, one(time.Now().UnixMilli(), 1, "__name__", "g", "host", "late", "service", fmt.Sprint("late", i)))
+			}
+			require.NoError(s.t, s.write(s.all("agent")[0], nil, scrape))
+			time.Sleep(15 * time.Second)
+		}
+		s.writeWithoutAgent(time.Minute)
+		engine := s.all("engine")[0].engine
+		s.pause(true, s.all("raw")...)
+		time.Sleep(2 * time.Minute)
+		generation := engine.Active().Generation
+		s.meddle(func(m message) fate {
+			if m.method == pull.LogPanes.Name || m.method == storeapi.LookUp.Name {
+				return fate{delay: time.Second}
+			}
+			return fate{loseRequest: slices.ContainsFunc(pulled(m).Wants, func(w pull.Want) bool { return w.Key.Generation == generation })}
+		})
+		s.pause(false, s.all("raw")...)
+		s.clients.Go(func() { s.writeWithoutAgent(90 * time.Second) })
+
+		var slow atomic.Int64
+		for i := range 900 {
+			s.clients.Go(func() {
+				r, asked := lastHalfHour(), time.Now()
+				r.Query = fmt.Sprintf(`sum by (service) (sum_over_time(g{service=~"s0|other%d"}[1m]))`, i%100)
+				a, err := engine.Queries.Query(s.ctx, r)
+				if assert.NoError(s.t, err) {
+					a.Close()
+				}
+				if time.Since(asked) > 300*time.Millisecond {
+					slow.Add(1)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		s.clients.Wait()
+		// One request finds out again after each pull.YieldFor.
+		require.LessOrEqual(s.t, slow.Load(), int64(4))
 	})
 }

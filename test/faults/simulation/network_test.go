@@ -72,6 +72,7 @@ type slowness struct {
 type message struct {
 	from, to, method string
 	body             []byte
+	priority         schedule.Priority
 }
 
 // is reports whether the call is of a method, in any version.
@@ -105,6 +106,8 @@ type life struct {
 	ctx      context.Context
 	end      context.CancelFunc
 	handlers sync.Map
+	// processor is nil unless work takes time.
+	processor *processor
 }
 
 func (l *life) Serve(method string, handler wire.Handler) { l.handlers.Store(method, handler) }
@@ -186,7 +189,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 	var scripted fate
 	n.change(func() {
 		if n.script != nil {
-			scripted = n.script(message{l.id, to, method, body})
+			scripted = n.script(message{l.id, to, method, body, schedule.PriorityOf(ctx)})
 		}
 	})
 	if scripted.refuse {
@@ -236,6 +239,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 				outcomes <- out
 				return
 			}
+			serving = callee.processor.charge(serving, callee.identity.Role, method, body)
 			var start []byte
 			reply, err := serve(wire.WithAhead(serving, func(part []byte) error { start = append(start, part...); return nil }), callee)
 			if start != nil {

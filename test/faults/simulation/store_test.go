@@ -84,7 +84,7 @@ func (w *world) startRaw(m *machine, n *node.Node) (run func() error) {
 	w.holdPath(m)
 	raw, err := store.Start(store.Env{
 		Self: objectlog.Owner{ID: m.id, Address: "http://" + m.id}, Dir: m.disk.dir, Bucket: path,
-		HTTP: &http.Client{Transport: dialer{l}}, Logger: n.Log,
+		HTTP: &http.Client{Transport: dialer{l}}, Logger: n.Log, Cores: l.processor.cores(),
 	}, store.Config{Logs: w.layout.logs})
 	require.NoError(w.t, err)
 	raw.Register(&l.mux, n.Metrics)

@@ -29,6 +29,8 @@ type Attempt struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
+	// mayAsk is set once ExpectedRefusal has returned nil.
+	mayAsk bool
 	// askedAgents is set once the agents have been found.
 	askedAgents bool
 	// readStore is set once the store is wanted. From then on turn may be set.

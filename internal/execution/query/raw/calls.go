@@ -177,14 +177,17 @@ func (f *fleetEvaluation) askRawNodes(ctx context.Context, request pull.LogPanes
 	}
 	request.Narrow, request.Within = f.narrow, f.within
 	request.Yields = f.query.Yields && !f.narrow
+	request.Defers = f.query.Defers && !f.narrow
 	results, stats, err := f.fleet.RawNodes.Evaluate(ctx, request)
 	switch {
+	case err == nil && request.Yields:
+		f.attempt.router.noteOutcome(nil)
 	case err == nil || errors.As(err, new(*pull.Estimate)):
 	case wire.LessMayFit(err) || wire.Is(err, wire.OverBudget) || wire.Is(err, wire.Invalid):
 		// Fewer panes may do, or else the Prometheus engine.
 	case wire.Is(err, wire.Throttled):
 		err = eval.Failf(eval.Unavailable, "%v", err)
-		f.attempt.router.throttled.Store(&throttling{err, time.Now()})
+		f.attempt.router.noteOutcome(err)
 	case wire.Is(err, wire.Busy):
 		err = eval.Failf(eval.Unavailable, "%v", err)
 	default:

@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
@@ -41,6 +42,8 @@ type Query struct {
 	Planned bool
 	// Yields lets the raw nodes refuse the query while live panes need them, unless it is of a few hosts.
 	Yields bool
+	// Defers keeps the query to the cores of the raw nodes that live work leaves, and off the agents, unless it is of a few hosts.
+	Defers bool
 	// Few is nil unless the plan's summaries have named all the sources that have the query's series.
 	Few *Few
 	// CountAbsent, unless nil, counts the sources that are behind or silent at a time. It is called before the samples
@@ -83,7 +86,7 @@ func Routes(q Query) []Route {
 		return []Route{InEngine}
 	case q.Few != nil:
 		return []Route{FewAgents, RawNodes, InEngine}
-	case q.Planned:
+	case q.Planned || q.Defers:
 		// All planned queries leave their summaries together, just when the agents are needed to bring those back.
 		return []Route{RawNodes, InEngine}
 	}
@@ -246,6 +249,9 @@ func (a *Attempt) onRawNodes(ctx context.Context, q Query, within time.Duration)
 
 // inEngine is the route to the Prometheus engine over the raw store, with the rule for ties.
 func (a *Attempt) inEngine(ctx context.Context, q Query) (result Result, err error) {
+	if q.Defers && !fragment.Narrow(q.Expr) {
+		ctx = schedule.With(ctx, schedule.Background)
+	}
 	run := func(ctx context.Context, rehearsed *eval.Rehearsal) {
 		own := dialect.Clone(q.Expr)
 		dialect.ApplyTieRule(own, q.SourceLabels, nil)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/storewatch"
 )
 
@@ -51,7 +50,7 @@ type Router struct {
 	limits        Limits
 	fallbackCalls *schedule.Queue
 	stalls        stalls
-	// throttled is the last refusal of a query that yields, or nil.
+	// throttled is nil until the raw nodes have had a query that yields.
 	throttled atomic.Pointer[throttling]
 	paneCache *lru.Cache[string, *cachedPanes]
 	// crossing has the names of queries whose joins were seen to cross sources.
@@ -75,21 +74,6 @@ func NewRouter(store storage.Queryable, scheduler *schedule.Scheduler, limits Li
 // come at once, and must not take the raw nodes from the queries that have no other way.
 func newFallbackCalls(l Limits) *schedule.Queue {
 	return schedule.New(schedule.Config{Calls: schedule.Resource{Backlog: l.Queue, Lanes: []schedule.Lane{{Slots: FleetCalls}}}}).Calls
-}
-
-// throttling is a raw node's refusal of a query that yields.
-type throttling struct {
-	refusal error
-	at      time.Time
-}
-
-// RecentlyThrottled returns the refusal that a query which yields must expect, since another has just had it, or nil.
-func (r *Router) RecentlyThrottled() error {
-	last := r.throttled.Load()
-	if last == nil || time.Since(last.at) >= pull.YieldFor {
-		return nil
-	}
-	return last.refusal
 }
 
 // CacheBytes returns the memory that is held to speed up later queries.

@@ -13,14 +13,14 @@ import (
 )
 
 // LivePanesLate reports whether the newest panes of some summary that serves queries are late, as they are while rounds fail.
-// Work that can wait then does, so that being late makes no more work.
+// Work that can wait then does, so that being late makes no more work. It is false again after longestHoldBack, so that work ends.
 func (c *Collector) LivePanesLate() bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.isLate()
+	return !c.hasWaitedOut() && c.isLate()
 }
 
-// isLate is LivePanesLate for a caller that holds the lock.
+// isLate is LivePanesLate however long that has lasted. The caller holds the lock.
 func (c *Collector) isLate() bool {
 	if c.lag() > query.LateAfter {
 		return true
