@@ -83,7 +83,7 @@ func (p pick) isReplacedIn(t term, heir *copyOf) bool {
 	next := p.successorsIn(t, heir)
 	if len(next) == 0 {
 		goesOn := p.copy.liveBetween(t.partial+1, min(t.from+lag, p.T+backdate))
-		return !goesOn && interval <= lag && t.from-p.T < interval/2
+		return !goesOn && !heir.witness().owesAt(t.from) && interval <= lag && t.from-p.T < interval/2
 	}
 	return next[0].T-p.T < interval/2
 }
