@@ -197,14 +197,26 @@ func (a *account) roundsIn(span pane.Span) []tally {
 }
 
 // othersGoOn reports whether another replica has kept to a series' schedule past a time, and until when that speaks for the series.
-func (a *account) othersGoOn(hash uint64, own turn, due int64, all map[string]*account) (until int64, found bool) {
+func (a *account) othersGoOn(hash uint64, own entry, due int64, all map[string]*account) (until int64, found bool) {
 	for _, other := range all {
 		e := other.series[hash]
-		if other != a && e.last >= due && e.interval == own.interval && inSeconds(e.gap) == own.interval {
+		if other != a && e.last >= due && e.interval == own.interval && inSeconds(e.gap) == own.interval && isSchedule(own.gap, due-own.last, e.gap) {
 			until, found = max(until, e.last+max(2*e.gap, lookback)), true
 		}
 	}
 	return until, found
+}
+
+// isSchedule reports whether most of some gaps are whole seconds, as those of scrapes and rules are unless a sender is held up.
+// Other times are an exporter's own stamps. A replica has no duty to see each of those, and series share one only by chance.
+func isSchedule(gaps ...int64) bool {
+	whole := 0
+	for _, gap := range gaps {
+		if isNear(gap, inSeconds(gap)) {
+			whole++
+		}
+	}
+	return 2*whole > len(gaps)
 }
 
 // findLate marks the rounds for which some series are overdue. A healthy sender's queues are a few seconds apart, so a series is
@@ -224,7 +236,7 @@ func (a *account) findLate(all map[string]*account) {
 		if !isDue {
 			continue
 		}
-		if until, found := a.othersGoOn(hash, e.turn, due, all); found && due < overdueBefore {
+		if until, found := a.othersGoOn(hash, e, due, all); found && due < overdueBefore {
 			e.owedUntil = max(e.owedUntil, min(until, a.newest))
 			a.series[hash] = e
 		}
