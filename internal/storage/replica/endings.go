@@ -154,6 +154,9 @@ func (c *copyOf) omittedRound(follower *copyOf, last, interval int64) (t int64, 
 		return t, found && isRegular && len(c.between(last+1, own.T+interval+jitter)) == 0
 	default:
 		t, found = w.roundAfter(last, interval)
+		if !found && known && own.T >= last-2*interval && isNear(interval, c.shortIntervalAt(last)) {
+			t, found = w.beatNear(own.T + 2*interval) // It missed the round before, in a restart that was too short for a break.
+		}
 		return t, found && isNear(interval, followers) && len(c.between(last+1, t+jitter)) == 0
 	}
 }

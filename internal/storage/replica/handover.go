@@ -36,35 +36,15 @@ func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 	return picks
 }
 
-// replaceDoubtful leaves out the picks that give way to an heir's samples of the same rounds.
-//
-// A further election may take such a sample out of the heir's term. The pick then stays, or the round would be lost.
-// If that election comes too late to change the pick's time, the heir's sample stays instead.
-func replaceDoubtful(picks []pick, t term, heir *copyOf) []pick {
-	var replacements []pick
-	picks = slices.DeleteFunc(picks, func(p pick) bool {
-		if !p.isReplacedIn(t, heir) {
-			return false
-		}
-		next := p.successorsIn(t, heir)
-		if len(next) == 0 {
-			return !heir.line.isOverturned(t, t.from, p.T+backdate)
-		}
-		if heir.line.isOverturned(t, next[0].T, p.T+backdate) {
-			return false
-		}
-		if heir.line.isOverturned(t, next[0].T, farFuture) {
-			replacements = append(replacements, pick{Sample: next[0], copy: heir})
-		}
-		return true
-	})
-	return union(picks, replacements)
-}
-
-// isOverturned reports whether an election up to a deadline has given a time of a term to another replica.
-func (l *timeline) isOverturned(t term, at, deadline int64) bool {
-	return slices.ContainsFunc(l.won, func(later term) bool {
-		return later.replica != t.replica && t.wonAt < later.wonAt && later.wonAt <= deadline && later.from <= at
+// isOverturnedFor reports whether a further election has taken from the heir the sample that would replace a pick.
+// The pick then stays, or its round would be lost. If that election comes too late to change the pick's time, the heir's sample fills in.
+func (p pick) isOverturnedFor(t term, heir *copyOf) bool {
+	replacement := t.from
+	if next := p.successorsIn(t, heir); len(next) > 0 {
+		replacement = next[0].T
+	}
+	return slices.ContainsFunc(heir.line.won, func(later term) bool {
+		return later.replica != t.replica && t.wonAt < later.wonAt && later.wonAt <= p.T+backdate && later.from <= replacement
 	})
 }
 
