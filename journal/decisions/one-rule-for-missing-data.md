@@ -109,6 +109,5 @@ from `ALERTS`. And while two engines ran a group, one repeated an alert that the
 
 ## What is left
 
-- Four later seeds failed. [Three are fixed, and in the fourth the test's check seems wrong](../bugs/rules/seeds-in-which-alerts-differ.md). `TestSeedsInWhichAlertsDiffer` has that one,
-  and a fifth in which `TerraceDataMissing` sometimes pages twice.
-- Two episodes of one alert within one wait give one page, with the second's start.
+- [Five later seeds failed](../bugs/rules/seeds-in-which-alerts-differ.md). In four the ruler was wrong, and in one the test's check.
+- Two incidents in one wait, samples later than the patience, and the mending of `ALERTS` have [an entry of their own](incidents-that-are-found-late.md).

@@ -28,10 +28,10 @@ There were 27 runs, one of each scene, about 13 at a time on 4 cores of a busy m
 2. **Four resolved alerts paged again for 2 s.** An engine was killed while the bucket was paused, and started as it returned. It showed in the one run of
    `rules-on-a-bucket.py bucket+engine`. The smaller `returning-engine-reopens-a-resolved-alert.py`, on a folder, did not show it in 4 runs, so its passing proves nothing.
 3. **Two incidents of one alert within one wait give one page.** After an outage of the store or of all engines it has the second's start, and the first is only in `ALERTS`.
-   The manual does not say so. Open.
-4. **An alert that `label_replace` cuts off from its host stayed firing through a true resolve and a second start,** while another host was late. This is the third failure in another form. Open.
-5. **One incident paged twice** when a host was later than the patience: once without its samples, and again, with the same start, after its backlog. It showed in 2 of 2 runs (`verylate`). Open.
-6. **`ALERTS` is not fully mended after a lost region, or samples later than the patience.** Times judged without the samples keep an extra point or lack one. The manual says that it is mended to the true times. Open.
+   [Since fixed](../decisions/incidents-that-are-found-late.md), as are the next three.
+4. **An alert that `label_replace` cuts off from its host stayed firing through a true resolve and a second start,** while another host was late. This is the third failure in another form.
+5. **One incident paged twice** when a host was later than the patience: once without its samples, and again, with the same start, after its backlog. It showed in 2 of 2 runs (`verylate`).
+6. **`ALERTS` is not fully mended after a lost region, or samples later than the patience.** Times judged without the samples keep an extra point or lack one. The manual says that it is mended to the true times.
 7. A first install warns that it "found no recent series" for a metric that the same install records. Open.
 
 Samples 180 s late, with the default patience, also gave pages that Prometheus would not, and lost a 15 s one. Promise 3 allows that.

@@ -1,6 +1,6 @@
-# Four seeds in which alerts differed from Prometheus's
+# Seeds in which alerts differed from Prometheus's
 
-`TestRulesEqualPrometheusOnTheFinalSamples` failed in four of about 700 seeds. Each was traced by printing every evaluation's moments, verdicts
+`TestRulesEqualPrometheusOnTheFinalSamples` failed in four of about 700 seeds, and in one of 131 after their fixes. Each was traced by printing every evaluation's moments, verdicts
 and moves, and the hole behind each skipped time. Times are the test's, in seconds, without their first four digits.
 
 | Seed | Symptom | Wrong | State |
@@ -8,7 +8,8 @@ and moves, and the hole behind each skipped time. Times are the test's, in secon
 | 50332 | A false page | The ruler | Fixed: `TestNoAlertWaitsForThePointsOfARemovedRule` |
 | 40142 | An alert ended an interval late | The ruler, in the same way | Fixed: the same test |
 | 40159 | A page came 8 s past its bound | The ruler | Fixed: `TestAnInstallDoesNotPutOffAPageThatWaits` |
-| 50479 | An alert ended in a lost region | The test's check, by the argument below | Still marked: `TestSeedsInWhichAlertsDiffer` |
+| 50479 | An alert ended in a lost region | The test's check, by the argument below | Replaced: `TestALostRegionDoesNotHoldAnAlertThatReadsNoSender` |
+| 62005 | `TerraceDataMissing` paged twice (28.3) | The ruler | Fixed: `TestAnOlderCensusDoesNotUndoAChangeOfAnOutagesPage` |
 
 ## A removed rule's series passed for a sender's (50332, 40142)
 
@@ -45,13 +46,19 @@ Prometheus, on the final samples, ends the alert at 89585, 89705 and 89825. The 
 `requireNothingResolved` takes every alert with no `host` label to read the lost region, and forbids its end. The promise is narrower: such an alert is not resolved
 *if it reads a series that stopped in the outage*. To hold this one would keep a page open that no missing sample can affect.
 
-The check is unchanged, and this argument has not been reviewed. A replacement that is as strict would work out from the installed rules' text, and not from the ruler's feeds, whether
-an alert reaches `level`, `work`, `latency` or `up` through any version that it can still read. If it does not, its `ALERTS` must equal Prometheus's throughout the loss.
+A reviewer agreed, and checked the replacement. It works out from the installed rules' text whether an alert reaches `level`, `work`, `latency` or `up`.
+If it does, the old assertion stands. If not, its `ALERTS` and its pages must equal Prometheus's throughout the loss. The old check of hosts outside the region went by
+the ruler's own feeds, so a ruler that widened those excused itself. It now goes by the text too. A ruler that holds every alert with no host fails 50479, and one that holds none fails 62004 and 62005.
+
+## An older census resolved a region's page (62005)
+
+It failed in about a third of its runs. Engine 0 restarted at 86513. Engine 1 ran the built-in group for a moment, and paged at 86515 by a census of 86515. Engine 0 took the group back with a census
+of 86500, by which the hosts were not yet 50 s overdue. It resolved the page at 86520, and sent it again at 86525.
+
+A region's page now changes only on a count that reflects samples from after its last change. That also keeps an older census from reopening a page that has just been resolved.
+Ending the page at a lower threshold than begins it was set aside: hosts that stay 20 s late would keep it for good.
 
 ## What is left
 
-- After the fixes, 130 of 131 fresh seeds passed (60000 to 60039, 61000 to 61045 and 62000 to 62044). In 62005, `TerraceDataMissing` pages twice for one lost region,
-  in which one of three engines restarts. It depends on the order of goroutines: it failed in 2 of 9 runs before the fixes, and in 4 of 10 after.
-  It is not traced, and `TestSeedsInWhichAlertsDiffer` has it.
 - The waiting alerts of a rule that was itself edited, or of a group that was edited while no engine ran, are judged only at the group's next evaluation.
 - A marker that comes soon after a sender's last sample still shortens that series' interval, and so can make a hole of the step before. No seed has shown that.

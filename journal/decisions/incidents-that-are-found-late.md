@@ -1,0 +1,56 @@
+# Incidents that are found late
+
+## The problem
+
+[A test on a bucket](../measurements/trying-the-ruler-as-a-user.md) found three faults (28.2). The seeded test had seen none of them. It took any firing notice
+for an incident's page, and compared `ALERTS` only for rules with no `for`, and only where no time was skipped or judged without its samples.
+
+| Symptom | Cause |
+|---|---|
+| Two incidents in one wait gave one page. | An alert had room for one ended incident, and a new one replaced it. |
+| One incident paged twice, with the same start. | It was resolved without its late samples, and began anew with them. The resolve was dated when it was sent, so the two overlapped, and Alertmanager gave the second the start of the first. |
+| `ALERTS` stayed wrong after a lost region, or very late samples. | An evaluation never undoes a change, and nothing looked at a time again once it had closed. |
+
+## Each incident is sent
+
+Alertmanager has one state for each alert, so the incidents are shown to it in turn (replay.go). The mirror carries those that are yet to be sent.
+
+| Option | Why not |
+|---|---|
+| Send all notices at once | Alertmanager looks only at the last. |
+| Show each incident and each gap for as long as it lasted | After an outage of an hour, a live incident would show as resolved for minutes at a time, for up to another hour. |
+| Show each for a fixed time | The delay has no bound, and a time under `group_wait` notifies nobody. |
+| Give each incident a label of its own | It would be another alert to silences and routes. |
+| **The earlier incidents share one minute** | Chosen. A single one is shown for 45 s, which outlasts the default `group_wait`. |
+
+With a `group_interval` of 5m, two notifications of one alert are at least 5 minutes apart. Each page is to arrive within 150 s and an interval of its fault's end,
+so no order of notices gives both. A reviewer checked that, and the manual states it. The alert fires in Alertmanager within that bound, but the newest incident's own start can come a minute later.
+
+## `ALERTS` is mended
+
+The invariant is that of recorded points: at closed times, `ALERTS` equals Prometheus's on the stored samples. A group's alerts have a mender of their own, which shares all but the evaluation with that of its records.
+
+An alert's state depends on earlier times, so a mend needs a state to start from. None of these options was built but the last.
+
+| Option | Why not |
+|---|---|
+| Undo changes in the evaluation | Its state is what has paged, and it keeps only 2 minutes open. |
+| Start from a mended `ALERTS_FOR_STATE` | The next engine reads that series, and would page for an alert that only hindsight has. |
+| Start from the stored `ALERTS` | It lacks when `keep_firing_for` began, and a restore or an upgrade leaves it with no start. |
+| **Run twice, from no alert and from all firing, and go back until the runs agree** | Chosen (hindsight.go). It needs no stored state. |
+
+Mending every new time, as for records, would cost a range query for each alerting rule each minute, over the whole of its `for`. So a time gets a second look only if a sample came
+after it may have closed, an alert changed or was held while it was open, or another engine or version had it. A rule whose alerts are steady costs no query.
+A rule with a long `for` and an active alert does cost one over that `for` each minute, until a whole `for` has needed no correction. That was not measured.
+
+The mends stand still during an outage. Otherwise every lost host's alerts on absence would be stored, and withdrawn after the backlog. If no backlog comes they are stored afterwards, as Prometheus would have them.
+
+The first version failed 1 of 60 seeds (70000). A removed rule's markers fell a millisecond before one of its times, and passed for the shift of a cycle, whose points are kept.
+
+## An incident resumes
+
+When an alert begins and no open time shows its condition absent, the engine reads its last incident from `ALERTS_FOR_STATE`, and asks hindsight whether it fired all along (resume.go).
+If so it resumes at once, with its first start, and is not sent if it is already over. If the engine cannot tell in 5 s, the incident counts as new. Keeping each end in memory for an hour was set aside, since a takeover would lose it.
+
+An incident that is still going on does page again. A host that died and one whose link is cut for ten minutes look alike, and the first one's alert must be resolved after the patience.
+When the second one's backlog comes, silence would hide a live incident. A reviewer checked that, and the manual states it.
