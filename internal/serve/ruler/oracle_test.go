@@ -137,6 +137,9 @@ func (w *world) pointsBetween(from, end time.Time, wanted func(string) bool) str
 		name := labels.NewBuilder(s.Labels()).Del(ruleLabel).Labels().String()
 		if wanted(name) {
 			err := eachSample(s, pane.Span{From: from.UnixMilli(), To: end.UnixMilli()}, func(point series.Sample) {
+				if s.Labels().Get(model.MetricNameLabel) == stateMetric && !point.Stale() { // An alert that was held keeps its earlier start.
+					point.F = 1
+				}
 				lines = append(lines, fmt.Sprintf("%s %d %s\n", name, point.T, describeValue(point)))
 			})
 			require.NoError(w.t, err)
