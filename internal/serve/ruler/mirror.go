@@ -33,7 +33,7 @@ type SentAlert struct {
 	Value                      float64
 	// LateBy and Ended are those of its lateness, in nanoseconds. Ended is 0 unless the alert has truly ended.
 	LateBy, Ended int64 `cbor:",omitempty"`
-	// Queued has the alert's later incidents that have ended too, and are yet to be sent.
+	// Queued has the alert's later incidents that are yet to be sent.
 	Queued []SentAlert `cbor:",omitempty"`
 }
 
@@ -59,6 +59,12 @@ func (m *mirrored) bytes() (total int64) {
 		total += next.bytes()
 	}
 	return total + 600 + int64(m.Labels.ByteSize()+m.Annotations.ByteSize())
+}
+
+// isSpent reports whether Alertmanager no longer has the alert, and no incident of it is still to be made up.
+func (m *mirrored) isSpent(now time.Time) bool {
+	age := now.Sub(m.LastSentAt)
+	return age >= restoreWithin || age >= validFor && len(m.queued) == 0
 }
 
 // supersedes reports whether m is newer than what an engine has of the alert, which may be nil.
@@ -246,17 +252,17 @@ func (m *mirror) setBack(now time.Time) {
 	}
 }
 
-// forget drops the alerts that were last sent before some time.
-func (m *mirror) forget(before time.Time) {
+// forget drops the alerts that are spent.
+func (m *mirror) forget(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for key, sent := range m.all {
-		if sent.LastSentAt.Before(before) {
+		if sent.isSpent(now) {
 			m.bytes -= sent.bytes()
 			delete(m.byRule[sent.rule], key)
 		}
 	}
-	maps.DeleteFunc(m.lastSent, func(_ uint64, sent time.Time) bool { return sent.Before(before) })
+	maps.DeleteFunc(m.lastSent, func(_ uint64, sent time.Time) bool { return now.Sub(sent) > validFor })
 	maps.DeleteFunc(m.byRule, func(_ string, ofRule map[uint64]*mirrored) bool { return len(ofRule) == 0 })
 }
 
@@ -335,10 +341,10 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 		if !isReplayed {
 			own = cmp.Or(own, a.alerts[key])
 		}
-		if !sent.supersedes(own) || now.Sub(sent.LastSentAt) >= validFor || a.ruler.mirror.sentSince(sent.LastSentAt, key) {
+		if !sent.supersedes(own) || sent.isSpent(now) || a.ruler.mirror.sentSince(sent.LastSentAt, key) {
 			continue
 		}
-		taken := sent.incidents()
+		taken := sent.incidents(now)
 		if own == nil {
 			for _, incident := range taken {
 				needed += incident.bytes()
@@ -352,10 +358,14 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 		if sent.supersedes(a.alerts[key]) {
 			delete(a.alerts, key)
 		}
-		if isReplayed {
+		switch last := len(taken) - 1; {
+		case !isReplayed:
+			a.alerts[key], taken = taken[0], nil
+		case taken[last].ended.IsZero():
+			a.alerts[key], taken = cmp.Or(a.alerts.active(key), taken[last]), taken[:last]
+		}
+		if len(taken) > 0 {
 			a.replays[key] = &replay{echoes: taken}
-		} else {
-			a.alerts[key] = taken[0]
 		}
 		if sent.State == rules.StateFiring && sent.ValidUntil.Before(expires) {
 			expires = sent.ValidUntil
@@ -365,11 +375,14 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 }
 
 // incidents returns the one that was sent, and those that are queued. It may not have arrived, so it counts as unsent.
-func (m *mirrored) incidents() (all []*alert) {
+func (m *mirrored) incidents(now time.Time) (all []*alert) {
 	for _, each := range slices.Concat([]*mirrored{m}, m.queued) {
 		incident := &alert{Alert: each.Alert, lateness: each.lateness}
 		incident.LastSentAt = time.Time{}
 		all = append(all, incident)
+	}
+	if m.State == rules.StateFiring && now.Sub(m.LastSentAt) >= validFor { // It has expired, and must not page again.
+		all[0].resolve(m.ended)
 	}
 	return all
 }

@@ -86,8 +86,8 @@ func (w *world) requireEveryPage(t truth, calm []time.Time, end time.Time, isChe
 			return !n.ResolvedAt(n.at) && n.Labels.String() == e.labels && n.at.After(fired) &&
 				n.at.Sub(deadline) < patience+resendEvery+w.groupOfAlert(n.Name()).interval
 		}), "no page for %v, which fired at %d", e, fired.UnixMilli())
-		// A takeover starts `keep_firing_for` again, which can join two incidents.
-		require.True(w.t, strings.Contains(e.labels, "Kept") || slices.ContainsFunc(notices, func(n told) bool {
+		// `for` runs on while a sample is late, and a takeover starts `keep_firing_for` again. Either can join two incidents.
+		require.True(w.t, !strings.Contains(e.labels, "Prompt") || slices.ContainsFunc(notices, func(n told) bool {
 			if n.ResolvedAt(n.at) || n.Labels.String() != e.labels {
 				return false
 			}

@@ -49,13 +49,17 @@ func (p *replay) queued() []*alert {
 	return p.echoes[1:]
 }
 
-// advance takes the next step if that is due, and returns the incident that is then to be sent.
-// live is the alert's present incident, or nil.
-func (p *replay) advance(live *alert, due, now time.Time) *alert {
-	shown, following := p.shown(), slices.Clip(p.queued())
-	if live != nil && live.State == rules.StateFiring {
-		following = append(following, live)
+// following returns the incidents that are yet to be shown. live is the alert's present one, or nil. The replay may be nil.
+func (p *replay) following(live *alert) []*alert {
+	if p == nil || live == nil || live.State != rules.StateFiring || live.isSameIncident(p.shown()) {
+		return p.queued()
 	}
+	return append(slices.Clip(p.queued()), live)
+}
+
+// advance takes the next step if that is due, and returns the incident that is then to be sent.
+func (p *replay) advance(live *alert, due, now time.Time) *alert {
+	shown, following := p.shown(), p.following(live)
 	p.turns = max(p.turns, len(following), 1)
 	rest := replayWithin / time.Duration(4*p.turns)
 	if p.resting == nil {
@@ -100,7 +104,14 @@ func (all replays) add(key uint64, echo *alert) {
 	}
 	if !echo.isSameIncident(p.shown()) && !slices.ContainsFunc(p.echoes, echo.isSameIncident) {
 		p.echoes = append(p.echoes, echo)
-		p.shown().LastSentAt = time.Time{} // Other engines hear of the queue with its next notice.
+		p.repeat()
+	}
+}
+
+// repeat has the incident that is shown sent again, since other engines hear with that of those which follow it. The replay may be nil.
+func (p *replay) repeat() {
+	if p != nil {
+		p.shown().LastSentAt = time.Time{}
 	}
 }
 

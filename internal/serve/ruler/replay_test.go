@@ -96,3 +96,21 @@ func TestAnAlertThatEndsAndBeginsAgainInOneWaitIsResolvedBetween(t *testing.T) {
 		w.requireIncidents("A", first, second)
 	})
 }
+
+func TestAnIncidentThatWaitsForItsTurnOutlivesAllEngines(t *testing.T) {
+	for _, down := range []time.Duration{50 * time.Second, 10 * time.Minute} {
+		inWorld(t, 1, func(w *world) {
+			first := time.Now().Add(3*time.Minute + time.Second)
+			second := first.Add(3 * time.Minute)
+			w.scrape(1, "errors", incidents(first, second))
+			w.install(2*time.Minute, groupOf("g", levelAlert))
+			w.failStore(time.Until(second) + 25*time.Second)
+			w.set(faults{})
+			time.Sleep(30 * time.Second)
+			require.Len(t, w.turnsOf("A"), 1)
+			w.restartAfter("0", down)
+			time.Sleep(5 * time.Minute)
+			w.requireIncidents("A", first, second)
+		})
+	}
+}
