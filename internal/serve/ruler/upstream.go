@@ -96,7 +96,7 @@ func (r *Ruler) tasksFor(ctx context.Context, needs map[*recorder]need, inputs [
 		oldest := max(w.since(), min(n.newest, max(n.all.From, n.all.To-mendSteps*shortest)))
 		stale = stale.Intersect(pane.Set(pane.Span{From: oldest, To: min(n.all.To, horizon, w.until())}))
 		if len(stale) > 0 {
-			tasks = append(tasks, &task{recorder: w, span: stale.Hull(), horizon: horizon})
+			tasks = append(tasks, &task{recorder: w, span: stale.Hull(), horizon: horizon, isAwaited: true})
 			changed = append(slices.Clip(changed), pane.Change{Spans: stale, Metrics: pane.MetricsOf(w.metric)})
 		}
 	}
