@@ -54,3 +54,23 @@ If so it resumes at once, with its first start, and is not sent if it is already
 
 An incident that is still going on does page again. A host that died and one whose link is cut for ten minutes look alike, and the first one's alert must be resolved after the patience.
 When the second one's backlog comes, silence would hide a live incident. A reviewer checked that, and the manual states it.
+
+## What the tests found
+
+The seeded test now compares all of `ALERTS` in every seed, and wants a notice with each incident's own start. A reviewer saw that this made it weaker too:
+mends hid an alert that the engines ended late. So it also compares the times of `ALERTS_FOR_STATE`, and two planted bugs fail it again.
+
+The first version passed 489 of 500 fresh seeds (80000 to 80499).
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 80049 | A lost page | A firing incident that waited for its turn was not in the mirror. It ended during a restart, and was taken as paged. | The mirror has it. |
+| 80308 | An incident had no notice of its own. | All engines were down for 7 minutes, and the mirror forgot the queue after 4. | A queue is kept for an hour. |
+| 80457 | The same, in about one run of six | As the store returned, one engine found the incidents, and another kept the group. | An engine takes up replays from the mirror at any time. |
+| 80363 | A false page, also before this work | A late sample added a series to a removed rule, whose markers were still put off for its successor. | A mend for an alert writes them at once. |
+| 80090, 80362 | `ALERTS` differed. | The new check came too soon. A group's times close only after its longest chain's mends. | It comes 5 minutes later. |
+| 80033, 80199, 80272, 80374, 80411 | An incident of a rule with `for` had no notice of its own. | In the three that were traced, `for` ran on while a sample was late, as the manual says. The alert fired early, and went on through the true incident. | The new check is only for rules with no `for`. |
+
+`rules-on-a-bucket.py` was run once in four scenes on the first version, with a real Alertmanager and `END=645`. No point and no sample of `ALERTS` differed in any.
+In `bucket` and `engines` no page differed. In `verylate` and `region` no incident paged twice, and the script reports what promises 3 to 5 allow: two short incidents of a lost region and one of a very late host had no page,
+and an alert on absence and one on low traffic paged without the samples.

@@ -323,21 +323,23 @@ func (r *Ruler) tellSent(ctx context.Context) {
 }
 
 // takeMirrored takes up what other engines have sent of a rule, until this one has evaluated it. The store has
-// nothing of a built-in rule, so that goes on doing so.
+// nothing of a built-in rule, so that goes on doing so. Nor does the store say which incidents are yet to be replayed,
+// so those are always taken up: another engine may have found them just before it left the rule.
 // It returns when the first of the firing alerts would expire, or else a time after any.
 func (a *alerting) takeMirrored() (expires time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.ruler.env.Now()
 	expires = now.Add(validFor)
-	if a.evaluated && !a.isBuiltIn {
-		return expires
-	}
+	knowsAlerts := a.knowsAlerts()
 	needed := a.alerts.bytes() + a.replays.bytes()
 	for key, sent := range a.ruler.mirror.of(a.id) {
 		// An alert that was last sent firing is an echo if it has truly ended.
 		isReplayed := sent.State == rules.StateFiring && !sent.ended.IsZero() || len(sent.queued) > 0
 		own := a.replays[key].shown()
+		if knowsAlerts && (!isReplayed || own != nil) {
+			continue
+		}
 		if !isReplayed {
 			own = cmp.Or(own, a.alerts[key])
 		}
@@ -354,24 +356,37 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 				continue
 			}
 		}
-		delete(a.replays, key)
-		if sent.supersedes(a.alerts[key]) {
+		if !knowsAlerts && sent.supersedes(a.alerts[key]) {
 			delete(a.alerts, key)
 		}
-		switch last := len(taken) - 1; {
-		case !isReplayed:
-			a.alerts[key], taken = taken[0], nil
-		case taken[last].ended.IsZero():
-			a.alerts[key], taken = cmp.Or(a.alerts.active(key), taken[last]), taken[:last]
-		}
-		if len(taken) > 0 {
-			a.replays[key] = &replay{echoes: taken}
-		}
+		a.takeIncidents(key, taken, isReplayed)
 		if sent.State == rules.StateFiring && sent.ValidUntil.Before(expires) {
 			expires = sent.ValidUntil
 		}
 	}
 	return expires
+}
+
+// knowsAlerts reports whether this engine has a better word on the rule's present alerts than the mirror. The caller holds the lock.
+func (a *alerting) knowsAlerts() bool { return a.evaluated && !a.isBuiltIn }
+
+// takeIncidents replaces an alert's replay with some from the mirror, of which the last may not have ended. The caller holds the lock.
+func (a *alerting) takeIncidents(key uint64, taken []*alert, isReplayed bool) {
+	delete(a.replays, key)
+	last := len(taken) - 1
+	if !isReplayed {
+		a.alerts[key] = taken[last]
+		return
+	}
+	if taken[last].ended.IsZero() {
+		if !a.knowsAlerts() && a.alerts.active(key) == nil {
+			a.alerts[key] = taken[last]
+		}
+		taken = taken[:last]
+	}
+	if len(taken) > 0 {
+		a.replays[key] = &replay{echoes: taken}
+	}
 }
 
 // incidents returns the one that was sent, and those that are queued. It may not have arrived, so it counts as unsent.

@@ -114,3 +114,26 @@ func TestAnIncidentThatWaitsForItsTurnOutlivesAllEngines(t *testing.T) {
 		})
 	}
 }
+
+// When the store returns, several engines may run a group for a moment. One finds the incidents, and another keeps the group.
+func TestTheIncidentsThatAnotherEngineHasFoundAreAllSent(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "errors", func(int) float64 { return 0 })
+		w.install(10*time.Minute, groupOf("g", levelAlert))
+		e, now := w.engines["0"], time.Now()
+		starts := []time.Time{now.Add(-8 * time.Minute), now.Add(-4 * time.Minute)}
+		var found []SentAlert
+		for _, start := range starts {
+			found = append(found, SentAlert{
+				Rule: e.definitions()[0].specs[0].id, Labels: []string{"alertname", "A", "host", "0"}, Annotations: []string{"level", "1"},
+				Sent: now.UnixNano(), Ends: now.Add(validFor).UnixNano(), Active: start.UnixNano(), Starts: start.UnixNano(),
+				LateBy: int64(now.Sub(start)), Ended: start.Add(time.Minute).UnixNano(),
+			})
+		}
+		found[0].Queued = found[1:]
+		_, err := e.mirror.hear(t.Context(), found[:1])
+		require.NoError(t, err)
+		time.Sleep(5 * time.Minute)
+		w.requireIncidents("A", starts...)
+	})
+}
