@@ -69,7 +69,7 @@ The first version passed 489 of 500 fresh seeds (80000 to 80499).
 | 80457 | The same, in about one run of six | As the store returned, one engine found the incidents, and another kept the group. | An engine takes up replays from the mirror at any time. |
 | 80363 | A false page, also before this work | A late sample added a series to a removed rule, whose markers were still put off for its successor. | A mend for an alert writes them at once. |
 | 80090, 80362 | `ALERTS` differed. | The new check came too soon. A group's times close only after its longest chain's mends. | It comes 5 minutes later. |
-| 80033, 80199, 80272, 80374, 80411 | An incident of a rule with `for` had no notice of its own. | In the three that were traced, `for` ran on while a sample was late, as the manual says. The alert fired early, and went on through the true incident. | The new check is only for rules with no `for`. |
+| 80033, 80199, 80272, 80374, 80411 | An incident of a rule with `for` had no notice of its own. | In the three that were traced, `for` ran on while a sample was late, as the manual says. The alert fired early, and went on through the true incident. | The check allows just that, and the manual states it. |
 
 `rules-on-a-bucket.py` was run once in four scenes on the first version, with a real Alertmanager and `END=645`. No point and no sample of `ALERTS` differed in any.
 In `bucket` and `engines` no page differed. In `verylate` and `region` no incident paged twice, and the script reports what promises 3 to 5 allow: two short incidents of a lost region and one of a very late host had no page,

@@ -60,6 +60,13 @@ func (w *world) groupOfAlert(name string) *definition {
 	return defined[i]
 }
 
+// alertNameIn returns the name in an alert's labels or series.
+func alertNameIn(text string) string {
+	_, rest, _ := strings.Cut(text, `alertname="`)
+	name, _, _ := strings.Cut(rest, `"`)
+	return name
+}
+
 // usersNotices returns those of the installed rules' alerts whose labels pass a test.
 func (w *world) usersNotices(isChecked func(string) bool) []told {
 	w.mu.Lock()
@@ -71,28 +78,32 @@ func (w *world) usersNotices(isChecked func(string) bool) []told {
 
 // requireEveryPage checks that each of Prometheus's pages up to some time came within 150 s and an interval of its time,
 // or of the calm after its fault. A minute later, a notice with its own start must have come.
-func (w *world) requireEveryPage(t truth, calm []time.Time, end time.Time, isChecked func(string) bool) (pages int) {
+func (w *world) requireEveryPage(t truth, disturbed, calm []time.Time, end time.Time, isChecked func(string) bool) (pages int) {
 	notices := w.usersNotices(isChecked)
 	for e, fired := range t.fired {
 		if fired.IsZero() || fired.After(end) || !isChecked(e.labels) {
 			continue
 		}
 		pages++
-		deadline := fired
+		deadline, bound := fired, patience+resendEvery+w.groupOfAlert(alertNameIn(e.labels)).interval
 		if i := slices.IndexFunc(calm, fired.Before); i >= 0 {
 			deadline = calm[i]
 		}
 		require.True(w.t, slices.ContainsFunc(notices, func(n told) bool {
-			return !n.ResolvedAt(n.at) && n.Labels.String() == e.labels && n.at.After(fired) &&
-				n.at.Sub(deadline) < patience+resendEvery+w.groupOfAlert(n.Name()).interval
+			return !n.ResolvedAt(n.at) && n.Labels.String() == e.labels && n.at.After(fired) && n.at.Sub(deadline) < bound
 		}), "no page for %v, which fired at %d", e, fired.UnixMilli())
-		// `for` runs on while a sample is late, and a takeover starts `keep_firing_for` again. Either can join two incidents.
-		require.True(w.t, !strings.Contains(e.labels, "Prompt") || slices.ContainsFunc(notices, func(n told) bool {
+		if i := slices.IndexFunc(disturbed, deadline.Before); i >= 0 && disturbed[i].Sub(deadline) < bound+replayWithin { // The next fault may cut a replay short.
+			deadline = calm[i]
+		}
+		// A takeover starts `keep_firing_for` again, which can join two incidents.
+		require.True(w.t, strings.Contains(e.labels, "Kept") || slices.ContainsFunc(notices, func(n told) bool {
 			if n.ResolvedAt(n.at) || n.Labels.String() != e.labels {
 				return false
 			}
 			began, _ := w.beginningOf(n, t)
-			return began.UnixMilli() == e.began && n.at.Sub(deadline) < patience+resendEvery+w.groupOfAlert(n.Name()).interval+replayWithin
+			// `for` runs on while a sample is late. So an alert that was only pending in Prometheus may have paged, and still be firing.
+			pagedEarly := began.UnixMilli() < e.began && t.fired[episode{e.labels, began.UnixMilli()}].IsZero() && n.at.After(fired)
+			return (began.UnixMilli() == e.began || pagedEarly) && n.at.Sub(deadline) < bound+replayWithin
 		}), "no page of its own for %v, which fired at %d", e, fired.UnixMilli())
 	}
 	return pages

@@ -170,11 +170,9 @@ func (f *fleet) requireNothingResolved(l loss, t truth) {
 // isBesideLoss reports whether the alert with some labels or series can read no sample of the lost region. Either it is about
 // a host outside and reads no other's samples, or it reads no sender's at all. That goes by the rules' text, and not by the ruler's feeds.
 func (f *fleet) isBesideLoss(name string) bool {
-	_, rest, _ := strings.Cut(name, `alertname="`)
-	alert, _, _ := strings.Cut(rest, `"`)
 	_, rest, hasHost := strings.Cut(name, `host="`)
 	host, _, _ := strings.Cut(rest, `"`)
-	text := f.rules.textBehind(alert)
+	text := f.rules.textBehind(alertNameIn(name))
 	if text == "" {
 		return false
 	}
