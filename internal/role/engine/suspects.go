@@ -110,7 +110,7 @@ func (e *Engine) learnSeriesHeld(ctx context.Context, selector pane.Selector, de
 	// When rounds have stopped, the store is most likely down, and the answer should not wait for it.
 	// After an outage nearly every source has a delay, and the store has no time to spare. Those sources then count as behind.
 	roundsHaveStopped := e.clock.Now().UnixMilli()-round > collector.CensusLife.Milliseconds()
-	if len(unknown) == 0 || held.failedAt == round || roundsHaveStopped || e.collector.LivePanesLate() {
+	if len(unknown) == 0 || held.failedAt == round || roundsHaveStopped || e.Queries.Raw.Throttled() {
 		return held
 	}
 

@@ -39,19 +39,29 @@ func (a *Attempt) ExpectedRefusal() error {
 	return refusal
 }
 
-func (r *Router) expectedRefusal() error {
-	noted := r.throttled.Load()
-	var last throttling
+// Throttled reports whether the raw nodes were last found to have no time for queries that yield.
+func (r *Router) Throttled() bool { return r.lastThrottling(r.throttled.Load()).holds() }
+
+// lastThrottling returns what was noted, which may be nil, unless the store has come back since.
+// That is as good as a refusal: senders have held their writes back, and now all send them.
+func (r *Router) lastThrottling(noted *throttling) (last throttling) {
 	if noted != nil {
 		last = *noted
 	}
-	// The end of a silence is as good as a refusal. Senders have held their writes back, and now all send them.
 	if returned := r.Store.Returned(); returned.After(last.at) {
-		last = throttling{errBacklog, returned, returned.Add(pull.YieldFor)}
+		return throttling{errBacklog, returned, returned.Add(pull.YieldFor)}
 	}
-	now := time.Now()
+	return last
+}
+
+// holds is false for a refusal that no request has been there to renew.
+func (t throttling) holds() bool { return t.refusal != nil && time.Since(t.until) < pull.YieldFor }
+
+func (r *Router) expectedRefusal() error {
+	noted, now := r.throttled.Load(), time.Now()
+	last := r.lastThrottling(noted)
 	switch {
-	case last.refusal == nil || now.Sub(last.until) >= pull.YieldFor:
+	case !last.holds():
 		return nil
 	case !now.Before(last.until) && r.throttled.CompareAndSwap(noted, &throttling{last.refusal, now, now.Add(findingOutTakes)}):
 		return nil
