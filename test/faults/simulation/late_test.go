@@ -92,13 +92,18 @@ func TestTheQueriesOfLateSummariesYieldOnlyIfLivePanesNeedTheStore(t *testing.T)
 		requireFresh(shapes[0], rule, "a rule is live work")
 		requireFresh(unplanned[0], drawn, "an unplanned query has no other way")
 
-		asker = holder // Only an engine that holds late panes puts other work off.
+		mend := func(r *query.Request) { rule(r); r.Deferrable = true }
+		deferring.Store(0)
+		requireFresh(shapes[0], mend, "a mend must end too")
+		require.Positive(s.t, deferring.Load(), "its summary is late")
+
+		asker = holder // Only an engine that holds late panes puts unplanned queries off.
 		deferring.Store(0)
 		requireFresh(shapes[0], rule, "a rule is live work")
 		require.Zero(s.t, deferring.Load())
 		requireFresh(unplanned[0], drawn, "an unplanned query is slowed, and not refused")
 		require.Positive(s.t, deferring.Swap(0))
-		requireFresh(shapes[0], func(r *query.Request) { rule(r); r.Deferrable = true }, "a mend must end too")
+		requireFresh(shapes[0], mend, "a mend must end too")
 		require.Positive(s.t, deferring.Swap(0))
 
 		time.Sleep(time.Minute)
