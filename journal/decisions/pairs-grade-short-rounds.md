@@ -133,7 +133,7 @@ From the grades:
 - A bucket that the leader's settings drop was first left to the old rule, which takes the follower's buckets and the leader's `_count`. That is 20.8 as it was reported, so the owner now grades it too.
 - A label that doubled after a restart, at intervals of minutes (3.9), was written up as two histories that look alike. A model that checked it saw that the follower alone is right in both.
   The cause was a round of the old leader between its return and the heir's next beat, and that round is now left out.
-  The same check turned three more "limits" into [choices](../../docs/formats/replicas.md#choices).
+  The same check turned three more "limits" into choices, which [were then mended](pairs-record-what-elections-miss.md).
 
 ## Two pairs, and imports
 

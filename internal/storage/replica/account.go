@@ -34,6 +34,12 @@ type account struct {
 	owed []debt
 	// holes has the times that some series have passed over, by their hashes, while samples may still come for those.
 	holes map[uint64]debt
+	// scrapes is set once the replica has sent an `up` series.
+	scrapes bool
+	// awaited has the series that only other replicas have sent, and when they began.
+	awaited map[uint64]int64
+	// absences has the turns after which the replica may have missed a round.
+	absences map[turn]*absence
 	// sweptAt is what newest was when abandoned series were last dropped, and bytes the size that the grader last counted.
 	sweptAt, bytes int64
 }
@@ -41,7 +47,8 @@ type account struct {
 func newAccount(beats labels.Labels) *account {
 	return &account{
 		beats: beats, series: map[uint64]entry{}, buckets: map[uint64]int{}, waiting: map[turn]int{}, next: map[turn]int64{},
-		holes: map[uint64]debt{}, newest: math.MinInt64, knownFrom: math.MinInt64,
+		holes: map[uint64]debt{}, awaited: map[uint64]int64{}, absences: map[turn]*absence{},
+		newest: math.MinInt64, knownFrom: math.MinInt64,
 	}
 }
 
@@ -58,6 +65,8 @@ type entry struct {
 	owedUntil int64
 	// histogram is that of its arrivals.
 	histogram uint64
+	// isAwaited is set if the replica has yet to send the series. Its turn is then that of its scrape.
+	isAwaited bool
 }
 
 // after returns the state that follows with a sample. The interval is the shorter of the last two gaps, so a series that has
@@ -236,7 +245,7 @@ func (a *account) findLate(all map[string]*account) {
 		if !isDue {
 			continue
 		}
-		if until, found := a.othersGoOn(hash, e, due, all); found && due < overdueBefore {
+		if until, found := a.othersGoOn(hash, e, e.provenFrom(due), all); found && due < overdueBefore {
 			e.owedUntil = max(e.owedUntil, min(until, a.newest))
 			a.series[hash] = e
 		}
@@ -271,7 +280,7 @@ func (a *account) oldestDue() (oldest turn, found bool) {
 }
 
 // settle returns the grades that the rounds have yet to get.
-func (a *account) settle() (grades []series.Series) {
+func (a *account) settle(newest int64) (grades []series.Series) {
 	given, owed := map[grade][]int64{}, slices.Concat(a.owed, a.openHoles())
 	for i := range a.rounds {
 		r := &a.rounds[i]
@@ -285,6 +294,7 @@ func (a *account) settle() (grades []series.Series) {
 		}
 		given[r.given] = append(given[r.given], r.t)
 	}
+	a.settleAbsences(newest, given)
 	for _, v := range allGrades {
 		if len(given[v]) > 0 {
 			grades = append(grades, v.on(a.beats, given[v]))
@@ -337,6 +347,6 @@ func (a *account) forgetAbandoned() {
 func (a *account) recount() int64 {
 	const accountBytes, seriesBytes, turnBytes, roundBytes = 1024, 80, 48, 80
 	before := a.bytes
-	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.buckets)+len(a.holes)) + roundBytes*cap(a.rounds))
+	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.buckets)+len(a.holes)+len(a.awaited)+len(a.absences)) + roundBytes*cap(a.rounds))
 	return a.bytes - before
 }

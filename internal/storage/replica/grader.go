@@ -2,9 +2,11 @@ package replica
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -39,7 +41,7 @@ func (k *keyer) targetOf(stored labels.Labels) []byte {
 
 func (k *keyer) arrivalOf(stored labels.Labels, sent samples) arrival {
 	k.buffer = stored.BytesWithoutLabels(k.buffer, Label)
-	one := arrival{series: xxhash.Sum64(k.buffer), samples: sent}
+	one := arrival{series: xxhash.Sum64(k.buffer), isUp: stored.Get(model.MetricNameLabel) == upName, samples: sent}
 	if stored.Has(BucketLabel) {
 		k.buffer = stored.BytesWithoutLabels(k.buffer, Label, BucketLabel)
 		one.histogram = xxhash.Sum64(k.buffer)
@@ -65,12 +67,25 @@ func (g *Grader) Grade(kept []series.Series) (grades []series.Series) {
 		for a, sent := range target.sent {
 			a.findHoles(sent, target.accounts)
 			a.expectBuckets(sent, target.accounts)
+			if len(target.accounts) <= mostVoters {
+				a.announce(sent, target.accounts)
+				a.expectAwaited(sent, target.accounts)
+				for _, other := range target.accounts {
+					if other != a {
+						other.noteAbsences(sent)
+					}
+				}
+			}
+		}
+		newest := int64(math.MinInt64)
+		for _, a := range target.accounts {
+			newest = max(newest, a.newest)
 		}
 		for _, a := range target.accounts {
 			if len(target.accounts) <= mostVoters {
 				a.findLate(target.accounts)
 			}
-			grades = append(grades, a.settle()...)
+			grades = append(grades, a.settle(newest)...)
 			a.forgetRounds()
 			g.newest = max(g.newest, a.newest)
 			g.bytes += a.recount()
@@ -92,6 +107,7 @@ type arrival struct {
 	series uint64
 	// histogram is such a hash of its classic histogram, or 0 if it is no bucket.
 	histogram uint64
+	isUp      bool
 	samples   []series.Sample
 	// before is the series' state before those.
 	before entry

@@ -24,13 +24,15 @@ const (
 	owing grade = " (owing)"
 	// completed says that the overdue series have come since.
 	completed grade = " (completed)"
+	// missed says that the replica did not make its next round of a group. Its time is that of the round which takes its place.
+	missed grade = " (missed)"
 	// standby says that a round is a follower's, on a target that is too slow for an election to tell. See Standbys.
 	standby grade = " (standby)"
 	// serving says that a round is shown, whoever an election has in the lead.
 	serving grade = " (serving)"
 )
 
-var allGrades = []grade{short, owing, completed, standby, serving}
+var allGrades = []grade{short, owing, completed, missed, standby, serving}
 
 // IsGrade reports whether a stored series is one of grades. Unlike other beats, those cannot be made again from the samples.
 func IsGrade(stored labels.Labels) bool {

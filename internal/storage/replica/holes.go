@@ -16,7 +16,7 @@ func (a *account) findHoles(sent []arrival, all map[string]*account) {
 		for _, s := range one.samples {
 			if due, isDue := a.next[at.turn]; isDue && due < s.T-jitter {
 				hole := debt{Span: pane.Span{From: due, To: s.T - 1}, interval: at.interval}
-				if _, othersHaveIt := a.othersGoOn(one.series, at, due, all); othersHaveIt && isLive(s) {
+				if _, othersHaveIt := a.othersGoOn(one.series, at, at.provenFrom(due), all); othersHaveIt && isLive(s) {
 					a.findLacking(hole)
 				}
 				if older, found := a.holes[one.series]; found {

@@ -125,6 +125,11 @@ type history struct {
 	latest map[uint64]int64
 	// holes are the times that some series passed over.
 	holes map[pane.Span]bool
+	// began has the time of each series' first sample since its last marker.
+	began map[uint64]int64
+	// ups are its `up` series, and groups has the samples of the longest series at each turn.
+	ups    []arrival
+	groups map[turn]samples
 }
 
 // recallSet has recalls by their targets' keys.
@@ -278,7 +283,7 @@ func (s recallSet) readCopies(ctx context.Context, q storage.Querier) error {
 
 func (r *recall) takeIn(a *account, one arrival) {
 	if r.histories[a] == nil {
-		r.histories[a] = &history{latest: map[uint64]int64{}, holes: map[pane.Span]bool{}}
+		r.histories[a] = &history{latest: map[uint64]int64{}, holes: map[pane.Span]bool{}, began: map[uint64]int64{}, groups: map[turn]samples{}}
 	}
 	h := r.histories[a]
 	h.latest[one.series] = one.samples[len(one.samples)-1].T
@@ -287,7 +292,16 @@ func (r *recall) takeIn(a *account, one arrival) {
 		if e.interval > 0 && s.T-e.last > e.interval*3/2 {
 			h.holes[pane.Span{From: e.last + e.interval - jitter, To: s.T - 1}] = true
 		}
+		if e.turn == (turn{}) {
+			h.began[one.series] = s.T
+		}
 		e = e.after(s)
+	}
+	if len(one.samples) > len(h.groups[e.turn]) {
+		h.groups[e.turn] = slices.Clone(one.samples)
+	}
+	if one.isUp {
+		h.ups = append(h.ups, arrival{series: one.series, isUp: true, samples: slices.Clone(one.samples)})
 	}
 	a.takeIn([]arrival{one})
 	if one.histogram != 0 {
@@ -346,6 +360,10 @@ func (r *recall) finish() {
 		a.takeGrades(r.witnessOf(replicaOf(a.beats)))
 		if r.from == r.horizon && len(r.accounts) <= mostVoters {
 			r.expectLongOwed(a)
+		}
+		if len(r.accounts) <= mostVoters {
+			r.findAbsences(a)
+			r.awaitNewcomers(a)
 		}
 		a.expectBuckets(r.sent[a], r.accounts)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// These are more histories that look alike, as in alike_test.go. Each test is a limit or a choice that docs/formats/replicas.md states.
+// These are more histories that look alike, as in alike_test.go. Each test is a limit that docs/formats/replicas.md states.
 
 const hour, day = 60 * minute, 24 * 60 * minute
 
@@ -107,22 +107,29 @@ func TestTheFirstRoundsOfADailyPairLookLikeOneSenderWithANewName(t *testing.T) {
 	require.InDelta(t, 2, healthyAnswer(t, twiceDaily, steady, count, day-1), 0)
 }
 
-// Terrace keeps the leader, and shows the follower's series after a delay. This is a choice, since the follower's whole target would suit both.
-func TestASeriesThatTheLeaderNeverSentLooksLikeOneThatTheFollowersSettingsAdd(t *testing.T) {
+// Neither replica's whole target suits both histories, so Terrace shows both series after a delay.
+//
+// Prometheus's scrape_samples_post_metric_relabeling does not tell them apart, since write_relabel_configs can drop and rename series after it.
+func TestTwoLateQueuesLookLikeReplicasThatNameOneSeriesDifferently(t *testing.T) {
 	const begins = 20 * minute
-	grows := func(t int64) map[string]float64 {
-		has := steady(t)
-		if t >= begins {
-			has["new"] = 1
+	gains := func(names ...string) page {
+		return func(t int64) map[string]float64 {
+			has := steady(t)
+			for _, name := range names {
+				if t >= begins {
+					has[name] = 1
+				}
+			}
+			return has
 		}
-		return has
 	}
 	a, b := scraper{name: "a", interval: 15 * second}, scraper{name: "b", phase: 7 * second, interval: 15 * second}
-	late := a
-	late.loses = func(metric string, _ int64) bool { return metric == "new" }
-	requireAlike(t, traceOf(late.play(grows, hour), b.play(grows, hour)), traceOf(a.play(steady, hour), b.play(grows, hour)))
-	require.InDelta(t, 2, healthyAnswer(t, a, grows, "count(x)", begins+minute), 0)
-	require.InDelta(t, 1, healthyAnswer(t, a, steady, "count(x)", begins+minute), 0)
+	lateA, lateB, both := a, b, gains("one", "other")
+	lateA.loses = func(metric string, _ int64) bool { return metric == "other" }
+	lateB.loses = func(metric string, _ int64) bool { return metric == "one" }
+	requireAlike(t, traceOf(lateA.play(both, hour), lateB.play(both, hour)), traceOf(a.play(gains("one"), hour), b.play(gains("other"), hour)))
+	require.InDelta(t, 3, healthyAnswer(t, a, both, "count(x)", begins+minute), 0)
+	require.InDelta(t, 2, healthyAnswer(t, a, gains("one"), "count(x)", begins+minute), 0)
 }
 
 // Terrace hands the target to the follower, whose rounds are whole in both histories.
@@ -167,7 +174,7 @@ func TestAGaugeThatFallsLooksLikeACounterThatLags(t *testing.T) {
 }
 
 // Until the leader's round is overdue, showing the follower's would count a round twice in the one history, and hiding it leaves
-// a gap of nearly two intervals in the other. That Terrace mends it only within four minutes is a choice.
+// a gap of nearly two intervals in the other. Terrace shows it once the leader's is overdue.
 func TestALeaderThatHasStoppedLooksLikeOneWhoseRoundIsNotYetDue(t *testing.T) {
 	const interval, last = 5 * minute, 30 * minute
 	alive, b := scraper{name: "a", interval: interval}, scraper{name: "b", phase: interval - 10*second, interval: interval}
@@ -182,7 +189,7 @@ func TestALeaderThatHasStoppedLooksLikeOneWhoseRoundIsNotYetDue(t *testing.T) {
 			gaps = append(gaps, all[i].t-all[i-1].t)
 		}
 	}
-	require.Less(t, slices.Max(gaps), 2*interval)
+	require.LessOrEqual(t, slices.Max(gaps), interval*3/2)
 }
 
 // A series pauses just as the lead passes. One server always has two samples in a window of four intervals, but no choice among the pair's
@@ -225,5 +232,56 @@ func TestNoMergeKeepsARateAcrossAPauseAtAChangeOfPhase(t *testing.T) {
 			}
 		}
 		require.False(t, countsOnce && hasRates(times), times)
+	}
+}
+
+// Here the replicas overlap, so the lead could pass at any of several moments. But a target has one leader, and its series pause in turn.
+// Each series has some choice among the rounds that keeps its rate, and no choice keeps all.
+func TestNoMomentOfAnOverlapKeepsTheRateOfEverySeries(t *testing.T) {
+	const (
+		window, phase            = 4 * minute, 22 * second
+		born, death, end, paused = 10 * minute, 16 * minute, 26 * minute, 7
+	)
+	// The series with a number is absent from two rounds of either replica.
+	isPaused := func(n, t int64) bool { return t >= born+(n-1)*minute && t < born+(n+1)*minute }
+	hasRates := func(n int64, rounds []int64) bool {
+		times := slices.DeleteFunc(slices.Clone(rounds), func(t int64) bool { return isPaused(n, t) })
+		for i := 2; i < len(times); i++ {
+			if times[i]-times[i-2] > window { // Then some window has only the sample between those.
+				return false
+			}
+		}
+		return true
+	}
+	roundsOf := func(phase, from, to int64) (times []int64) {
+		for at := from + phase; at < to; at += minute {
+			times = append(times, at)
+		}
+		return times
+	}
+	overlap := slices.Sorted(slices.Values(slices.Concat(roundsOf(0, born, death), roundsOf(phase, born, death))))
+
+	canKeep := map[int64]bool{}
+	for choice := range 1 << len(overlap) {
+		shown := roundsOf(0, 0, born)
+		for i, at := range overlap {
+			if choice>>i&1 == 1 {
+				shown = append(shown, at)
+			}
+		}
+		shown = append(shown, roundsOf(phase, death, end)...)
+		if slices.Min(gapsOf(shown)) < minute/2 {
+			continue // It shows a round twice.
+		}
+		keepsAll := true
+		for n := range int64(paused) {
+			canKeep[n] = canKeep[n] || hasRates(n, shown)
+			keepsAll = keepsAll && hasRates(n, shown)
+		}
+		require.False(t, keepsAll, shown)
+	}
+	for n := range int64(paused) {
+		require.True(t, canKeep[n], n)
+		require.True(t, hasRates(n, roundsOf(0, 0, end)) && hasRates(n, roundsOf(phase, 0, end)), "a healthy server has every rate of series %d", n)
 	}
 }
