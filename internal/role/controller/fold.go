@@ -81,6 +81,26 @@ func (c *controller) maintainSmallPlan(ctx context.Context) {
 	c.afterEachChange(ctx, "the small plan is out of date", func() error { return c.advanceSmallPlan(ctx) })
 }
 
+// setAsideSlowEdits is the duty that leaves an edit to a fold, if it holds up those of other owners.
+func (c *controller) setAsideSlowEdits(ctx context.Context) {
+	for await.Sleep(ctx, replanCheckEvery) {
+		state, leads := c.leading()
+		reports := c.reports.within(recent)
+		if !leads || reports.CatchingUp() { // While live panes are late, every build is slow.
+			continue
+		}
+		slow := state.SlowOwners(func(p *plan.Plan) rules.Assessment { return rules.Assess(p, state.Catalog(), reports) }, now())
+		if len(slow) == 0 {
+			continue
+		}
+		c.warn(ctx, "Cannot set a slow edit aside", c.changeAsLeader(ctx, func(ch *rules.Change) {
+			for _, owner := range slow {
+				ch.MarkUnfit(owner)
+			}
+		}))
+	}
+}
+
 func (c *controller) advanceSmallPlan(ctx context.Context) error {
 	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Small])
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 // The owners' installs are the truth, and this file derives from them what each plan should have.
 //
 //  1. A query leaves the small plan only when every generation of the large one has its need, and one of them is complete.
-//  2. A staged generation is replaced by an install only if nothing that it adds is still wanted.
+//  2. A staged generation is replaced by an install only if nothing that it adds is still wanted, or a slow edit has been set aside.
 //  3. The active generations of all tracks fit in the room for one, so each track can roll out at any time.
 //
 // journal/decisions/small-and-large-plans.md has the reasons for the numbers.
@@ -243,7 +243,7 @@ type SmallPlan struct {
 
 // SmallPlan keeps what the small plan has and the large one does not serve, and adds what else there is room for, the least first.
 func (s *State) SmallPlan() (p SmallPlan) {
-	large, small := s.rollout(plan.Large), s.Newest(plan.Small)
+	large, small := s.rollout(plan.Large), s.rollout(plan.Small)
 	// What an install has put straight into the large plan is not built twice.
 	listed, _ := s.Catalog().Numbered(s.Catalog().Rollout(plan.Large).Newest())
 	direct := listed.Owner != "" || large.whole == nil
@@ -255,7 +255,9 @@ func (s *State) SmallPlan() (p SmallPlan) {
 		for _, need := range w.Needs {
 			switch {
 			case large.serves(need):
-			case small.has(need):
+			case o.Unfit && small.stages(need): // It has been set aside.
+				a.needs = append(a.needs, need.Digest)
+			case small.newest.has(need):
 				p.Needs = append(p.Needs, need.Digest)
 			case !direct || !large.newest.has(need):
 				a.needs = append(a.needs, need.Digest)
@@ -361,7 +363,7 @@ func (s *State) addsWanted(g, other *Installed) bool {
 // MayStageSmall reports whether a new generation of the small plan would hold up no query that is being built.
 func (s *State) MayStageSmall() bool {
 	small := s.rollout(plan.Small)
-	return small.newest == nil || !s.addsWanted(small.newest, small.whole)
+	return small.newest == nil || !s.addsWanted(small.newest, small.whole) || s.hasSetAside()
 }
 
 // MayReplace reports whether an install of an owner may stage a generation of the large plan now. s includes that install.
