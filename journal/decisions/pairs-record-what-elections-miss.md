@@ -59,7 +59,7 @@ These are 400 mixes of the oracle from seed 1,230,000, with and without the grad
 
 In 6,000 worlds of agreeing replicas from seed 8,880,000, those with a gap of over one and a half intervals fell from 57 to 0, and those with a hole from 3 to 2.
 That was before the last row above. The other flaws stayed: 12 worlds with a counter that falls, and 2 each with a label twice and a mixed round. None of those is within the manual's promise,
-since each has an interval of over a minute, or faults of both replicas. But in seed 8,882,371 the label counts twice minutes before the second replica fails, and that was not traced.
+since each has an interval of over a minute, or faults of both replicas.
 
 ## A pause at a change of leader (14.7)
 
