@@ -31,6 +31,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/role/agent/scraper/pods"
 )
 
 // targetDelay is the longest that a change of targets takes to be acted on, at each of two steps.
@@ -82,7 +83,7 @@ type Scraper struct {
 
 // New reads the configuration, and the scrapes that an earlier process left. The scraper ends with ctx.
 func New(ctx context.Context, opts Options) (*Scraper, error) {
-	cfg, err := load(opts.Config, opts.Log)
+	cfg, err := load(opts.Config, opts.Source().Value, opts.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -123,11 +124,11 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	return s, s.apply(jobs{Config: cfg})
 }
 
-// load returns a configuration that has the jobs of its scrape_config_files as its own.
-func load(path string, log *slog.Logger) (*config.Config, error) {
+// load returns a configuration that has the jobs of its scrape_config_files as its own. Pods are discovered on the given node.
+func load(path, node string, log *slog.Logger) (*config.Config, error) {
 	cfg, err := config.LoadFile(path, true, log)
 	if err != nil {
-		return nil, fmt.Errorf("%w; the agent reads global, scrape_configs and scrape_config_files, with static, file or HTTP discovery", err)
+		return nil, fmt.Errorf("%w; the agent reads global, scrape_configs and scrape_config_files, with static, file, HTTP or Kubernetes discovery", err)
 	}
 	err = checkDocuments(path, cfg.ScrapeConfigFiles)
 	if err != nil {
@@ -146,9 +147,23 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	for _, job := range all {
 		giveTargets(job, jobLabel, job.JobName)
 		noteExternalLabels(job, cfg.GlobalConfig.ExternalLabels)
+		if err := confinePods(job, node); err != nil {
+			return nil, fmt.Errorf("%s: job %q: %w", path, job.JobName, err)
+		}
 	}
 	cfg.ScrapeConfigs, cfg.ScrapeConfigFiles = all, nil
 	return cfg, nil
+}
+
+func confinePods(job *config.ScrapeConfig, node string) error {
+	for _, source := range job.ServiceDiscoveryConfigs {
+		if kubernetes, ok := source.(*pods.Config); ok {
+			if err := kubernetes.ForNode(node); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // checkDocuments fails if a file, or one that its patterns name, has a second YAML document.
@@ -216,7 +231,7 @@ func (s *Scraper) Reload() error {
 	if s.stopped {
 		return errors.New("the agent is stopping")
 	}
-	cfg, err := load(s.opts.Config, s.opts.Log)
+	cfg, err := load(s.opts.Config, s.opts.Source().Value, s.opts.Log)
 	for i := 0; err == nil && i < len(cfg.ScrapeConfigs); i++ {
 		err = tryJob(cfg.ScrapeConfigs[i])
 		if err != nil {

@@ -338,7 +338,7 @@ func TestAReloadThatRenamesAJobEndsItsSeries(t *testing.T) {
 		return b.values(`{__name__="n", name="new"}`) != nil && b.hasEnded(`{__name__="n", name="old"}`)
 	})
 
-	cfg, err := load(b.config, s.opts.Log)
+	cfg, err := load(b.config, "own", s.opts.Log)
 	require.NoError(t, err)
 	require.Len(t, s.inForce.succeed(cfg, time.Now().Add(time.Hour)).ScrapeConfigs, 1, "the old job stays for good")
 }
