@@ -20,6 +20,8 @@ import (
 type Write struct {
 	// Writer is the calling agent. It is zero for a direct write.
 	Writer header.Writer
+	// Lifetime returns that of the agent's copy, as it stands towards a log. It is nil for a direct write.
+	Lifetime func(log int) header.Lifetime
 	// Series are distinct. One without samples carries only metadata.
 	Series []series.Series
 	// Mending says that the store acknowledged these samples once, and has lost them. At the times of a log's gaps, no limit or age then refuses them.
@@ -149,6 +151,9 @@ func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) erro
 // newAppendRequest also returns the index in the write of each series with samples that it spells out.
 func newAppendRequest(w Write, log int, sendings []*samplelog.Sending, onlyMetadata []int) (_ AppendRequest, spelled []int) {
 	request := AppendRequest{Writer: w.Writer, Mending: w.Mending, Newest: w.Newest[log], UnlessLacking: w.UnlessLacking, Clock: time.Now().UnixMilli()}
+	if w.Lifetime != nil {
+		request.Lifetime = w.Lifetime(log)
+	}
 	for _, s := range sendings {
 		spelled = append(spelled, s.Spelled...)
 		if len(s.Continued) > 0 {

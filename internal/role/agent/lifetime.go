@@ -2,15 +2,10 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
-
-// A write that was under way when the agent ended may reach the log for so long after the last time that its disk shows.
-// Nobody was told that it is stored, so it does not show that the disk has gone back.
-const inFlightFor = header.CheckInterval + 15*time.Second
 
 // lifetime says during which times the copy was there to take the agent's writes. It may have taken others on a disk that it
 // has lost, and knows nothing of those. All times are by the store's clock. Its exported fields are saved with the holdings.
@@ -42,14 +37,40 @@ func (l *lifetime) noteRecord(t int64) { l.Began, l.Heard = min(l.Began, t), max
 // noteAnswer takes in the time of an answer that has just come. It reports whether that must be saved soon:
 // after a crash, the copy would otherwise seem to have begun later, or never to have been away.
 func (l *lifetime) noteAnswer(t int64) (isNews bool) {
-	isNews = l.Began == endOfTime
-	absence := pane.Span{From: l.Heard + inFlightFor.Milliseconds(), To: t - 1}
-	if !l.isBack && l.Heard != 0 && !absence.Empty() {
-		all := l.Absences.Union(pane.Set(absence))
-		l.Absences, isNews = slices.Clone(all[max(0, len(all)-header.MaxOwedSpans):]), true
+	isNews = !l.isBack
+	if isNews {
+		// The store's clock may have been ahead in the last run.
+		l.Absences, l.Heard, l.isBack = l.absencesUntil(t-1), t, true
 	}
-	l.Began, l.Heard, l.isBack = min(l.Began, t), t, true
+	l.noteRecord(t)
 	return isNews
+}
+
+// absencesUntil returns Absences, with the one that ends at some time.
+func (l *lifetime) absencesUntil(end int64) pane.Spans {
+	if l.Heard == 0 {
+		return l.Absences
+	}
+	all := l.Absences.Union(pane.Set(pane.Span{From: l.Heard + 1, To: end}))
+	return slices.Clone(all[max(0, len(all)-header.MaxOwedSpans):])
+}
+
+// towards returns what a log is told.
+func (l *lifetime) towards(log int) header.Lifetime {
+	told := header.Lifetime{Began: l.Began, Recalled: l.Recalled[log], Absences: l.Absences}
+	if !l.isBack {
+		told.Absences = l.absencesUntil(endOfTime)
+	}
+	return told
+}
+
+// lifetimeForWrite has only the last absence, since it goes with every write. The agent's word has the rest.
+func (a *Agent) lifetimeForWrite(log int) header.Lifetime {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	told := a.holdings.towards(log)
+	told.Absences = told.Absences[max(0, len(told.Absences)-1):]
+	return told
 }
 
 // noteAnswer takes in the store's time in an answer that has just come. The caller holds mu.

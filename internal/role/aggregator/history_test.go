@@ -86,7 +86,7 @@ func TestOnlyTheCallerWhoseCursorIsLostIsToldSo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.raw.Write(sample("x", "h", w.at, 1))
 		kept := w.round().Cursor
-		restore := w.raw.Backup()
+		restore := w.raw.BackupToReplace()
 		w.raw.Write(sample("x", "lost", w.at, 2))
 		lost := w.round().Cursor
 		require.EqualValues(w, 3, w.sum())

@@ -31,6 +31,9 @@ func describeGaps(status *admin.Status, logs []admin.Log, removed map[string]int
 		if slices.ContainsFunc(log.Gaps, objectlog.Gap.PausesRetention) {
 			loss += ". Retention deletes nothing of it until the gap is cleared"
 		}
+		if log.HoldsBacklogs {
+			loss += ". It cannot know which agents wrote to it, so senders' backlogs get a 503 until the gap is cleared"
+		}
 		switch {
 		case log.Gaps[0].Log == objectlog.Catalog:
 			problem(status, "store_gap", "Check the queries that are installed, then run: "+command,

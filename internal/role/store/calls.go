@@ -154,7 +154,7 @@ func takeDebt(ctx context.Context, log *samplelog.Log, newest objectlog.Position
 	case err == nil:
 		return log.NoteDebt(ctx, debt)
 	case errors.Is(err, objectlog.ErrLacking):
-		unsaved := log.NoteDebt(ctx, header.Debt{Agent: debt.Agent, Owes: true})
+		unsaved := log.NoteDebt(ctx, header.Debt{Agent: debt.Agent, Owes: true, Lifetime: debt.Lifetime})
 		return cmp.Or(unsaved, err)
 	}
 	return err
@@ -280,7 +280,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 	}
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())
-		status.Mending = log.samples.Mending()
+		status.Mending, status.HoldsBacklogs = log.samples.Mending(), log.samples.HoldsBacklogs()
 		status.ImportRoomBytes = n.resources.ImportRoom()
 		status.Offenders = log.samples.Offenders()
 		status.Splits = log.samples.Splits()

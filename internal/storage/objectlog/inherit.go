@@ -2,6 +2,7 @@ package objectlog
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -98,20 +99,30 @@ func (m *manifest) unbrokenUntil(since int64) int64 {
 	return m.Head.Time
 }
 
-// writersOf returns, by log, the writers of the replaced stores. Those stores must have stopped acknowledging.
-func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options RestoreOptions) map[int]Writers {
+// testimony is what the replaced stores know of one log's writers.
+type testimony struct {
+	writers Writers
+	// isWhole says that there were no others.
+	isWhole bool
+}
+
+// writersOf returns the testimony of each log. The replaced stores must have stopped acknowledging.
+func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options RestoreOptions) map[int]testimony {
 	if options.FindWriters == nil || options.Drill {
 		return nil
 	}
-	found := make([]Writers, m.Store.Settings.Logs)
+	found := make([]testimony, m.Store.Settings.Logs)
 	var readers errgroup.Group
 	readers.SetLimit(parallelLogs)
 	for log := range found {
 		readers.Go(func() error {
-			found[log] = Writers{}
+			all := testimony{writers: Writers{}, isWhole: len(replaced) > 0}
 			for _, store := range replaced {
-				found[log].addAll(readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began)))
+				one := readWriters(ctx, store.logBucket(log), options.FindWriters(m.Began))
+				all.writers.addAll(one.writers)
+				all.isWhole = all.isWhole && one.isWhole
 			}
+			found[log] = all
 			return nil
 		})
 	}
@@ -120,15 +131,17 @@ func (m *backupMark) writersOf(ctx context.Context, replaced []*Store, options R
 }
 
 // readWriters returns the writers that a log's readable objects name, and those that its gaps still wait for.
-func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder) Writers {
-	m, err := newestManifest(ctx, objects, nil)
-	if err != nil {
+func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder) testimony {
+	m, manifestErr := newestManifest(ctx, objects, nil)
+	if manifestErr != nil {
 		m = new(manifest)
 	}
-	_ = finder.Load(ctx, m.checkpoint(), bucket.WithPrefix(objects, dataDir))
-	segments, _ := listSegmentsOnce(ctx, objects)
+	loadErr := finder.Load(ctx, m.checkpoint(), bucket.WithPrefix(objects, dataDir))
+	segments, listErr := listSegmentsOnce(ctx, objects)
+	isWhole := errors.Join(manifestErr, loadErr, listErr) == nil && !slices.ContainsFunc(m.Gaps, storedGap.isOpenAndBlind)
 	for next := range fetchSegments(ctx, objects, segments) {
 		if next.err != nil {
+			isWhole = false
 			continue
 		}
 		for index, e := range next.segment.entries {
@@ -139,5 +152,10 @@ func readWriters(ctx context.Context, objects bucket.Bucket, finder WriterFinder
 	}
 	writers := m.awaited()
 	writers.addAll(finder.Writers())
-	return writers
+	return testimony{writers, isWhole}
+}
+
+// isOpenAndBlind reports whether the log may itself have lost writers of which it has no record.
+func (g storedGap) isOpenAndBlind() bool {
+	return g.ClearedAt == 0 && (g.Cause == Restored || g.Cause == Replaced) && !g.Roster.HasReplaced
 }

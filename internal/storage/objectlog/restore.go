@@ -241,13 +241,14 @@ func (s *Store) copyFrom(ctx context.Context, backup bucket.Bucket, mark *backup
 }
 
 // beginRestoredLogs gives each log a gap, which waits for some writers besides those that the backup knows.
-func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark, writers map[int]Writers) error {
+func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark, found map[int]testimony) error {
 	detail := "restored from the backup of " + time.UnixMilli(mark.Began).UTC().Format(time.RFC3339)
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.Head.Time)
 		gap.BackedUp = mark.Began
-		gap.Roster = writers[log].asRoster(gap.Written)
+		gap.Roster = found[log].writers.asRoster(gap.Written)
+		gap.Roster.HasReplaced = found[log].isWhole
 		gap.WholeAt = m.wholeAt(min(mark.Began, m.Head.Time))
 		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
 		if err != nil {

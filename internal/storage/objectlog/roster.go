@@ -12,7 +12,7 @@ type Roster struct {
 	// Silent have yet to say whether they owe samples. Owing have said that they do.
 	Silent []string `cbor:",omitempty"`
 	Owing  []string `cbor:",omitempty"`
-	// Wrote has, for some of Silent, the sorted hashes of the sources that each wrote, by a replaced store or by an aggregator.
+	// Wrote has, for some of the writers, the sorted hashes of the sources that each wrote, by a replaced store or by an aggregator.
 	Wrote map[string][]uint32 `cbor:",omitempty"`
 	// CopyBy has, for some of the writers, the time by which a copy must have begun if it is to have all of that writer's lost samples.
 	// For the others that is the gap's FoundAt.
@@ -21,7 +21,7 @@ type Roster struct {
 	LastWrote map[string]int64 `cbor:",omitempty"`
 	// Ahead has the first and last times, by the hash of their source, of the samples that lay in the future when they were lost or held back.
 	Ahead map[uint32][2]int64 `cbor:",omitempty"`
-	// HasReplaced says that Wrote has those of a replaced store. What aggregators know lacks the last seconds.
+	// HasReplaced says that a restore has read all of the log that it replaced, and so knows every writer. What aggregators know lacks the last seconds.
 	HasReplaced bool `cbor:",omitempty"`
 	// Begun says that an owner has added the writers that the log itself knows.
 	Begun bool `cbor:",omitempty"`
@@ -138,8 +138,8 @@ func (w Writers) asRoster(written int64) Roster {
 		return Roster{}
 	}
 	r := Roster{
-		Silent: slices.Sorted(maps.Keys(w)), HasReplaced: true,
-		Wrote: map[string][]uint32{}, CopyBy: map[string]int64{}, LastWrote: map[string]int64{}, Ahead: map[uint32][2]int64{},
+		Silent: slices.Sorted(maps.Keys(w)),
+		Wrote:  map[string][]uint32{}, CopyBy: map[string]int64{}, LastWrote: map[string]int64{}, Ahead: map[uint32][2]int64{},
 	}
 	for writer, writes := range w {
 		r.Wrote[writer] = slices.Compact(slices.Sorted(slices.Values(writes.Sources)))

@@ -21,7 +21,8 @@ import (
 //
 // Once it is taken to be down, it gets nothing in the sources that are known only under other agents. Senders keep their
 // samples in order, and all have a backlog after an outage, so one dead agent would otherwise stop the whole fleet's writes.
-// The exception is a blind restore. Any host may have moved to the agent since the backup, and an admin is there to give it up.
+//
+// After a blind restore any agent, known or not, may owe any source. An admin is at work then, so all backlogs wait for their word.
 
 const (
 	// A fresh sample is at most freshFor behind its source's clock, and clockSlack ahead of it.
@@ -63,8 +64,10 @@ func newDoubt(gap objectlog.Gap, stored objectlog.Roster) *doubt {
 	return d
 }
 
-// isBlindRestore reports whether the gap is that of a restore which could not see who wrote what since the backup.
-func (d *doubt) isBlindRestore() bool { return d.gap.Cause == objectlog.Restored && !d.hasReplaced }
+// isBlindRestore reports whether an admin has put the store in the place of one that could not say who wrote what.
+func (d *doubt) isBlindRestore() bool {
+	return (d.gap.Cause == objectlog.Restored || d.gap.Cause == objectlog.Replaced) && !d.hasReplaced
+}
 
 // allTimes returns the times of the samples that the gap may have taken.
 func (d *doubt) allTimes() pane.Spans {

@@ -135,7 +135,7 @@ func TestAnImportWaitsForALostValue(t *testing.T) {
 		backup := buckettest.NewMemory()
 		must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backup, nil))
 		w.Close()
-		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true}))
+		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true, FindWriters: FindAgents}))
 		w.takeOver()
 
 		resend := time.AfterFunc(20*time.Second, func() {

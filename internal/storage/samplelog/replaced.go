@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -26,16 +27,21 @@ func FindAgents(backedUp int64) objectlog.WriterFinder {
 }
 
 func (f *agentFinder) Load(ctx context.Context, stored objectlog.Checkpoint, data bucket.Bucket) error {
+	if len(stored.State) == 0 {
+		return nil // The log has had no checkpoint yet.
+	}
 	c, err := decodeCheckpoint(stored.State)
 	if err != nil {
-		return ctx.Err()
+		return err
 	}
+	var first error
 	for piece, err := range readPieces(ctx, data, c.RollUps) {
 		if err == nil {
-			_ = decodePiece(piece, f.noteRow)
+			err = decodePiece(piece, f.noteRow)
 		}
+		first = cmp.Or(first, err)
 	}
-	return ctx.Err()
+	return first
 }
 
 func (f *agentFinder) noteRow(r row) error {

@@ -176,6 +176,9 @@ func lost(w *world, store rollback, away harm) harm {
 		down: away.down, noRaw: true,
 		begin: func() {
 			call(away.begin)
+			for _, n := range away.down {
+				w.killedAtLoss = append(w.killedAtLoss, n.ID)
+			}
 			w.lose(store.lose)
 		},
 		during: func() {

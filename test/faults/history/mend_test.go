@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -87,7 +89,7 @@ func (w *world) endLoss() {
 	ctx, cancel := context.WithTimeout(w.T.Context(), mendWithin)
 	defer cancel()
 	args := []string{"store", "clear-gap", "--all", "--url", w.RawQuery}
-	for _, id := range w.destroyed {
+	for _, id := range slices.Concat(w.destroyed, w.killedMidWrite(gaps)) {
 		args = append(args, "--give-up", id)
 	}
 	_, err := rig.Command(ctx, w.Binary, args...)
@@ -121,4 +123,24 @@ func (w *world) allWarn(r load.Request, want bool) error {
 		}
 	}
 	return nil
+}
+
+// killedMidWrite returns the agents that the store has named as lacking a write, of those that were killed just before its loss.
+// The store cannot tell a write that was under way from one that their disks have lost. Any other agent must end the doubt itself.
+func (w *world) killedMidWrite(gaps []objectlog.Gap) []string {
+	killed := w.killedAtLoss
+	w.killedAtLoss = nil
+	if len(killed) == 0 {
+		return nil
+	}
+	var short []string
+	ctx, cancel := context.WithTimeout(w.T.Context(), mendWithin)
+	defer cancel()
+	w.Must(w.Store.AwaitMending(ctx, gaps, slices.Concat(w.destroyed, killed), func(header.Mending) {}))
+	for _, id := range storeapi.MendingOf(w.Logs(), gaps...).Short {
+		if slices.Contains(killed, id) {
+			short = append(short, id)
+		}
+	}
+	return short
 }

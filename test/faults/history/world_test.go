@@ -43,6 +43,8 @@ type world struct {
 	followed        func()
 	// destroyed has the ids of the agents that are gone for good. An admin must give them up after a loss.
 	destroyed []string
+	// killedAtLoss has the ids of the nodes that were killed just before the last loss.
+	killedAtLoss []string
 }
 
 var stepped struct {

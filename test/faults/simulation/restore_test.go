@@ -121,6 +121,9 @@ func TestAPaneGoesWithAPositionBeyondItsCursor(t *testing.T) {
 			tell(t, func(s *story) {
 				agent := s.all("agent")[0]
 				s.burst(0, 0)
+				for host := range 3 { // A new host would wait until the emptied agent is given up.
+					s.writeNow(1, 1+host)
+				}
 				time.Sleep(10 * time.Minute)
 				asked, written := make(chan struct{}), make(chan struct{})
 				notice := sync.OnceFunc(func() { close(asked) })

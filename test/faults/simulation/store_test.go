@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
 // layout is how many logs of samples a store has, and how many raw nodes. A store with one node is in a folder.
@@ -268,7 +269,11 @@ func (w *world) restore(rng *rand.Rand, to storeCopy) {
 	done := w.history.beginRestore(to, w.allLogs(), true)
 	defer done()
 	path := buckettest.NewFaulty(w.bucket, buckettest.Latency(20*time.Millisecond))
-	_, err := objectlog.Restore(w.ctx, to.backup, path, objectlog.RestoreOptions{Replace: true})
+	options := objectlog.RestoreOptions{Replace: true, FindWriters: samplelog.FindAgents}
+	if w.restores && to.at%2 == 1 {
+		options.FindWriters, w.restoredBlind = nil, true // In a storm, half of the restores cannot read the store that they replace.
+	}
+	_, err := objectlog.Restore(w.ctx, to.backup, path, options)
 	require.NoError(w.t, err)
 }
 

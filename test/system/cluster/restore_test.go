@@ -347,11 +347,14 @@ func TestABackupAndARestoreLoseNothingUnderLoad(t *testing.T) {
 	moreWrites()
 	moreWrites()
 	restore(c.Nodes().Of("controller")...)
+	// The old store is gone, so these backlogs wait for an admin. All that was acknowledged must be back before that.
+	c.awaitCounted(at, int(all.Load()), true)
+	c.run("store", "clear-gap", "--all", "--no-wait", "--url", c.RawQuery)
 	moreWrites()
 	stop.Store(true)
 	load.Wait()
 
-	c.awaitMended(at, int(all.Load()))
+	c.awaitCounted(at, int(all.Load()), false)
 	c.Wait()
 	_, warned, err := c.askCounted("summary", at, int(all.Load()))
 	require.NoError(t, err)

@@ -131,7 +131,8 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 	require.NoError(t, c.Stop())
 	c.Config.Args = []string{flag}
 	c.Resume()
-	c.Write(0, one(at, at, "host", "a", "after", "wipe"))
+	fresh := time.Now().Add(3 * time.Second) // A backlog would wait until the gap is cleared.
+	c.Write(0, one(fresh, fresh, "host", "a", "after", "wipe"))
 	require.NoError(t, Await("the agent has filled the new store", func() error {
 		if stored := c.Stored("m"); len(stored) != 2 {
 			return fmt.Errorf("it has %v", stored)

@@ -34,14 +34,19 @@ type Debt struct {
 	// Settled has the ids of the open gaps for which the agent has sent back all that it has.
 	Settled []string `cbor:",omitempty"`
 	// Short says that the log has lost samples of which the agent could keep no copy.
-	Short bool `cbor:",omitempty"`
-	// CopyBegan is when the agent's copy was last empty, by the store's clock. It is 0 for the copy of an earlier release.
-	CopyBegan int64 `cbor:",omitempty"`
-	// Recalled is when the log told the agent of all that it had written before CopyBegan, or 0.
-	Recalled int64 `cbor:",omitempty"`
-	// Absences has at most MaxOwedSpans in which the agent seems to have been down, by the store's clock.
-	// If it wrote at such a time, its disk has gone back.
-	Absences pane.Spans `cbor:",omitempty"`
+	Short    bool     `cbor:",omitempty"`
+	Lifetime Lifetime `cbor:",omitzero"`
+}
+
+// Lifetime says when an agent's copy was there to take its writes. All its times are by the store's clock.
+type Lifetime struct {
+	// Began is when the copy was last empty. It is 0 for the copy of an earlier release.
+	Began int64 `cbor:"1,keyasint,omitempty"`
+	// Recalled is when the log told the agent of all that it had written before then, or 0.
+	Recalled int64 `cbor:"2,keyasint,omitempty"`
+	// Absences has at most MaxOwedSpans in which the agent seems to have been down.
+	// If it wrote at such a time, its disk has gone back, or it ended during that write.
+	Absences pane.Spans `cbor:"3,keyasint,omitempty"`
 }
 
 // Author is an aggregator's word that an agent has written a source.
