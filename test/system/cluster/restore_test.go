@@ -348,7 +348,7 @@ func TestABackupAndARestoreLoseNothingUnderLoad(t *testing.T) {
 	moreWrites()
 	restore(c.Nodes().Of("controller")...)
 	// The old store is gone, so these backlogs wait for an admin. All that was acknowledged must be back before that.
-	c.awaitCounted(at, int(all.Load()), true)
+	c.awaitWarnedCount("store", at, int(all.Load()), int(all.Load()))
 	c.run("store", "clear-gap", "--all", "--no-wait", "--url", c.RawQuery)
 	moreWrites()
 	stop.Store(true)
