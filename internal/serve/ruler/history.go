@@ -122,6 +122,7 @@ func (g *group) storeHistory(ctx context.Context, r *rule) error {
 		return isListed && t >= first
 	}
 	err = g.ruler.rewrite(ctx, g.definition, r.spec, span, wanted, inScope)
+	a.doubt(pane.Spans{span}) // After a restore, it may reach times that have been mended.
 	if err != nil {
 		return err
 	}

@@ -29,9 +29,16 @@ func (t *tracker) leave(previous time.Time, doubted pane.Spans) {
 	for _, moves := range t.history.moves {
 		first = earlier(first, moves[0].at)
 	}
+	t.doubt(doubted)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.closed, t.doubted = first.Add(-time.Millisecond), t.doubted.Union(doubted)
+	t.closed = first.Add(-time.Millisecond)
+}
+
+func (t *tracker) doubt(times pane.Spans) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.doubted = t.doubted.Union(times)
 }
 
 func (t *tracker) takeClosing() closing {
