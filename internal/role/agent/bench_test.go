@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
@@ -27,7 +28,7 @@ func BenchmarkWrite(b *testing.B) {
 	}{{"scrape", 1, 1500, 1}, {"shards", 30, 50, 1}, {"history", 1, 1500, 240}} {
 		b.Run(load.name, func(b *testing.B) {
 			client := storetest.Start(b, store.Config{}).Client(wire.Agent, "a")
-			a := agent.New(agent.Options{ID: "a", URL: "http://a", Disk: agent.Folder{Path: b.TempDir()}, Store: client, Log: slog.New(slog.DiscardHandler)})
+			a := agent.New(agent.Options{ID: "a", URL: "http://a", Disk: disk.Folder{Path: b.TempDir()}, Store: client, Log: slog.New(slog.DiscardHandler)})
 			ctx, cancel := context.WithCancel(b.Context())
 			var running sync.WaitGroup
 			defer running.Wait()

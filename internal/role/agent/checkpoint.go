@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -23,6 +24,10 @@ const (
 	checkpointInterval = 5 * time.Minute
 	// stateFile has the store's source labels, for a scraper that starts while the store is down.
 	stateFile = "state"
+	// walPrefix begins the names of the write-ahead log's files.
+	walPrefix = "log-"
+	// holdingsVersion is that of the note which is saved with the samples.
+	holdingsVersion = 5
 )
 
 type state struct{ SourceLabels plan.SourceLabels }
@@ -41,7 +46,7 @@ func (a *Agent) load() error {
 	a.mu.Unlock()
 	err = a.openOverflow()
 	if err == nil {
-		err = a.wal.replay(first, a.replay)
+		err = a.wal.Replay(first, a.replay)
 	}
 	if err == nil {
 		err = a.adoptSourceLabels()
@@ -64,16 +69,16 @@ func (a *Agent) load() error {
 }
 
 // openSamples also sets the holdings to those that describe them.
-func (a *Agent) openSamples() (Samples, error) {
+func (a *Agent) openSamples() (disk.Samples, error) {
 	saved := holdings{lifetime: lifetime{Began: endOfTime}}
 	store, err := a.opts.Disk.OpenSamples(a.layout.SourceLabels)
 	if err == nil && store.Note() != nil {
-		saved, err = decodeFile[holdings](store.Note())
+		saved, err = disk.DecodeFile[holdings](store.Note())
 		if err != nil {
 			_ = store.Close() // It is about to be deleted.
 		}
 	}
-	if errors.Is(err, samples.ErrCorrupt) || errors.Is(err, errDamaged) {
+	if errors.Is(err, samples.ErrCorrupt) || errors.Is(err, disk.ErrDamaged) {
 		saved = holdings{lifetime: lifetime{Began: endOfTime}}
 		store, err = a.wipeSamples(err)
 	}
@@ -92,7 +97,7 @@ func (a *Agent) openSamples() (Samples, error) {
 	return store, nil
 }
 
-func (a *Agent) wipeSamples(cause error) (Samples, error) {
+func (a *Agent) wipeSamples(cause error) (disk.Samples, error) {
 	a.opts.Log.Warn("the agent's samples are damaged or of another release, and are deleted; the raw store has them", "err", cause)
 	a.metrics.wipes.Inc()
 	err := a.opts.Disk.RemoveSamples()
@@ -120,7 +125,7 @@ func (a *Agent) hasOtherSourceLabels() bool {
 func (a *Agent) adoptSourceLabels() error {
 	if a.hasOtherSourceLabels() {
 		sources := map[plan.Source]*holding{}
-		err := a.local.use(func(store Samples) error {
+		err := a.local.use(func(store disk.Samples) error {
 			owed := pane.Set(pane.Span{From: store.Oldest(), To: endOfTime})
 			return eachSeries(context.Background(), store, allTime, func(s storage.Series) error {
 				source := a.layout.SourceLabels.Of(s.Labels())
@@ -142,7 +147,7 @@ func (a *Agent) adoptSourceLabels() error {
 }
 
 func (a *Agent) saveState() {
-	file, _ := encodeFile(state{a.layout.SourceLabels}) // Strings always encode.
+	file, _ := disk.EncodeFile(state{a.layout.SourceLabels}) // Strings always encode.
 	saved, _ := a.opts.Disk.Read(stateFile)
 	if !bytes.Equal(saved, file) {
 		_ = a.opts.Disk.Replace(stateFile, file) // A failing disk shows with the first write.
@@ -210,20 +215,20 @@ func (a *Agent) checkpoint() error {
 	if err != nil {
 		return err
 	}
-	err = a.wal.removeBefore(next)
+	err = a.wal.RemoveBefore(next)
 	if err != nil {
 		return err
 	}
 	a.mu.Lock()
 	a.diskFailure = nil // A load balancer sends no writes to an agent that is not ready, so no write could show this.
 	a.mu.Unlock()
-	return a.local.use(func(store Samples) error { return a.trim(store, expired) })
+	return a.local.use(func(store disk.Samples) error { return a.trim(store, expired) })
 }
 
 // syncSamples saves the samples together with the holdings. It returns the first file of the write-ahead log that they
 // do not cover. The caller holds changing.
 func (a *Agent) syncSamples() (nextWAL uint64, _ error) {
-	next := a.wal.cut()
+	next := a.wal.Cut()
 	err := a.syncOverflow()
 	if err != nil {
 		return next, err
@@ -231,10 +236,10 @@ func (a *Agent) syncSamples() (nextWAL uint64, _ error) {
 	a.mu.Lock()
 	a.holdings.Version = holdingsVersion
 	a.holdings.NextWAL = next
-	note, err := encodeFile(&a.holdings)
+	note, err := disk.EncodeFile(&a.holdings)
 	a.mu.Unlock()
 	if err != nil {
 		return next, err
 	}
-	return next, a.local.use(func(store Samples) error { return store.Sync(note) })
+	return next, a.local.use(func(store disk.Samples) error { return store.Sync(note) })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -126,7 +127,7 @@ func (a *Agent) addSamples(batch []series.Series) (leftOut []series.Series, _ er
 		}
 		batch[i].Samples = read
 	}
-	err := a.local.use(func(store Samples) error {
+	err := a.local.use(func(store disk.Samples) error {
 		room := a.room()
 		if room == 0 {
 			return store.Add(batch)

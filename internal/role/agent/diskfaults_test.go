@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -27,7 +27,7 @@ func (f *oneFault) take() error {
 }
 
 type flakyDisk struct {
-	agent.Disk
+	disk.Disk
 	read, sync *oneFault
 }
 
@@ -40,13 +40,13 @@ func (d flakyDisk) Read(name string) ([]byte, error) {
 	return d.Disk.Read(name)
 }
 
-func (d flakyDisk) OpenSamples(sourceLabels plan.SourceLabels) (agent.Samples, error) {
+func (d flakyDisk) OpenSamples(sourceLabels plan.SourceLabels) (disk.Samples, error) {
 	store, err := d.Disk.OpenSamples(sourceLabels)
 	return flakySamples{store, d.sync}, err
 }
 
 type flakySamples struct {
-	agent.Samples
+	disk.Samples
 	sync *oneFault
 }
 
@@ -69,7 +69,7 @@ func TestAPassingFaultOfTheDiskCostsAnAgentNoSample(t *testing.T) {
 				var read, sync oneFault
 				m := w.machine("a")
 				m.stop()
-				m.wrapDisk = func(disk agent.Disk) agent.Disk { return flakyDisk{disk, &read, &sync} }
+				m.wrapDisk = func(d disk.Disk) disk.Disk { return flakyDisk{d, &read, &sync} }
 				m.boot()
 				restore := w.store.Backup()
 				m.write(run("one", ago(10*time.Hour), now()))

@@ -6,11 +6,12 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 )
 
 // Querier reads the agent's copy, whatever the holdings say of it.
 func (a *Agent) Querier(from, to int64) (q storage.Querier, err error) {
-	err = a.local.use(func(store Samples) error {
+	err = a.local.use(func(store disk.Samples) error {
 		q, err = store.Querier(from, to)
 		return err
 	})

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 )
 
 type tightDisk struct {
-	agent.Disk
+	disk.Disk
 	tight *atomic.Bool
 }
 
@@ -24,7 +24,7 @@ func TestFetchedHistoryLeavesRoomForWrites(t *testing.T) {
 		m.write(run("one", ago(2*time.Hour), now()))
 		var tight atomic.Bool
 		tight.Store(true)
-		m.wrapDisk = func(disk agent.Disk) agent.Disk { return tightDisk{disk, &tight} }
+		m.wrapDisk = func(d disk.Disk) disk.Disk { return tightDisk{d, &tight} }
 		m.reboot(memdisk.New())
 		m.steady("one", 2*time.Minute)
 		require.False(t, m.gives("one", ago(time.Hour)))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -21,7 +22,7 @@ var errWiping = wire.Errorf(wire.NotReady, "the agent's sample store is damaged,
 type guardedSamples struct {
 	// users is held in part to use store, and whole to replace it.
 	users *semaphore.Weighted
-	store Samples
+	store disk.Samples
 	// unusable is set from a failure of the store until it has been replaced.
 	unusable atomic.Bool
 	// damaged is set while its saved files are at fault, and must be deleted first.
@@ -38,7 +39,7 @@ func newGuardedSamples(found await.Signal) *guardedSamples {
 }
 
 // use runs f with the store. It never waits: while the store is damaged or being replaced, it fails.
-func (l *guardedSamples) use(f func(Samples) error) error {
+func (l *guardedSamples) use(f func(disk.Samples) error) error {
 	if !l.users.TryAcquire(1) {
 		return errWiping
 	}
@@ -60,7 +61,7 @@ func (l *guardedSamples) use(f func(Samples) error) error {
 }
 
 // replace closes the store once nobody uses it, and calls open for another, if it is not nil.
-func (l *guardedSamples) replace(open func() (Samples, error)) error {
+func (l *guardedSamples) replace(open func() (disk.Samples, error)) error {
 	_ = l.users.Acquire(context.Background(), allUsers) // only a context can fail it
 	defer l.users.Release(allUsers)
 	l.unusable.Store(true)

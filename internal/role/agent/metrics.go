@@ -3,6 +3,8 @@ package agent
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 )
 
 type metrics struct {
@@ -36,15 +38,15 @@ func newMetrics(a *Agent) metrics {
 		sources(func(h *holding) bool { return len(h.wanted) > 0 }))
 	gauge("sources_mending", "Sources with samples that the raw store may have lost, and that are still being checked or sent again.",
 		sources(func(h *holding) bool { return !h.isConsistent() }))
-	storeBytes := func() (memory, disk int64) {
-		_ = a.local.use(func(store Samples) error { // a store that is being replaced has none
-			memory, disk = store.Bytes()
+	storeBytes := func() (memory, onDisk int64) {
+		_ = a.local.use(func(store disk.Samples) error { // a store that is being replaced has none
+			memory, onDisk = store.Bytes()
 			return nil
 		})
-		return memory, disk
+		return memory, onDisk
 	}
 	gauge("sample_store_memory_bytes", "Memory held by the agent's own samples.", func() int64 { memory, _ := storeBytes(); return memory })
-	gauge("sample_store_disk_bytes", "Disk taken by the agent's own samples.", func() int64 { _, disk := storeBytes(); return disk })
+	gauge("sample_store_disk_bytes", "Disk taken by the agent's own samples.", func() int64 { _, onDisk := storeBytes(); return onDisk })
 	return metrics{
 		stored:       counter("samples_stored_total", "Written samples that the raw store took."),
 		refused:      counter("samples_refused_total", "Samples that the raw store refused."),

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -144,8 +145,8 @@ func (a *Agent) addToOverflow(leftOut []series.Series, receipts []header.Receipt
 	if len(leftOut) == 0 {
 		return
 	}
-	first, bytesBefore := a.overflow.next, a.overflow.bytes
-	_, err := a.overflow.append(leftOut, nil)
+	first, bytesBefore := a.overflow.Next(), a.overflow.Bytes()
+	_, err := a.overflow.Append(leftOut, nil)
 	_, stats := statsBySource(a.layout.SourceLabels, leftOut)
 
 	a.mu.Lock()
@@ -157,9 +158,9 @@ func (a *Agent) addToOverflow(leftOut []series.Series, receipts []header.Receipt
 	}
 	part := &o.Parts[len(o.Parts)-1]
 	o.isBroken = o.isBroken || err != nil
-	part.End = a.overflow.next
+	part.End = a.overflow.Next()
 	part.Records++
-	part.Bytes += int64(a.overflow.bytes - bytesBefore)
+	part.Bytes += a.overflow.Bytes() - bytesBefore
 	for _, receipt := range receipts {
 		spans := stats[receipt.Source].spans()
 		if len(spans) == 0 {
@@ -175,7 +176,7 @@ func (a *Agent) addToOverflow(leftOut []series.Series, receipts []header.Receipt
 
 // syncOverflow makes the open part durable, and ends it. The caller holds changing.
 func (a *Agent) syncOverflow() error {
-	a.overflow.cut()
+	a.overflow.Cut()
 	var part overflowPart
 	a.mu.Lock()
 	o := &a.holdings.Overflow
@@ -188,7 +189,7 @@ func (a *Agent) syncOverflow() error {
 		// This call fails either way. It may be for a large write, which the write-ahead log lacks.
 		return cmp.Or(a.rewriteOverflow(part), errOverflowBroken)
 	}
-	err := a.overflow.syncFiles(part.First, part.End)
+	err := a.overflow.SyncFiles(part.First, part.End)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	o.isBroken = err != nil // A second sync would prove nothing.
@@ -201,14 +202,14 @@ func (a *Agent) rewriteOverflow(broken overflowPart) error {
 	a.mu.Lock()
 	firstWAL := a.holdings.NextWAL
 	a.mu.Unlock()
-	part := overflowPart{First: a.overflow.next, Times: broken.Times, Written: broken.Written}
-	err := a.wal.replay(firstWAL, func(kept []series.Series, receipts []header.Receipt) error {
+	part := overflowPart{First: a.overflow.Next(), Times: broken.Times, Written: broken.Written}
+	err := a.wal.Replay(firstWAL, func(kept []series.Series, receipts []header.Receipt) error {
 		part.Records++
-		_, err := a.overflow.append(a.withReceipts(kept, receipts), nil)
+		_, err := a.overflow.Append(a.withReceipts(kept, receipts), nil)
 		return err
 	})
-	part.End, part.Bytes = a.overflow.next, int64(a.overflow.bytes)
-	a.overflow.cut()
+	part.End, part.Bytes = a.overflow.Next(), a.overflow.Bytes()
+	a.overflow.Cut()
 	if err != nil {
 		return errors.Join(err, a.removeOverflowPart(part))
 	}
@@ -223,7 +224,7 @@ func (a *Agent) rewriteOverflow(broken overflowPart) error {
 }
 
 func (a *Agent) removeOverflowPart(part overflowPart) error {
-	return a.overflow.removeUnless(func(number uint64) bool { return number < part.First || number >= part.End })
+	return a.overflow.RemoveUnless(func(number uint64) bool { return number < part.First || number >= part.End })
 }
 
 // withReceipts drops the series of a write whose logs did not answer.
@@ -241,7 +242,7 @@ func (a *Agent) trimOverflow() {
 	a.mu.Lock()
 	limit := a.holdings.Overflow.bytes()
 	if nearlyFull {
-		limit = max(limit/2, walBytes)
+		limit = max(limit/2, disk.LargeWALBytes)
 	}
 	if a.opts.DiskBudget > 0 {
 		limit = min(limit, a.opts.DiskBudget)
@@ -260,14 +261,13 @@ func (a *Agent) removeUnneededOverflow() error {
 	a.mu.Lock()
 	described := overflow{Parts: slices.Clone(a.holdings.Overflow.Parts)}
 	a.mu.Unlock()
-	return a.overflow.removeUnless(described.needs)
+	return a.overflow.RemoveUnless(described.needs)
 }
 
 // openOverflow goes back to the files that were last saved. The write-ahead log has the rest. The caller holds changing.
 func (a *Agent) openOverflow() error {
-	a.overflow.cut()
 	a.mu.Lock()
-	a.overflow.next = a.holdings.Overflow.end()
+	a.overflow.ResumeAt(a.holdings.Overflow.end())
 	a.mu.Unlock()
 	return a.removeUnneededOverflow()
 }

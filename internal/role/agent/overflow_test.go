@@ -18,7 +18,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
-	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
@@ -144,7 +144,7 @@ func TestAnAgentThatCannotResendItsOverflowSaysSo(t *testing.T) {
 
 // overflowFaults fails the appends or the syncs of the overflow's files.
 type overflowFaults struct {
-	agent.Disk
+	disk.Disk
 	appends, syncs *atomic.Bool
 }
 
@@ -169,7 +169,7 @@ func TestTheOverflowOutlastsAFailingDisk(t *testing.T) {
 				var appends, syncs atomic.Bool
 				m := w.smallMachine(0)
 				m.stop()
-				m.wrapDisk = func(d agent.Disk) agent.Disk { return overflowFaults{d, &appends, &syncs} }
+				m.wrapDisk = func(d disk.Disk) disk.Disk { return overflowFaults{d, &appends, &syncs} }
 				m.boot()
 				restore := w.store.Backup()
 				appends.Store(fault == "an append")
@@ -194,7 +194,7 @@ func TestTheOverflowOutlastsAFailingDisk(t *testing.T) {
 
 // countedReads counts the reads of the overflow's files.
 type countedReads struct {
-	agent.Disk
+	disk.Disk
 	reads *atomic.Int64
 }
 
@@ -212,7 +212,7 @@ func TestOneReadingOfTheOverflowServesAllLogs(t *testing.T) {
 		restore := w.store.Backup()
 		m.write(manySources()...)
 		m.stop()
-		m.wrapDisk = func(d agent.Disk) agent.Disk { return countedReads{d, &reads} }
+		m.wrapDisk = func(d disk.Disk) disk.Disk { return countedReads{d, &reads} }
 		m.boot()
 		restore()
 		require.NoError(t, w.awaitMending())

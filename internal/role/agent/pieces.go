@@ -7,6 +7,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -88,7 +89,7 @@ func (a *Agent) savePiecesToCopy(w *largeWrite, reply appended) error {
 		return nil
 	}
 	a.changing.MustEnter()
-	err := a.local.use(func(store Samples) error {
+	err := a.local.use(func(store disk.Samples) error {
 		return store.Together(func() error { return a.addPieces(w, reply) })
 	})
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 )
 
 const (
@@ -154,7 +155,7 @@ func (h *holdings) oldestResendable(now int64) int64 {
 
 // trim deletes what has expired. If the history that plans call for has outgrown the disk budget, it has the next
 // checkpoint give up the oldest hours. Stand-ins answer for those.
-func (a *Agent) trim(store Samples, e expiry) error {
+func (a *Agent) trim(store disk.Samples, e expiry) error {
 	err := store.Trim(e.before)
 	if err == nil && len(e.metrics) > 0 {
 		err = store.Thin(e.thinBefore, e.metrics)
@@ -192,7 +193,7 @@ func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 		return nil
 	}
 	var bytes int64
-	err := a.readScheduled(schedule.With(ctx, schedule.Query), "", func(ctx context.Context, store Samples) error {
+	err := a.readScheduled(schedule.With(ctx, schedule.Query), "", func(ctx context.Context, store disk.Samples) error {
 		bytes = 0
 		for _, part := range []struct {
 			metrics []string

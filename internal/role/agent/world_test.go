@@ -36,6 +36,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/role/store"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
@@ -75,7 +76,7 @@ func simulateWith(t *testing.T, config store.Config, story func(*testing.T, *wor
 
 // machine runs one agent process after another.
 type machine struct {
-	wrapDisk func(agent.Disk) agent.Disk
+	wrapDisk func(disk.Disk) disk.Disk
 
 	*world
 	id   string
@@ -192,7 +193,7 @@ func (m *machine) boot() {
 		Clock: func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 	}
 	if m.folder != "" {
-		options.Disk = agent.Folder{Path: m.folder}
+		options.Disk = disk.Folder{Path: m.folder}
 	}
 	if m.wrapDisk != nil {
 		options.Disk = m.wrapDisk(options.Disk)

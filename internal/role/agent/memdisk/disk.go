@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/disk"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -85,7 +85,7 @@ func (d *Disk) CorruptFile(name string, rng *rand.Rand) {
 
 // Mount returns the disk as one process sees it, until the next Crash. If before is not nil, it is called
 // ahead of each change, and may crash the disk, take time, or fail the change.
-func (d *Disk) Mount(before func(operation string) error) agent.Disk {
+func (d *Disk) Mount(before func(operation string) error) disk.Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return mount{d, d.life, before}
@@ -177,7 +177,7 @@ func (m mount) Remove(name string) error {
 	})
 }
 
-func (m mount) OpenSamples(sourceLabels plan.SourceLabels) (agent.Samples, error) {
+func (m mount) OpenSamples(sourceLabels plan.SourceLabels) (disk.Samples, error) {
 	err := m.read(func() error {
 		m.unsync()
 		return m.intact()

@@ -20,7 +20,7 @@ import (
 // seriesMap is keyed by labels. Its runs of samples are never changed in place.
 type seriesMap map[string]series.Series
 
-// store implements agent.Samples.
+// store implements disk.Samples.
 type store struct {
 	disk         mount
 	sourceLabels plan.SourceLabels

@@ -1,13 +1,10 @@
-package agent
+package disk
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -36,7 +33,7 @@ func TestDamageNeverYieldsAWrongRecord(t *testing.T) {
 	for bit := range 8 * len(file) {
 		file[bit/8] ^= 1 << (bit % 8)
 		read, err := readFrames[walRecord](file)
-		require.ErrorIs(t, err, errDamaged)
+		require.ErrorIs(t, err, ErrDamaged)
 		require.Subset(t, records[:1], read)
 		file[bit/8] ^= 1 << (bit % 8)
 	}
@@ -59,30 +56,5 @@ func FuzzReadFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		records, _ := readFrames[walRecord](file)
 		require.LessOrEqual(t, len(records)*(frameHeader+1), len(file))
-	})
-}
-
-// FuzzHoldings gives each input a right checksum, so that it reaches the decoder and what a start does with the result.
-func FuzzHoldings(f *testing.F) {
-	spans := pane.Spans{{From: 1, To: 2}}
-	note, err := encodeFile(holdings{
-		Sources:   map[plan.Source]*holding{"host=a": {Whole: somePosition, Have: spans, Owed: spans, Journal: journal{{Position: somePosition, Spans: spans}}}},
-		Retention: retention{From: 1, Thinned: 2, Metrics: []string{"m"}},
-	})
-	require.NoError(f, err)
-	f.Add(note[len(fileHeader)+frameHeader:])
-	f.Fuzz(func(t *testing.T, body []byte) {
-		saved, err := decodeFile[holdings](appendBody([]byte(fileHeader), body))
-		if err != nil {
-			return
-		}
-		saved.resume(storeapi.Layout{Store: "s", Logs: 2}, 0)
-		saved.initNewest()
-		saved.expire(1 << 40)
-		for _, held := range saved.Sources {
-			require.Equal(t, len(held.Journal) > 0, held.Journal.hasUnconfirmed(), "no file can vouch for an entry")
-			held.applyVerdicts(map[objectlog.Position]bool{somePosition: false})
-		}
-		saved.newestOwed(0, 1<<40, hour, nil)
 	})
 }

@@ -1,4 +1,4 @@
-package agent
+package disk
 
 import (
 	"cmp"
@@ -16,11 +16,10 @@ import (
 )
 
 const (
-	walPrefix = "log-"
 	// walFileBytes bounds what a start reads into memory at once, give or take a write.
 	walFileBytes = 4 << 20
-	// A checkpoint is due once the write-ahead log has walBytes or walReceipts.
-	walBytes, walReceipts = 32 << 20, 50_000
+	// LargeWALBytes, or walReceipts, make a checkpoint due.
+	LargeWALBytes, walReceipts = 32 << 20, 50_000
 )
 
 // walRecord is a write that the raw store has taken.
@@ -32,9 +31,9 @@ type walRecord struct {
 	Receipts []header.Receipt `cbor:"2,keyasint"`
 }
 
-// wal is the write-ahead log. It has the writes since the last checkpoint, so that an agent which is killed can still
-// mend a store that is lost then. Its caller holds Agent.changing, but for the syncs.
-type wal struct {
+// WAL is the write-ahead log. It has the writes since the last checkpoint, so that an agent which is killed can still
+// mend a store that is lost then. Only its syncs and VisitFile may run beside other calls.
+type WAL struct {
 	disk Disk
 	// prefix begins the name of each file.
 	prefix     string
@@ -59,15 +58,15 @@ type walFile struct {
 	synced  int64
 }
 
-// newWAL takes the process's memory ceiling, which is 0 if it has none.
-func newWAL(disk Disk, prefix string, ceiling int64) *wal {
-	return &wal{disk: disk, prefix: prefix, seriesRoom: min(cmp.Or(ceiling/walSeriesShare, walSeriesBytes), walSeriesBytes)}
+// NewWAL takes the process's memory ceiling, which is 0 if it has none.
+func NewWAL(disk Disk, prefix string, ceiling int64) *WAL {
+	return &WAL{disk: disk, prefix: prefix, seriesRoom: min(cmp.Or(ceiling/walSeriesShare, walSeriesBytes), walSeriesBytes)}
 }
 
-func (w *wal) name(number uint64) string { return fmt.Sprintf("%s%016x", w.prefix, number) }
+func (w *WAL) name(number uint64) string { return fmt.Sprintf("%s%016x", w.prefix, number) }
 
-// append adds a record, which is durable once sync has returned nil.
-func (w *wal) append(kept []series.Series, receipts []header.Receipt) (sync func() error, err error) {
+// Append adds a record, which is durable once sync has returned nil.
+func (w *WAL) Append(kept []series.Series, receipts []header.Receipt) (sync func() error, err error) {
 	var data []byte
 	starts := w.open == nil || w.open.size.Load() >= walFileBytes || w.open.failed.Load()
 	if starts {
@@ -96,7 +95,7 @@ func (w *wal) append(kept []series.Series, receipts []header.Receipt) (sync func
 
 var errSyncFailed = errors.New("a sync of the write-ahead log has failed")
 
-func (w *wal) sync(file *walFile, end int64) error {
+func (w *WAL) sync(file *walFile, end int64) error {
 	file.syncing.MustEnter()
 	defer file.syncing.Leave()
 	switch {
@@ -115,18 +114,31 @@ func (w *wal) sync(file *walFile, end int64) error {
 	return nil
 }
 
-func (w *wal) isLarge() bool { return w.bytes >= walBytes || w.receipts >= walReceipts }
+// IsLarge reports whether a checkpoint is due.
+func (w *WAL) IsLarge() bool { return w.bytes >= LargeWALBytes || w.receipts >= walReceipts }
 
-// cut ends the open file, and returns the number of the next.
-func (w *wal) cut() uint64 {
+// Cut ends the open file, and returns the number of the next.
+func (w *WAL) Cut() uint64 {
 	w.open = nil
 	w.bytes = 0
 	w.receipts = 0
 	return w.next
 }
 
+// Next returns the number of the next file.
+func (w *WAL) Next() uint64 { return w.next }
+
+// Bytes returns how many have been appended since the last cut.
+func (w *WAL) Bytes() int64 { return int64(w.bytes) }
+
+// ResumeAt ends the open file, and has the next take a number.
+func (w *WAL) ResumeAt(number uint64) {
+	w.Cut()
+	w.next = number
+}
+
 // numbers returns the numbers of the log's files, in ascending order.
-func (w *wal) numbers() (numbers []uint64, _ error) {
+func (w *WAL) numbers() (numbers []uint64, _ error) {
 	names, err := w.disk.List()
 	for _, name := range names {
 		digits, isWAL := strings.CutPrefix(name, w.prefix)
@@ -138,21 +150,21 @@ func (w *wal) numbers() (numbers []uint64, _ error) {
 	return numbers, err
 }
 
-// replay visits the whole records of the files from a number on, oldest first. Later appends go to a new file.
+// Replay visits the whole records of the files from a number on, oldest first. Later appends go to a new file.
 // A record that is lost breaks the chain of its sources' receipts, so its samples are fetched.
-func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) error) error {
+func (w *WAL) Replay(from uint64, visit func([]series.Series, []header.Receipt) error) error {
 	numbers, err := w.numbers()
 	if err != nil {
 		return err
 	}
-	w.cut()
+	w.Cut()
 	w.next = max(w.next, from)
 	for _, number := range numbers {
 		w.next = max(w.next, number+1)
 		if number < from {
 			continue
 		}
-		err := w.visitFile(number, visit)
+		err := w.VisitFile(number, visit)
 		if err != nil {
 			return err
 		}
@@ -160,8 +172,8 @@ func (w *wal) replay(from uint64, visit func([]series.Series, []header.Receipt) 
 	return nil
 }
 
-// visitFile visits the whole records of one file. It needs no lock.
-func (w *wal) visitFile(number uint64, visit func([]series.Series, []header.Receipt) error) error {
+// VisitFile visits the whole records of one file. It needs no lock.
+func (w *WAL) VisitFile(number uint64, visit func([]series.Series, []header.Receipt) error) error {
 	file, err := w.read(number)
 	if err != nil {
 		return err
@@ -181,8 +193,8 @@ func (w *wal) visitFile(number uint64, visit func([]series.Series, []header.Rece
 	return nil
 }
 
-// syncFiles makes durable the files with the numbers from first to before end.
-func (w *wal) syncFiles(first, end uint64) error {
+// SyncFiles makes durable the files with the numbers from first to before end.
+func (w *WAL) SyncFiles(first, end uint64) error {
 	for number := first; number < end; number++ {
 		err := w.disk.Sync(w.name(number))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -193,7 +205,7 @@ func (w *wal) syncFiles(first, end uint64) error {
 }
 
 // read returns a file. One that is gone, or that the device twice fails to read, counts as torn. Any other error may pass.
-func (w *wal) read(number uint64) ([]byte, error) {
+func (w *WAL) read(number uint64) ([]byte, error) {
 	file, err := w.disk.Read(w.name(number))
 	if errors.Is(err, syscall.EIO) {
 		file, err = w.disk.Read(w.name(number))
@@ -204,12 +216,13 @@ func (w *wal) read(number uint64) ([]byte, error) {
 	return file, err
 }
 
-// removeBefore deletes the files before a number.
-func (w *wal) removeBefore(first uint64) error {
-	return w.removeUnless(func(number uint64) bool { return number >= first })
+// RemoveBefore deletes the files before a number.
+func (w *WAL) RemoveBefore(first uint64) error {
+	return w.RemoveUnless(func(number uint64) bool { return number >= first })
 }
 
-func (w *wal) removeUnless(keeps func(number uint64) bool) error {
+// RemoveUnless deletes the files whose numbers fail a test.
+func (w *WAL) RemoveUnless(keeps func(number uint64) bool) error {
 	numbers, err := w.numbers()
 	for _, number := range numbers {
 		if !keeps(number) {

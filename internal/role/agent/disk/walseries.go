@@ -1,4 +1,4 @@
-package agent
+package disk
 
 import (
 	"encoding/binary"
@@ -91,7 +91,7 @@ func (w *walSeries) decode(record walRecord) ([]series.Series, error) {
 			samples = append(samples, series.Sample{T: last, F: r.Float()})
 		}
 		if r.Bad || next < 0 || next >= int64(len(w.labels)) {
-			return nil, errDamaged
+			return nil, ErrDamaged
 		}
 		all = append(all, series.Series{Labels: w.labels[next], Samples: samples})
 	}

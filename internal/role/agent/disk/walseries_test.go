@@ -1,4 +1,4 @@
-package agent
+package disk
 
 import (
 	"fmt"
@@ -67,4 +67,11 @@ func FuzzWALValues(f *testing.F) {
 		read, _ := reader.decode(walRecord{Series: second.Series, Values: values})
 		require.LessOrEqual(t, countSamples(read), len(values)+countSamples(written))
 	})
+}
+
+func countSamples(all []series.Series) (samples int) {
+	for _, s := range all {
+		samples += len(s.Samples)
+	}
+	return samples
 }

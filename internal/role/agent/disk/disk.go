@@ -1,4 +1,6 @@
-package agent
+// Package disk is what an agent keeps across a restart: the Disk that has its files and samples, the framing of those
+// files, and the write-ahead log. It knows nothing of what the agent makes of them. docs/formats/agent-disk.md has the formats.
+package disk
 
 import (
 	"errors"

@@ -1,4 +1,4 @@
-package agent
+package disk
 
 import (
 	"bytes"
@@ -16,13 +16,14 @@ import (
 const (
 	magic = "TRAG"
 	// The header names the oldest version whose reader can use a file, since any other deletes the copy.
-	// Versions 4 and 5 only add keys to the holdings, which state their own version.
-	version, holdingsVersion = 3, 5
-	fileHeader               = magic + string(rune(version))
-	frameHeader              = 8
+	// Later versions only add keys to the agent's holdings, which state their own version.
+	version     = 3
+	fileHeader  = magic + string(rune(version))
+	frameHeader = 8
 )
 
-var errDamaged = errors.New("damaged")
+// ErrDamaged means that a file is torn, fails its checksum, or is of another version.
+var ErrDamaged = errors.New("damaged")
 
 // appendFrame appends a value with its length and checksum.
 func appendFrame[T any](file []byte, value T) ([]byte, error) {
@@ -42,27 +43,27 @@ func appendBody(file, body []byte) []byte {
 	return append(file, body...)
 }
 
-// readFrames returns the values of a file. With errDamaged it returns those before the damage.
+// readFrames returns the values of a file. With ErrDamaged it returns those before the damage.
 // A file of any other version counts as damaged: the raw store has all that it held.
 func readFrames[T any](file []byte) ([]T, error) {
 	rest, ok := bytes.CutPrefix(file, []byte(fileHeader))
 	if !ok {
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	var values []T
 	for len(rest) > 0 {
 		if len(rest) < frameHeader {
-			return values, errDamaged
+			return values, ErrDamaged
 		}
 		size, sum := int64(binary.LittleEndian.Uint32(rest)), binary.LittleEndian.Uint32(rest[4:])
 		rest = rest[frameHeader:]
 		if size > int64(len(rest)) || durable.Checksum(rest[:size]) != sum {
-			return values, errDamaged
+			return values, ErrDamaged
 		}
 		var value T
 		err := wire.Decoder.Unmarshal(rest[:size], &value)
 		if err != nil {
-			return values, errDamaged
+			return values, ErrDamaged
 		}
 		values = append(values, value)
 		rest = rest[size:]
@@ -70,13 +71,19 @@ func readFrames[T any](file []byte) ([]T, error) {
 	return values, nil
 }
 
-// encodeFile returns a file that holds one value, and unseal reads it.
-func encodeFile[T any](value T) ([]byte, error) { return appendFrame([]byte(fileHeader), value) }
+// EncodeFile returns a file that holds one value.
+func EncodeFile[T any](value T) ([]byte, error) { return appendFrame([]byte(fileHeader), value) }
 
-func decodeFile[T any](file []byte) (value T, err error) {
+// DecodeFile reads what EncodeFile has made, or fails with ErrDamaged.
+func DecodeFile[T any](file []byte) (value T, err error) {
 	values, err := readFrames[T](file)
 	if err != nil || len(values) != 1 {
-		return value, errDamaged
+		return value, ErrDamaged
 	}
 	return values[0], nil
+}
+
+// DecodeAnyVersion is DecodeFile for a value that every release has framed alike.
+func DecodeAnyVersion[T any](file []byte) (T, error) {
+	return DecodeFile[T](slices.Concat([]byte(fileHeader), file[min(len(file), len(fileHeader)):]))
 }
