@@ -74,4 +74,8 @@ machines:
 		require.Equal(t, wire.Scope{label + "=web2"}, scopeIn(t, dir, "web2", "agent-web2-0"))
 		require.Equal(t, wire.Scope{wire.AnySource}, scopeIn(t, dir, "core", "agent-core-0"))
 	}
+
+	override := certsCommand{Dir: dir, Fleet: fleet, Valid: model.Duration(time.Hour), Machine: []string{"web2"}, Sources: launch.Sources{"host=q"}}
+	require.ErrorContains(t, override.Run(), "edit roles.agent.sources")
+	require.Equal(t, wire.Scope{"instance=web2"}, scopeIn(t, dir, "web2", "agent-web2-0"))
 }
