@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // addition is what a record or a roll-up adds to the tail of one source.
@@ -11,25 +12,25 @@ type addition struct {
 	period uint32
 	// known is how many series the dictionary had before, and defined are those that follow them.
 	known   int
-	defined definitions
-	segment *segment
+	defined segment.Definitions
+	segment *segment.Segment
 }
 
 func appendAddition(out []byte, a addition) []byte {
-	return append(appendAdditionHead(out, a), a.segment.data...)
+	return append(appendAdditionHead(out, a), a.segment.Data...)
 }
 
 // appendAdditionHead appends all but the segment's cells, which must follow.
 func appendAdditionHead(out []byte, a addition) []byte {
-	out = appendCount(out, int(a.period))
-	out = appendCount(out, a.known)
-	out = appendDefinitions(out, a.defined)
-	return appendSegmentHead(out, a.segment)
+	out = varint.AppendCount(out, int(a.period))
+	out = varint.AppendCount(out, a.known)
+	out = segment.AppendDefinitions(out, a.defined)
+	return segment.AppendHead(out, a.segment)
 }
 
 func readAddition(r *varint.Reader) addition {
-	a := addition{period: uint32(r.UpTo(math.MaxInt32)), known: r.UpTo(math.MaxInt32), defined: readDefinitions(r)}
-	a.segment = readSegment(r, a.known+a.defined.count)
+	a := addition{period: uint32(r.UpTo(math.MaxInt32)), known: r.UpTo(math.MaxInt32), defined: segment.ReadDefinitions(r)}
+	a.segment = segment.Read(r, a.known+a.defined.Count)
 	return a
 }
 
@@ -44,6 +45,6 @@ func (a addition) bytes() (bytes int64) {
 	if a.known == 0 {
 		bytes = newPartBytes
 	}
-	bytes += int64(64*a.defined.count + 2*len(a.defined.encoded))
-	return bytes + a.segment.bytes()
+	bytes += int64(64*a.defined.Count + 2*len(a.defined.Encoded))
+	return bytes + a.segment.Bytes()
 }

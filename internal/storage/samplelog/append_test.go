@@ -25,6 +25,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
@@ -281,9 +282,9 @@ func TestLongSeriesThatInterleaveKeepTheirValuesInEveryForm(t *testing.T) {
 		u, model := newUntidy(1), naive{}
 		for range 5 {
 			write := []series.Series{floats(`dense`, 0), floats(`sparse`, 0)}
-			for i := range 3 * batchCells {
+			for i := range 3 * segment.BatchCells {
 				s := &write[0]
-				if i%batchCells == 0 {
+				if i%segment.BatchCells == 0 {
 					s = &write[1]
 				}
 				s.Samples = append(s.Samples, series.Sample{T: now() - u.Int64N(3*hour), F: float64(u.IntN(1000)) / 100})

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // seriesKey knows a series by 128 bits. Its seeds are random and it is never stored, so nobody can arrange a collision.
@@ -47,7 +48,7 @@ type appender struct {
 
 	// series has every series of the tail and of the queued records, and others that are active.
 	series []knownSeries
-	byKey  hashIndex
+	byKey  segment.HashIndex
 	// othersLatest is a time that no sample of any other series of the source is later than.
 	othersLatest int64
 	// counted and perMetric are how many of them are active, and so count towards the source's limits.
@@ -108,18 +109,20 @@ type knownSeries struct {
 }
 
 func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries {
-	t := traitsOf(name)
-	s := knownSeries{key: key, latest: latest, base: math.NaN(), metric: t.metric, isCopy: t.isCopy, isBeat: t.isBeat}
+	t := segment.TraitsOf(name)
+	s := knownSeries{key: key, latest: latest, base: math.NaN(), metric: t.Metric, isCopy: t.IsCopy, isBeat: t.IsBeat}
 	if !s.isBeat && !replica.IsDraft(name) {
 		s.weight = uint8(min(1+name.ByteSize()/labelBytesPerWeight, math.MaxUint8))
 	}
 	return s
 }
 
-func (s *knownSeries) traits() traits { return traits{s.metric, s.isCopy, s.isBeat} }
+func (s *knownSeries) traits() segment.Traits {
+	return segment.Traits{Metric: s.metric, IsCopy: s.isCopy, IsBeat: s.isBeat}
+}
 
 // refIn returns the reference that a series has in a period.
-func (a *appender) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
+func (a *appender) refIn(period uint32, s *knownSeries) (segment.Ref, bool) {
 	place := uint32(0)
 	switch a.period {
 	case period:
@@ -137,7 +140,7 @@ func (a *appender) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
 type queuedSegment struct {
 	seq     uint64
 	period  uint32
-	segment *segment
+	segment *segment.Segment
 }
 
 // hasOldTeams reports whether the team label has changed. The appender must then be built again, once its records are applied.
@@ -198,10 +201,10 @@ func (a *appender) build(v view, now int64) {
 	for i := range v.source.parts {
 		p := &v.source.parts[i]
 		a.advance(p.period)
-		a.defined = p.dictionary.len()
+		a.defined = p.dictionary.Len()
 		hasRecent := recent.enter(p)
-		for ref := range seriesRef(a.defined) {
-			name := p.dictionary.labels(ref, &builder)
+		for ref := range segment.Ref(a.defined) {
+			name := p.dictionary.Labels(ref, &builder)
 			key := keys.of(name)
 			at, found := a.find(key)
 			if !found {
@@ -218,7 +221,7 @@ func (a *appender) build(v view, now int64) {
 
 func (a *appender) reset() {
 	a.series = nil
-	a.byKey = hashIndex{}
+	a.byKey = segment.HashIndex{}
 	a.counted = 0
 	a.drafts = 0
 	a.activeWeight = 0
@@ -226,13 +229,13 @@ func (a *appender) reset() {
 }
 
 func (a *appender) find(key seriesKey) (uint32, bool) {
-	return a.byKey.find(key[0], func(at uint32) bool { return a.series[at].key == key })
+	return a.byKey.Find(key[0], func(at uint32) bool { return a.series[at].key == key })
 }
 
 func (a *appender) add(s knownSeries) uint32 {
 	at := uint32(len(a.series))
 	a.series = append(a.series, s)
-	a.byKey.push(func(at uint32) uint64 { return a.series[at].key[0] })
+	a.byKey.Push(func(at uint32) uint64 { return a.series[at].key[0] })
 	a.count(&s, 1)
 	return at
 }
@@ -255,7 +258,7 @@ func (a *appender) count(s *knownSeries, sign int) {
 // rollBack undoes the calls of add since the series were those before. It gives back any larger array that they took.
 func (a *appender) rollBack(before []knownSeries) {
 	for _, s := range slices.Backward(a.series[len(before):]) {
-		a.byKey.pop(s.key[0])
+		a.byKey.Pop(s.key[0])
 		a.count(&s, -1)
 	}
 	a.series = before
@@ -298,19 +301,19 @@ func (a *appender) sweep(v view, now int64) {
 }
 
 // tailCells returns what the tail and the queued records have of a series within a span, in order.
-func (a *appender) tailCells(out []cell, v view, s *knownSeries, span pane.Span) ([]cell, error) {
+func (a *appender) tailCells(out []segment.Cell, v view, s *knownSeries, span pane.Span) ([]segment.Cell, error) {
 	var err error
 	for i := range v.source.parts {
 		p := &v.source.parts[i]
 		if ref, ok := a.refIn(p.period, s); ok && err == nil {
-			out, err = appendCells(out, p.segments, ref, span)
+			out, err = segment.AppendCells(out, p.segments, ref, span)
 		}
 	}
 	for _, q := range a.queued {
 		if ref, ok := a.refIn(q.period, s); ok && err == nil {
-			out, err = appendCells(out, []*segment{q.segment}, ref, span)
+			out, err = segment.AppendCells(out, []*segment.Segment{q.segment}, ref, span)
 		}
 	}
-	sortCells(out)
+	segment.SortCells(out)
 	return out, err
 }

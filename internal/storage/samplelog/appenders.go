@@ -87,7 +87,7 @@ const (
 )
 
 func (a *appender) usage() usage {
-	bytes := appenderBytes + knownSeriesBytes*cap(a.series) + a.byKey.bytes() + 4*(cap(a.byRef)+len(a.olderPlaces)) + 24*len(a.perMetric)
+	bytes := appenderBytes + knownSeriesBytes*cap(a.series) + a.byKey.Bytes() + 4*(cap(a.byRef)+len(a.olderPlaces)) + 24*len(a.perMetric)
 	return usage{all: int64(bytes) + a.backlog.bytes() + a.grader.Bytes(), backlog: a.backlog.bytes(), series: a.activeWeight, active: int64(a.counted)}
 }
 

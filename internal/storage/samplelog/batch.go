@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 const (
@@ -56,17 +57,17 @@ func (b *Batch) Describe(family string, m metadata.Metadata) {
 // but the samples of each must rise.
 func (b *Batch) Add(one series.Series) (taken int) {
 	part := batchPart{labels: one.Labels}
-	var previous cell
+	var previous segment.Cell
 	step := int64(0)
 	for taken < min(len(one.Samples), partSamples) && len(part.cells) < partBytes {
 		sample := one.Samples[taken]
-		c := cell{time: sample.T, float: sample.F}
+		c := segment.Cell{Time: sample.T, Float: sample.F}
 		if sample.H != nil {
-			c = cell{time: sample.T, histogram: appendHistogram(nil, sample.H)}
+			c = segment.Cell{Time: sample.T, Histogram: segment.AppendHistogram(nil, sample.H)}
 		}
-		part.times = binary.AppendVarint(part.times, c.time-previous.time-step)
-		part.cells = appendCell(part.cells, c, previous.float, 0)
-		step = c.time - previous.time
+		part.times = binary.AppendVarint(part.times, c.Time-previous.Time-step)
+		part.cells = segment.AppendCell(part.cells, c, previous.Float, 0)
+		step = c.Time - previous.Time
 		previous = c
 		taken++
 	}
@@ -81,13 +82,13 @@ func (b *Batch) Bytes() int { return b.bytes }
 // Encode returns the argument of ImportBatch.
 func (b *Batch) Encode() []byte {
 	slices.SortStableFunc(b.parts, func(x, y batchPart) int { return labels.Compare(x.labels, y.labels) })
-	out := appendCount(make([]byte, 0, b.bytes), batchVersion)
-	out = appendList(out, b.descriptions, appendDescription)
+	out := varint.AppendCount(make([]byte, 0, b.bytes), batchVersion)
+	out = varint.AppendList(out, b.descriptions, appendDescription)
 	for _, part := range b.parts {
-		out = appendCount(out, part.labels.Len())
-		part.labels.Range(func(l labels.Label) { out = appendBytes(appendBytes(out, l.Name), l.Value) })
-		out = appendBytes(out, part.times)
-		out = appendBytes(out, part.cells)
+		out = varint.AppendCount(out, part.labels.Len())
+		part.labels.Range(func(l labels.Label) { out = varint.AppendBytes(varint.AppendBytes(out, l.Name), l.Value) })
+		out = varint.AppendBytes(out, part.times)
+		out = varint.AppendBytes(out, part.cells)
 	}
 	return out
 }
@@ -118,7 +119,7 @@ func (l *Log) readUnknownFamilies(ctx context.Context, r *varint.Reader) (descri
 	known := l.current().families
 	for range r.Count() {
 		d := readDescription(r)
-		if d.family == "" || len(d.family) > maxLabelBytes {
+		if d.family == "" || len(d.family) > segment.MaxLabelBytes {
 			return nil, errMalformedBatch
 		}
 		if len(known.byName.get(d.family).variants) > 0 {
@@ -157,8 +158,8 @@ func readParts(data []byte) iter.Seq2[batchPart, error] {
 			before := len(r.Rest)
 			builder.Reset()
 			for count := r.Count(); count > 0 && !r.Bad; count-- {
-				builder.Add(readString(r), readString(r))
-				if before-len(r.Rest) > 2*maxLabelBytes {
+				builder.Add(varint.ReadString(r), varint.ReadString(r))
+				if before-len(r.Rest) > 2*segment.MaxLabelBytes {
 					r.Fail()
 				}
 			}
@@ -196,7 +197,7 @@ func decodeParts(data []byte, hold *memory.Hold) iter.Seq2[series.Series, error]
 type partDecoder struct {
 	share   memory.Share
 	times   []int64
-	cells   []cell
+	cells   []segment.Cell
 	samples []series.Sample
 }
 
@@ -212,16 +213,16 @@ func (d *partDecoder) decode(part batchPart) error {
 		time += step
 		d.times = append(d.times, time)
 	}
-	d.cells, err = decodeCells(d.cells[:0], part.cells, d.times, allTime.From, allTime.To)
+	d.cells, err = segment.DecodeCells(d.cells[:0], part.cells, d.times, allTime.From, allTime.To)
 	if err != nil || times.Bad || len(d.cells) != len(d.times) {
 		return errMalformedBatch
 	}
 	for i, c := range d.cells {
-		sample, err := c.sample()
+		sample, err := c.Sample()
 		if err == nil && sample.H != nil {
-			sample.H, err = normalHistogram(sample.H)
+			sample.H, err = segment.NormalHistogram(sample.H)
 		}
-		if err != nil || i > 0 && c.time <= d.cells[i-1].time {
+		if err != nil || i > 0 && c.Time <= d.cells[i-1].Time {
 			return errMalformedBatch
 		}
 		d.samples = append(d.samples, sample)

@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 func batchOf(all ...series.Series) *Batch {
@@ -30,7 +31,7 @@ func batchOf(all ...series.Series) *Batch {
 
 func mixedSeries() series.Series {
 	mixed := floats(`mixed{instance="i"}`, math.Copysign(0, -1), 1)
-	h := must(normalHistogram(tsdbutil.GenerateTestGaugeFloatHistogram(1)))
+	h := must(segment.NormalHistogram(tsdbutil.GenerateTestGaugeFloatHistogram(1)))
 	mixed.Samples = append(mixed.Samples, series.Sample{T: 2, F: 0.1}, series.Sample{T: 9, H: h}, series.Sample{T: 10, F: 0.1})
 	return mixed
 }

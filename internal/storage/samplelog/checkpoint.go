@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys, and 2 has no drafts.
@@ -54,7 +55,7 @@ func decodeCheckpoint(data []byte) (checkpoint, error) {
 	var c checkpoint
 	err := wire.Decoder.Unmarshal(data, &c)
 	if err != nil {
-		return c, fmt.Errorf("the checkpoint is %w: %w", errMalformed, err)
+		return c, fmt.Errorf("the checkpoint is %w: %w", segment.ErrMalformed, err)
 	}
 	if c.Version < 1 || c.Version > checkpointVersion {
 		return c, fmt.Errorf("the log has a checkpoint in format %d, and this release reads only up to format %d", c.Version, checkpointVersion)
@@ -67,7 +68,7 @@ func decodeCheckpoint(data []byte) (checkpoint, error) {
 		}
 	}
 	if slices.ContainsFunc(c.RollUps, func(r rollUp) bool { return r.Pieces < 0 || r.Pieces > maxPieces }) {
-		return c, fmt.Errorf("the checkpoint is %w", errMalformed)
+		return c, fmt.Errorf("the checkpoint is %w", segment.ErrMalformed)
 	}
 	return c, nil
 }

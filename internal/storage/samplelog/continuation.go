@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // Continuation is new samples of series that the owner knows. It names each by its reference, and codes its values
@@ -60,7 +61,7 @@ func baseOf(s series.Sample) float64 {
 type runWriter struct {
 	Continuation
 	// next is the reference after the last, and count is where the last run has its number of series.
-	next  seriesRef
+	next  segment.Ref
 	count int
 	// base and last are the time of the last series' earlier sample, and its new samples.
 	base int64
@@ -72,7 +73,7 @@ func sameTimes(a, b []series.Sample) bool {
 }
 
 // add takes samples that rise from after the time of base.
-func (w *runWriter) add(ref seriesRef, base int64, previous float64, samples []series.Sample) {
+func (w *runWriter) add(ref segment.Ref, base int64, previous float64, samples []series.Sample) {
 	alike := base == w.base && sameTimes(samples, w.last)
 	if !alike || ref != w.next || w.Runs[w.count] == math.MaxUint8 {
 		w.Runs = binary.AppendVarint(w.Runs, int64(ref)-int64(w.next))
@@ -89,13 +90,13 @@ func (w *runWriter) add(ref seriesRef, base int64, previous float64, samples []s
 	w.Series++
 	w.Samples += uint32(len(samples))
 	for _, s := range samples {
-		w.Runs = appendCell(w.Runs, cellOf(s), previous, 0)
+		w.Runs = segment.AppendCell(w.Runs, cellOf(s), previous, 0)
 		previous = baseOf(s)
 	}
 }
 
 func (w *runWriter) addTimes(base int64, samples []series.Sample) {
-	w.Runs = appendCount(w.Runs, len(samples))
+	w.Runs = varint.AppendCount(w.Runs, len(samples))
 	w.Runs = binary.AppendVarint(w.Runs, base-w.base)
 	w.base, w.last = base, samples
 	for _, s := range samples {
@@ -104,11 +105,11 @@ func (w *runWriter) addTimes(base int64, samples []series.Sample) {
 	}
 }
 
-func cellOf(s series.Sample) cell {
+func cellOf(s series.Sample) segment.Cell {
 	if s.H == nil {
-		return cell{time: s.T, float: s.F}
+		return segment.Cell{Time: s.T, Float: s.F}
 	}
-	return cell{time: s.T, histogram: appendHistogram(make([]byte, 0, 128), s.H)}
+	return segment.Cell{Time: s.T, Histogram: segment.AppendHistogram(make([]byte, 0, 128), s.H)}
 }
 
 // runReader reads the runs of a Continuation, series by series.
@@ -151,9 +152,9 @@ func (r *runReader) next() {
 
 func (r *runReader) readSamples(into []series.Sample, previous float64) {
 	for i, t := range r.times {
-		c := readValue(&r.Reader, r.Byte(), previous)
-		c.time = t
-		sample, err := c.sample()
+		c := segment.ReadValue(&r.Reader, r.Byte(), previous)
+		c.Time = t
+		sample, err := c.Sample()
 		if err != nil {
 			r.Fail()
 		}
@@ -162,7 +163,7 @@ func (r *runReader) readSamples(into []series.Sample, previous float64) {
 	}
 }
 
-var errBadContinuation = fmt.Errorf("%w: a continuation is %w", ErrInvalid, errMalformed)
+var errBadContinuation = fmt.Errorf("%w: a continuation is %w", ErrInvalid, segment.ErrMalformed)
 
 // decideContinued judges the series of a continuation, or fails with errStale.
 func (t *transaction) decideContinued(c *Continuation) error {
@@ -178,7 +179,7 @@ func (t *transaction) decideContinued(c *Continuation) error {
 	var builder labels.ScratchBuilder
 	for index := range int(c.Series) {
 		r.next()
-		if r.Bad || r.ref < 0 || r.ref >= int64(applied.dictionary.len()) || len(r.times) > len(room) {
+		if r.Bad || r.ref < 0 || r.ref >= int64(applied.dictionary.Len()) || len(r.times) > len(room) {
 			return errBadContinuation
 		}
 		at := a.byRef[r.ref]
@@ -195,7 +196,7 @@ func (t *transaction) decideContinued(c *Continuation) error {
 		// Its samples are later than any in a block. So only a limit, or a replica's beat, can need its labels.
 		var name labels.Labels
 		if !known.active || known.isCopy || known.isDraft() {
-			name = applied.dictionary.labels(seriesRef(r.ref), &builder)
+			name = applied.dictionary.Labels(segment.Ref(r.ref), &builder)
 		}
 		err := t.decideSamples(index, at, known, name, samples)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // Cut moves the samples that were acknowledged before the call from the tail to blocks. Writes and reads go on meanwhile.
@@ -103,8 +104,8 @@ func windowsOf(s *state, period uint32) (starts []int64, width int64) {
 func windowStarts(s *state, period uint32, width int64) []int64 {
 	starts := map[int64]bool{}
 	for p := range s.parts(period) {
-		for _, segment := range p.segments {
-			for rest := segment.times; len(rest) > 0 && len(starts) <= maxCutBlocks; {
+		for _, seg := range p.segments {
+			for rest := seg.Times; len(rest) > 0 && len(starts) <= maxCutBlocks; {
 				start := blocks.WindowStart(rest[0], width)
 				starts[start] = true
 				within, _ := slices.BinarySearch(rest, start+width)
@@ -182,30 +183,30 @@ const batchBytes = 1 << 20
 // batchReader reads the samples of one series after another, in batches.
 type batchReader struct {
 	span    pane.Span
-	merger  cellMerger
-	cells   []cell
+	merger  segment.CellMerger
+	cells   []segment.Cell
 	samples []series.Sample
 }
 
 func (r *batchReader) begin(m match) {
 	for _, s := range m.part.segments {
-		if s.overlaps(r.span) {
-			r.merger.add(s, m.ref)
+		if s.Overlaps(r.span) {
+			r.merger.Add(s, m.ref)
 		}
 	}
 }
 
-func (r *batchReader) done() bool { return len(r.cells) == 0 && r.merger.done() }
+func (r *batchReader) done() bool { return len(r.cells) == 0 && r.merger.Done() }
 
 // next returns samples that are valid until the next call.
 func (r *batchReader) next() (_ []series.Sample, err error) {
 	if len(r.cells) == 0 {
-		r.cells, err = r.merger.next(r.span)
+		r.cells, err = r.merger.Next(r.span)
 	}
 	r.samples = r.samples[:0]
 	for bytes := 0; err == nil && len(r.cells) > 0 && bytes < batchBytes; r.cells = r.cells[1:] {
 		var sample series.Sample
-		sample, err = r.cells[0].sample()
+		sample, err = r.cells[0].Sample()
 		r.samples = append(r.samples, sample)
 		bytes += sample.Bytes()
 	}

@@ -1,7 +1,6 @@
 package samplelog
 
 import (
-	"encoding/binary"
 	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -71,34 +70,4 @@ func (t *transaction) admitShown(draft labels.Labels, newest int64) *limitViolat
 		t.growth.recorded[key] = true
 	}
 	return passed
-}
-
-// uncountFurtherDrafts takes each draft of a series but one out of the counts of its labels. chains has those of all pairs.
-func (d *dictionary) uncountFurtherDrafts(chains []chain) {
-	if d.index == nil {
-		return
-	}
-	seen := map[string]bool{}
-	var key []byte
-	var others []pairID
-	for _, draft := range d.pairsNamed(replica.Label) {
-		if !replica.NamesDraft(d.label(draft).Value) {
-			continue
-		}
-		for ref := range d.having(draft) {
-			key, others = key[:0], others[:0]
-			for rest := d.series(ref); len(rest) > 0; {
-				if id, _ := rest.next(); id != draft {
-					key, others = binary.AppendUvarint(key, uint64(id)), append(others, id)
-				}
-			}
-			if !seen[string(key)] {
-				seen[string(key)] = true
-				continue
-			}
-			for _, id := range others {
-				chains[id].count--
-			}
-		}
-	}
 }

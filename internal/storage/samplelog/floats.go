@@ -1,17 +1,13 @@
 package samplelog
 
 import (
-	"encoding/binary"
-	"math"
-	"slices"
-
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/platform/varint"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // sampleIterator decodes a series of the tail when it is first moved.
@@ -62,7 +58,7 @@ func (it *sampleIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int6
 	at, _ := series.Find(it.samples, it.AtT())
 	sample := &it.samples[at]
 	if sample.H == handedOver {
-		sample.H, _ = decodeHistogram(it.cells[at].histogram) // It has been decoded before.
+		sample.H, _ = segment.DecodeHistogram(it.cells[at].Histogram) // It has been decoded before.
 	}
 	if into != nil {
 		return it.Iterator.AtFloatHistogram(into)
@@ -82,10 +78,10 @@ func (it *sampleIterator) AppendFloats(out series.Floats, from, to int64, most i
 			continue
 		}
 		for _, s := range m.part.segments {
-			if !s.overlaps(span) {
+			if !s.Overlaps(span) {
 				continue
 			}
-			taken := appendFloats(&out, s.find(m.ref), s.times, span, most)
+			taken := segment.AppendFloats(&out, s.Find(m.ref), s.Times, span, most)
 			if !taken {
 				return out, false
 			}
@@ -93,66 +89,6 @@ func (it *sampleIterator) AppendFloats(out series.Floats, from, to int64, most i
 	}
 	return out, true
 }
-
-// appendFloats is decodeCells for a series.FloatReader. It has a short way for cells that keep to one scale.
-func appendFloats(out *series.Floats, data []byte, times []int64, span pane.Span, most int) bool {
-	before, room := len(out.T), min(len(data), len(times))
-	if before+room > most {
-		return false
-	}
-	t, v := slices.Grow(out.T, room)[:before+room], slices.Grow(out.V, room)[:before+room]
-	// value is scaled units of the last decimal code, unless that is exactUnits or more.
-	value, code, scale, scaled := 0.0, byte(codeDecimal), 1.0, int64(0)
-	count, place := before, 0
-	for at := 0; at < len(data); {
-		size := 1
-		switch first := data[at]; {
-		case first == codeUnchanged:
-		case first == code && at+1 < len(data) && uint64(scaled+exactUnits) < 2*exactUnits:
-			change, width := uint64(data[at+1]), 1
-			if change >= 0x80 {
-				change, width = binary.Uvarint(data[at+1:])
-			}
-			if width <= 0 {
-				return false
-			}
-			size += width
-			scaled += varint.Unzigzag(change)
-			value = float64(scaled) / scale
-		default:
-			c, skip, cellSize := readCell(data[at:], value, len(times)-place)
-			if cellSize == 0 || c.histogram != nil {
-				return false
-			}
-			value, place, size = c.float, place+skip, cellSize
-			if next := data[at] & (1<<codeWidth - 1); next >= codeDecimal {
-				code, scale = next, decimalScales[next-codeDecimal]
-			}
-			scaled = units(value, scale)
-			if math.Float64bits(float64(scaled)/scale) != math.Float64bits(value) {
-				scaled = exactUnits
-			}
-		}
-		at += size
-		if place >= len(times) {
-			return false
-		}
-		time := times[place]
-		place++
-		if time > span.To {
-			break
-		}
-		if time >= span.From {
-			t[count], v[count] = time, value
-			count++
-		}
-	}
-	out.T, out.V = t[:count], v[:count]
-	return before == 0 || count == before || t[before-1] < t[before]
-}
-
-// exactUnits is a magnitude below which a count of units survives a division by its scale, and the way back.
-const exactUnits = 1 << 50
 
 // joinedSeries is a series that both blocks and the tail have.
 type joinedSeries struct {

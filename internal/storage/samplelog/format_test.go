@@ -66,5 +66,5 @@ func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 }
 
 func (f *families) list() []description {
-	return readList(&varint.Reader{Rest: f.encode()}, readDescription)
+	return varint.ReadList(&varint.Reader{Rest: f.encode()}, readDescription)
 }

@@ -12,25 +12,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // exampleRecord has every field, and every code of a cell.
 func exampleRecord() *record {
 	u := newUntidy(1)
-	builder := newSegmentBuilder(every(1, 0, 99), 0, 0)
-	var defined definitionWriter
-	for ref := range seriesRef(3) {
-		cells := []cell{{histogram: appendHistogram(nil, u.histogram())}}
+	builder := segment.NewBuilder(every(1, 0, 99), 0, 0)
+	var defined segment.DefinitionWriter
+	for ref := range segment.Ref(3) {
+		cells := []segment.Cell{{Histogram: segment.AppendHistogram(nil, u.histogram())}}
 		for _, t := range every(5, 40, 99) {
-			cells = append(cells, cell{time: t, float: u.float()})
+			cells = append(cells, segment.Cell{Time: t, Float: u.float()})
 		}
-		builder.add(ref, cells)
-		defined.add(u.labels())
+		builder.Add(ref, cells)
+		defined.Add(u.labels())
 	}
-	a := addition{period: 1, defined: defined.definitions, segment: builder.finish()}
-	written, _ := describe(a.segment, false, func(uint32, seriesRef) traits { return traitsOf(u.labels()) })
+	a := addition{period: 1, defined: defined.Definitions, segment: builder.Finish()}
+	written, _ := describe(a.segment, false, func(uint32, segment.Ref) segment.Traits { return segment.TraitsOf(u.labels()) })
 	return &record{
 		writer:       agent("a"),
 		updates:      []update{{source: "host=a", home: home{1, "east", "a"}, addition: a}, {source: "host=b", written: written, revised: written.Times()}},
@@ -44,8 +46,8 @@ func exercise(t *testing.T, s *state) {
 	var piece pieceWriter
 	for _, src := range s.sources.all() {
 		for _, p := range src.parts {
-			for id := range p.dictionary.pairs {
-				require.NotEmpty(t, slices.Collect(p.dictionary.having(pairID(id))))
+			for id := range p.dictionary.CountPairs() {
+				require.NotEmpty(t, slices.Collect(p.dictionary.Having(segment.PairID(id))))
 			}
 			for range seriesOfPeriod(t.Context(), s, p.period, allTime) {
 			}
@@ -100,7 +102,7 @@ func FuzzPiece(f *testing.F) {
 	var piece pieceWriter
 	first := rollSource(s.sources.get("host=a"), 0, true, 0, math.MaxInt).row
 	piece.add(first)
-	first.additions[0].known, first.additions[0].defined = first.additions[0].defined.count, definitions{}
+	first.additions[0].known, first.additions[0].defined = first.additions[0].defined.Count, segment.Definitions{}
 	piece.add(first)
 	addWithHugeNumbers(f, slices.Concat(piece.body()...))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -119,7 +121,7 @@ func FuzzPiece(f *testing.F) {
 }
 
 func FuzzMetadata(f *testing.F) {
-	addWithHugeNumbers(f, appendList(nil, exampleRecord().descriptions, appendDescription))
+	addWithHugeNumbers(f, varint.AppendList(nil, exampleRecord().descriptions, appendDescription))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second families
 		requireBounded(t, data, func() { _ = first.decode(data) })
@@ -144,12 +146,12 @@ func FuzzFloatsKeepTheirBits(f *testing.F) {
 	f.Add(float64(1<<53-1), -0.000001)
 	f.Add(math.NaN(), math.Copysign(0, -1))
 	f.Fuzz(func(t *testing.T, first, next float64) {
-		written := []cell{{time: 0, float: first}, {time: 1, float: next}}
-		builder := newSegmentBuilder([]int64{0, 1}, 0, 0)
-		builder.add(0, written)
-		got := must(appendCells(nil, []*segment{builder.finish()}, 0, allTime))
+		written := []segment.Cell{{Time: 0, Float: first}, {Time: 1, Float: next}}
+		builder := segment.NewBuilder([]int64{0, 1}, 0, 0)
+		builder.Add(0, written)
+		got := must(segment.AppendCells(nil, []*segment.Segment{builder.Finish()}, 0, allTime))
 		for i, c := range written {
-			require.Equal(t, math.Float64bits(c.float), math.Float64bits(got[i].float))
+			require.Equal(t, math.Float64bits(c.Float), math.Float64bits(got[i].Float))
 		}
 	})
 }
@@ -158,22 +160,22 @@ func FuzzFloatsKeepTheirBits(f *testing.F) {
 func FuzzAnyHistogramThatIsAcceptedSurvivesACut(f *testing.F) {
 	u := newUntidy(1)
 	for range 20 {
-		one := appendHistogram(nil, u.histogram())
+		one := segment.AppendHistogram(nil, u.histogram())
 		f.Add(one, one)
-		f.Add(one, appendHistogram(nil, u.histogram()))
+		f.Add(one, segment.AppendHistogram(nil, u.histogram()))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var accepted, inTail []series.Sample
 		for i, data := range [][]byte{first, second, first} {
-			h, err := decodeHistogram(data)
+			h, err := segment.DecodeHistogram(data)
 			if err == nil {
-				h, err = normalHistogram(h)
+				h, err = segment.NormalHistogram(h)
 			}
 			if err != nil {
 				return
 			}
 			accepted = append(accepted, series.Sample{T: int64(i), H: h})
-			inTail = append(inTail, must(cell{time: int64(i), histogram: appendHistogram(nil, h)}.sample()))
+			inTail = append(inTail, must(segment.Cell{Time: int64(i), Histogram: segment.AppendHistogram(nil, h)}.Sample()))
 		}
 		var inBlock []series.Sample
 		for _, chunk := range must(blocks.Encode(inTail)) {

@@ -25,6 +25,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 const (
@@ -274,7 +275,7 @@ func (w *world) requireCovered(headers []header.Header, added []series.Series) {
 		changes[h.Source] = changes[h.Source].Merge(h.Changes()...)
 	}
 	for _, one := range added {
-		spans := changes[w.sourceLabels.Of(one.Labels)].Of(pane.Metrics{traitsOf(one.Labels).metric})
+		spans := changes[w.sourceLabels.Of(one.Labels)].Of(pane.Metrics{segment.TraitsOf(one.Labels).Metric})
 		for _, sample := range one.Samples {
 			if !spans.Has(sample.T) {
 				w.t.Fatalf("no header has %s at %d", one.Labels, sample.T)

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 var (
@@ -27,10 +28,8 @@ var (
 )
 
 const (
-	// maxLabelBytes bounds the labels of a series, and maxNameBytes each field of a writer.
-	// Receivers have lower limits of their own.
-	maxLabelBytes = 1 << 20
-	maxNameBytes  = 1 << 10
+	// maxNameBytes bounds each field of a writer.
+	maxNameBytes = 1 << 10
 	// activeFor is how long after its newest sample a series is safe from limits.
 	activeFor = time.Hour
 )
@@ -75,8 +74,8 @@ func checkLabels(name labels.Labels) (err error) {
 	if name.IsEmpty() {
 		return errors.New("it has no labels")
 	}
-	if name.ByteSize() > maxLabelBytes {
-		return fmt.Errorf("its labels take over %d bytes", maxLabelBytes)
+	if name.ByteSize() > segment.MaxLabelBytes {
+		return fmt.Errorf("its labels take over %d bytes", segment.MaxLabelBytes)
 	}
 	previous := ""
 	name.Range(func(l labels.Label) {

@@ -190,7 +190,7 @@ func (l *rowLoader) load(r row) error {
 		if err != nil {
 			return err
 		}
-		if a.segment == nil && a.defined.count == 0 {
+		if a.segment == nil && a.defined.Count == 0 {
 			continue
 		}
 		err = src.extend(a)
@@ -198,7 +198,7 @@ func (l *rowLoader) load(r row) error {
 			return err
 		}
 		p := src.part(a.period)
-		p.savedSeries, p.savedSegments = p.dictionary.len(), len(p.segments)
+		p.savedSeries, p.savedSegments = p.dictionary.Len(), len(p.segments)
 	}
 	if l.withHeaders {
 		if src.first != r.first {

@@ -7,7 +7,7 @@
 //	roll-up   each source's records merged into one segment           until the next cut, half an hour at most
 //	block     a TSDB block, merged with others later                  until retention deletes it
 //
-// The first two are the tail, and are also in memory. The time between two cuts is a period.
+// The first two are the tail, and are also in memory. The time between two cuts is a period. Package segment encodes the tail.
 //
 // Start with append.go. A write locks its source's appender (appender.go), and a transaction (transaction.go) judges each
 // sample as new, repeated or refused. state.go applies the durable records, and snapshot.go reads them.
@@ -304,7 +304,7 @@ func (l *Log) Stats() Stats {
 	for _, src := range s.sources.unpacked() {
 		most := 0
 		for i := range src.parts {
-			most = max(most, src.parts[i].dictionary.len())
+			most = max(most, src.parts[i].dictionary.Len())
 		}
 		stats.Series += most
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // LabelNames may also list labels whose samples lie just outside the querier's span, as in Prometheus.
@@ -34,7 +35,7 @@ type blockLookUp func(selector []*labels.Matcher) ([]string, annotations.Annotat
 func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, inBlocks blockLookUp, inPart func(*lookUp)) ([]string, annotations.Annotations, error) {
 	share := memory.Share{Hold: memory.HoldOf(ctx)}
 	defer share.Release()
-	u := &lookUp{search: newSearch(matchers, q.span), texts: map[string]bool{}, missing: map[pairID]bool{}}
+	u := &lookUp{search: newSearch(matchers, q.span), texts: map[string]bool{}, missing: map[segment.PairID]bool{}}
 	for _, selector := range q.blockSelectors(q.span, matchers) {
 		texts, _, err := inBlocks(selector)
 		if err != nil {
@@ -69,36 +70,36 @@ type lookUp struct {
 	*search
 	texts map[string]bool
 	// wanted is the pairs of the part whose texts were not found before it, and missing is the same as a set.
-	wanted  []pairID
-	missing map[pairID]bool
+	wanted  []segment.PairID
+	missing map[segment.PairID]bool
 }
 
 func (u *lookUp) addNames() {
 	d := &u.part.dictionary
 	u.wanted = u.wanted[:0]
-	for _, name := range d.names {
+	for _, name := range d.LabelNames() {
 		if !u.texts[name] {
-			u.wanted = append(u.wanted, d.pairsNamed(name)...)
+			u.wanted = append(u.wanted, d.PairsNamed(name)...)
 		}
 	}
-	u.addWanted(func(id pairID) string { return d.label(id).Name })
+	u.addWanted(func(id segment.PairID) string { return d.Label(id).Name })
 }
 
 func (u *lookUp) addValues(name string) {
 	d := &u.part.dictionary
 	u.wanted = u.wanted[:0]
-	for _, id := range d.pairsNamed(name) {
-		if !u.texts[d.label(id).Value] {
+	for _, id := range d.PairsNamed(name) {
+		if !u.texts[d.Label(id).Value] {
 			u.wanted = append(u.wanted, id)
 		}
 	}
-	u.addWanted(func(id pairID) string { return d.label(id).Value })
+	u.addWanted(func(id segment.PairID) string { return d.Label(id).Value })
 }
 
 // addWanted reads the series of the wanted pairs or the search's candidates, whichever are fewer.
-func (u *lookUp) addWanted(textOf func(pairID) string) {
+func (u *lookUp) addWanted(textOf func(segment.PairID) string) {
 	d := &u.part.dictionary
-	if len(u.matchers) > 0 && u.candidates < d.uses(u.wanted...) {
+	if len(u.matchers) > 0 && u.candidates < d.Uses(u.wanted...) {
 		u.addFromCandidates(textOf)
 		return
 	}
@@ -109,8 +110,8 @@ func (u *lookUp) addWanted(textOf func(pairID) string) {
 	}
 }
 
-func (u *lookUp) acceptsAnyWith(id pairID) bool {
-	for ref := range u.part.dictionary.having(id) {
+func (u *lookUp) acceptsAnyWith(id segment.PairID) bool {
+	for ref := range u.part.dictionary.Having(id) {
 		if u.accepts(ref) {
 			return true
 		}
@@ -118,14 +119,14 @@ func (u *lookUp) acceptsAnyWith(id pairID) bool {
 	return false
 }
 
-func (u *lookUp) addFromCandidates(textOf func(pairID) string) {
+func (u *lookUp) addFromCandidates(textOf func(segment.PairID) string) {
 	clear(u.missing)
 	for _, id := range u.wanted {
 		u.missing[id] = true
 	}
 	for ref := range u.found {
-		for rest := u.part.dictionary.series(ref); len(rest) > 0; {
-			id, _ := rest.next()
+		for rest := u.part.dictionary.Series(ref); len(rest) > 0; {
+			id, _ := rest.Next()
 			if u.missing[id] {
 				delete(u.missing, id)
 				u.texts[textOf(id)] = true

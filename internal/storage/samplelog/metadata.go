@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 const (
@@ -107,13 +108,13 @@ func (f *families) encode() []byte {
 			times = binary.AppendVarint(times, variant.Sent)
 		}
 	}
-	return append(appendList(nil, all, appendDescription), times...)
+	return append(varint.AppendList(nil, all, appendDescription), times...)
 }
 
 // decode adds what encode wrote. Version 1 has no times.
 func (f *families) decode(data []byte) error {
 	r := &varint.Reader{Rest: data}
-	for _, d := range readList(r, readDescription) {
+	for _, d := range varint.ReadList(r, readDescription) {
 		var sent int64
 		if len(r.Rest) > 0 {
 			sent = r.Int()
@@ -121,7 +122,7 @@ func (f *families) decode(data []byte) error {
 		f.add(d, sent)
 	}
 	if !r.Done() {
-		return fmt.Errorf("its metadata is %w", errMalformed)
+		return fmt.Errorf("its metadata is %w", segment.ErrMalformed)
 	}
 	return nil
 }
@@ -142,11 +143,11 @@ func descriptionsOf(all []series.Series) (found []description) {
 
 func appendDescription(out []byte, d description) []byte {
 	for _, text := range [...]string{d.family, string(d.Type), d.Unit, d.Help} {
-		out = appendBytes(out, text)
+		out = varint.AppendBytes(out, text)
 	}
 	return out
 }
 
 func readDescription(r *varint.Reader) description {
-	return description{readString(r), metadata.Metadata{Type: model.MetricType(r.Bytes()), Unit: readString(r), Help: readString(r)}}
+	return description{varint.ReadString(r), metadata.Metadata{Type: model.MetricType(r.Bytes()), Unit: varint.ReadString(r), Help: varint.ReadString(r)}}
 }

@@ -112,7 +112,7 @@ func (s *source) moveRecordsTo(out []byte) []byte {
 		out = appendRecordID(out, e.last)
 		out = binary.AppendUvarint(out, e.first)
 		out = binary.AppendVarint(out, e.began)
-		out = appendCount(out, int(e.period))
+		out = varint.AppendCount(out, int(e.period))
 		*e = entry{writer: e.writer, written: e.written}
 	}
 	s.writers = slices.Clone(s.writers)

@@ -7,13 +7,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // part is what a source was sent in one period, which is the time between two cuts.
 type part struct {
 	period     uint32
-	dictionary dictionary
-	segments   []*segment
+	dictionary segment.Dictionary
+	segments   []*segment.Segment
 	// Roll-ups hold the first savedSeries of the dictionary, and the first savedSegments.
 	savedSeries, savedSegments int
 	// The first packed segments are merged no further.
@@ -21,11 +22,11 @@ type part struct {
 	bytes  int64
 }
 
-func (p *part) unsaved() []*segment { return p.segments[p.savedSegments:] }
+func (p *part) unsaved() []*segment.Segment { return p.segments[p.savedSegments:] }
 
 func (p *part) overlaps(span pane.Span) bool {
 	for _, s := range slices.Backward(p.segments) {
-		if s.overlaps(span) {
+		if s.Overlaps(span) {
 			return true
 		}
 	}
@@ -33,12 +34,12 @@ func (p *part) overlaps(span pane.Span) bool {
 }
 
 // replace puts one segment in the place of those from one index up to another, which are all saved or all unsaved.
-func (p *part) replace(from, to int, merged *segment) {
+func (p *part) replace(from, to int, merged *segment.Segment) {
 	for _, s := range p.segments[from:to] {
-		p.bytes -= s.bytes()
+		p.bytes -= s.Bytes()
 	}
-	p.bytes += merged.bytes()
-	p.segments = slices.Concat(p.segments[:from], []*segment{merged}, p.segments[to:])
+	p.bytes += merged.Bytes()
+	p.segments = slices.Concat(p.segments[:from], []*segment.Segment{merged}, p.segments[to:])
 	if to <= p.savedSegments {
 		p.savedSegments -= to - from - 1
 		p.packed = from + 1
@@ -47,27 +48,27 @@ func (p *part) replace(from, to int, merged *segment) {
 
 // extend adds an addition of the part's period.
 func (p *part) extend(a addition) error {
-	if a.known != p.dictionary.len() {
-		return fmt.Errorf("%w: they need %d series of period %d, and there are %d", errMalformed, a.known, a.period, p.dictionary.len())
+	if a.known != p.dictionary.Len() {
+		return fmt.Errorf("%w: they need %d series of period %d, and there are %d", segment.ErrMalformed, a.known, a.period, p.dictionary.Len())
 	}
-	if a.defined.count > 0 {
-		p.bytes -= p.dictionary.bytes()
-		p.dictionary = p.dictionary.extended(a.defined)
-		p.bytes += p.dictionary.bytes()
+	if a.defined.Count > 0 {
+		p.bytes -= p.dictionary.Bytes()
+		p.dictionary = p.dictionary.Extended(a.defined)
+		p.bytes += p.dictionary.Bytes()
 	}
 	if a.segment != nil {
 		p.segments = append(p.segments, a.segment)
-		p.bytes += a.segment.bytes()
+		p.bytes += a.segment.Bytes()
 	}
 	return nil
 }
 
 // unsavedSeries returns the series that no roll-up has.
-func (p *part) unsavedSeries() definitions {
+func (p *part) unsavedSeries() segment.Definitions {
 	var builder labels.ScratchBuilder
-	var unsaved definitionWriter
-	for ref := p.savedSeries; ref < p.dictionary.len(); ref++ {
-		unsaved.add(p.dictionary.labels(seriesRef(ref), &builder))
+	var unsaved segment.DefinitionWriter
+	for ref := p.savedSeries; ref < p.dictionary.Len(); ref++ {
+		unsaved.Add(p.dictionary.Labels(segment.Ref(ref), &builder))
 	}
-	return unsaved.definitions
+	return unsaved.Definitions
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // A roll-up is stored in pieces, each with some of the sources, so that a takeover reads them side by side.
@@ -45,31 +46,31 @@ func (w *pieceWriter) body() rope { return append(slices.Clip(w.earlier), w.data
 func (w *pieceWriter) size() int64 { return w.earlier.size() + int64(len(w.data)) }
 
 func (w *pieceWriter) add(r row) {
-	out := appendBytes(w.data, r.name)
+	out := varint.AppendBytes(w.data, r.name)
 	out = appendHome(out, r.home)
 	out = appendRecordID(out, r.first)
 	out = binary.AppendUvarint(out, r.mended.samples)
 	out = binary.AppendVarint(out, r.mended.at)
-	out = appendList(out, r.history, func(out []byte, e entry) []byte {
+	out = varint.AppendList(out, r.history, func(out []byte, e entry) []byte {
 		out = appendRecordID(out, e.last)
 		out = appendWriter(out, e.writer.Value())
 		out = binary.AppendUvarint(out, e.first)
 		out = binary.AppendVarint(out, e.began)
-		out = appendCount(out, int(e.period))
+		out = varint.AppendCount(out, int(e.period))
 		out = w.metrics.appendChanges(out, e.written)
 		return appendSpans(out, e.revised)
 	})
-	out = appendList(out, r.writers, func(out []byte, writer *writerRow) []byte {
+	out = varint.AppendList(out, r.writers, func(out []byte, writer *writerRow) []byte {
 		out = appendWriter(out, writer.Writer)
 		out = binary.AppendVarint(out, writer.wrote)
 		out = binary.AppendVarint(out, writer.added)
 		return w.metrics.append(out, writer.metrics)
 	})
-	w.data = appendList(out, r.additions, func(out []byte, a addition) []byte {
-		if len(r.additions) == 1 && len(a.segment.data) < sharedBytes {
+	w.data = varint.AppendList(out, r.additions, func(out []byte, a addition) []byte {
+		if len(r.additions) == 1 && len(a.segment.Data) < sharedBytes {
 			return appendAddition(out, a)
 		}
-		w.earlier = append(w.earlier, appendAdditionHead(out, a), a.segment.data)
+		w.earlier = append(w.earlier, appendAdditionHead(out, a), a.segment.Data)
 		return nil
 	})
 }
@@ -81,18 +82,18 @@ func decodePiece(data []byte, use func(row) error) error {
 	for len(r.Rest) > 0 {
 		next := row{name: plan.Source(r.Bytes()), home: readHome(r), first: readRecordID(r)}
 		next.mended = mended{samples: r.Uint(), at: r.Int()}
-		next.history = readList(r, func(r *varint.Reader) entry {
+		next.history = varint.ReadList(r, func(r *varint.Reader) entry {
 			return entry{
 				last: readRecordID(r), writer: unique.Make(readWriter(r)), first: r.Uint(), began: r.Int(),
 				period: uint32(r.UpTo(math.MaxInt32)), written: metrics.readChanges(r), revised: readSpans(r),
 			}
 		})
-		next.writers = readList(r, func(r *varint.Reader) *writerRow {
+		next.writers = varint.ReadList(r, func(r *varint.Reader) *writerRow {
 			return &writerRow{Writer: readWriter(r), wrote: r.Int(), added: r.Int(), metrics: metrics.read(r)}
 		})
-		next.additions = readList(r, readAddition)
+		next.additions = varint.ReadList(r, readAddition)
 		if r.Bad {
-			return fmt.Errorf("a row is %w", errMalformed)
+			return fmt.Errorf("a row is %w", segment.ErrMalformed)
 		}
 		err := use(next)
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
@@ -158,7 +159,7 @@ func (s *story) importSome() {
 	for _, one := range all {
 		for i, sample := range one.Samples {
 			if sample.H != nil {
-				one.Samples[i].H = must(normalHistogram(sample.H))
+				one.Samples[i].H = must(segment.NormalHistogram(sample.H))
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // rebuild makes a log whole that has opened without a piece of a roll-up, and has disowned its records from one on.
@@ -95,9 +96,9 @@ func (s *state) describeTail() {
 	for _, src := range s.sources.unpacked() {
 		src = src.copy()
 		for _, p := range src.parts {
-			for _, segment := range p.segments {
+			for _, seg := range p.segments {
 				e := entry{period: p.period}
-				e.written, e.revised = describe(segment, false, func(_ uint32, ref seriesRef) traits { return p.dictionary.traits(ref) })
+				e.written, e.revised = describe(seg, false, func(_ uint32, ref segment.Ref) segment.Traits { return p.dictionary.Traits(ref) })
 				s.addHeader(src, e)
 			}
 		}

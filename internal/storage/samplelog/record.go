@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // formatVersion is the version of the format of records. Version 1 has the same layout, and no drafts.
@@ -64,14 +65,14 @@ func (r *record) encode() []byte {
 	size := 128
 	for i := range r.updates {
 		if s := r.updates[i].addition.segment; s != nil {
-			size += 64 + len(s.ends) + len(s.data)
+			size += 64 + len(s.Ends) + len(s.Data)
 		}
 	}
 	var metrics metricsCoder
 	out := append(make([]byte, 0, size), formatVersion)
 	out = appendWriter(out, r.writer)
-	out = appendList(out, r.updates, func(out []byte, u update) []byte {
-		out = appendBytes(out, u.source)
+	out = varint.AppendList(out, r.updates, func(out []byte, u update) []byte {
+		out = varint.AppendBytes(out, u.source)
 		out = appendHome(out, u.home)
 		out = binary.AppendUvarint(out, u.mended)
 		if u.addition.segment == nil {
@@ -83,8 +84,8 @@ func (r *record) encode() []byte {
 		}
 		return appendAddition(append(out, plainSegment), u.addition)
 	})
-	out = appendList(out, r.adopted, appendBytes)
-	return appendList(out, r.descriptions, appendDescription)
+	out = varint.AppendList(out, r.adopted, varint.AppendBytes)
+	return varint.AppendList(out, r.descriptions, appendDescription)
 }
 
 // decodeRecord keeps nothing of data.
@@ -96,7 +97,7 @@ func decodeRecord(data []byte) (*record, error) {
 	}
 	var metrics metricsCoder
 	decoded := &record{writer: readWriter(r)}
-	decoded.updates = readList(r, func(r *varint.Reader) update {
+	decoded.updates = varint.ReadList(r, func(r *varint.Reader) update {
 		u := update{source: plan.Source(r.Bytes()), home: readHome(r), mended: r.Uint()}
 		kind := r.UpTo(segmentKeepingPast)
 		if kind == headerOnly {
@@ -108,10 +109,10 @@ func decodeRecord(data []byte) (*record, error) {
 		u.addition = readAddition(r)
 		return u
 	})
-	decoded.adopted = readList(r, readString)
-	decoded.descriptions = readList(r, readDescription)
+	decoded.adopted = varint.ReadList(r, varint.ReadString)
+	decoded.descriptions = varint.ReadList(r, readDescription)
 	if !r.Done() {
-		return nil, fmt.Errorf("a record is %w", errMalformed)
+		return nil, fmt.Errorf("a record is %w", segment.ErrMalformed)
 	}
 	return decoded, nil
 }
@@ -124,11 +125,11 @@ func checkVersion(version int) error {
 }
 
 func appendHome(out []byte, h home) []byte {
-	out = appendCount(out, h.shard)
-	out = appendBytes(out, h.region)
-	return appendBytes(out, h.founder)
+	out = varint.AppendCount(out, h.shard)
+	out = varint.AppendBytes(out, h.region)
+	return varint.AppendBytes(out, h.founder)
 }
 
 func readHome(r *varint.Reader) home {
-	return home{shard: r.UpTo(math.MaxInt32), region: readString(r), founder: readString(r)}
+	return home{shard: r.UpTo(math.MaxInt32), region: varint.ReadString(r), founder: varint.ReadString(r)}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // recover keeps what it can of the records that damage has cut off from the log, before the Log serves.
@@ -69,7 +70,7 @@ type salvager struct {
 type salvagedRef struct {
 	source plan.Source
 	period uint32
-	ref    seriesRef
+	ref    segment.Ref
 }
 
 func (s *salvager) write(data []byte) (Write, error) {
@@ -83,14 +84,14 @@ func (s *salvager) write(data []byte) (Write, error) {
 		if a.segment == nil {
 			continue
 		}
-		next := salvagedRef{u.source, a.period, seriesRef(a.known)}
-		a.defined.each(func(name []labels.Label) {
+		next := salvagedRef{u.source, a.period, segment.Ref(a.known)}
+		a.defined.Each(func(name []labels.Label) {
 			s.defined[next] = slices.Clone(name)
 			next.ref++
 		})
-		alone := &part{segments: []*segment{a.segment}}
+		alone := &part{segments: []*segment.Segment{a.segment}}
 		everything := &selection{span: allTime}
-		for _, ref := range a.segment.refs() {
+		for _, ref := range a.segment.Refs() {
 			name := s.labelsOf(salvagedRef{u.source, a.period, ref})
 			if name.IsEmpty() {
 				continue
@@ -112,8 +113,8 @@ func (s *salvager) labelsOf(ref salvagedRef) labels.Labels {
 		return labels.New(name...)
 	}
 	if src := s.before.sources.get(ref.source); src != nil {
-		if p := src.part(ref.period); p != nil && int(ref.ref) < p.dictionary.len() {
-			return p.dictionary.labels(ref.ref, &labels.ScratchBuilder{})
+		if p := src.part(ref.period); p != nil && int(ref.ref) < p.dictionary.Len() {
+			return p.dictionary.Labels(ref.ref, &labels.ScratchBuilder{})
 		}
 	}
 	return labels.EmptyLabels()

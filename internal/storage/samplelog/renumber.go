@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // renumbering fits additions to dictionaries that lack the series which a lost piece defined. It leaves out the samples
@@ -19,7 +20,7 @@ type partName struct {
 }
 
 // holes are the stored references that a dictionary lacks, in rising order.
-type holes []refRun
+type holes []segment.RefRun
 
 func newRenumbering() *renumbering { return &renumbering{holes: map[partName]holes{}} }
 
@@ -48,7 +49,7 @@ func (r *renumbering) fit(src *source, a addition) (_ addition, err error) {
 	}
 	have := 0
 	if p := src.part(a.period); p != nil {
-		have = p.dictionary.len()
+		have = p.dictionary.Len()
 	}
 	lacking := r.holesBefore(partName{src.name, a.period}, have, a.known)
 	if len(lacking) == 0 {
@@ -65,51 +66,51 @@ func (r *renumbering) holesBefore(name partName, have, known int) holes {
 	defer r.mu.Unlock()
 	next := have + r.holes[name].count()
 	if known > next {
-		r.holes[name] = append(r.holes[name], refRun{first: seriesRef(next), count: uint32(known - next)})
+		r.holes[name] = append(r.holes[name], segment.RefRun{First: segment.Ref(next), Count: uint32(known - next)})
 	}
 	return r.holes[name]
 }
 
 func (h holes) count() (series int) {
 	for _, hole := range h {
-		series += int(hole.count)
+		series += int(hole.Count)
 	}
 	return series
 }
 
 // closed returns the new reference of a series, unless that is in a hole.
-func (h holes) closed(stored seriesRef) (_ seriesRef, kept bool) {
+func (h holes) closed(stored segment.Ref) (_ segment.Ref, kept bool) {
 	ref := stored
 	for _, hole := range h {
-		if stored < hole.first {
+		if stored < hole.First {
 			break
 		}
-		if stored < hole.first+hole.count {
+		if stored < hole.First+hole.Count {
 			return 0, false
 		}
-		ref -= hole.count
+		ref -= hole.Count
 	}
 	return ref, true
 }
 
 // closeIn returns nil if no series of a segment is kept.
-func (h holes) closeIn(s *segment) (*segment, error) {
-	builder := newSegmentBuilder(s.times, len(s.ends), len(s.data))
-	var cells []cell
-	for index, stored := range s.refs() {
+func (h holes) closeIn(s *segment.Segment) (*segment.Segment, error) {
+	builder := segment.NewBuilder(s.Times, len(s.Ends), len(s.Data))
+	var cells []segment.Cell
+	for index, stored := range s.Refs() {
 		ref, kept := h.closed(stored)
 		if !kept {
 			continue
 		}
 		var err error
-		cells, err = decodeCells(cells[:0], s.cellsAt(index), s.times, allTime.From, allTime.To)
+		cells, err = segment.DecodeCells(cells[:0], s.CellsAt(index), s.Times, allTime.From, allTime.To)
 		if err != nil {
 			return nil, err
 		}
-		builder.add(ref, cells)
+		builder.Add(ref, cells)
 	}
-	if len(builder.ends) == 0 {
+	if len(builder.Ends) == 0 {
 		return nil, nil
 	}
-	return builder.finish(), nil
+	return builder.Finish(), nil
 }

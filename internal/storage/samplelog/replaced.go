@@ -64,7 +64,7 @@ func (f *agentFinder) Apply(r objectlog.Record) error {
 	for _, u := range decoded.updates {
 		f.note(decoded.writer, u.source, r.ID.Time)
 		if u.addition.segment != nil {
-			f.noteSample(u.source, u.addition.segment.span().To, r.ID.Time)
+			f.noteSample(u.source, u.addition.segment.Span().To, r.ID.Time)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 const (
@@ -96,7 +97,7 @@ type rolledSource struct {
 
 func (s *source) unsavedBytes() (bytes int64) {
 	for i := range s.parts {
-		bytes += bytesOfSegments(s.parts[i].unsaved())
+		bytes += segment.BytesOf(s.parts[i].unsaved())
 	}
 	return bytes
 }
@@ -113,7 +114,7 @@ func rollSource(src *source, after uint64, full bool, now int64, maxHeaderBytes 
 	for i := range src.parts {
 		p := &src.parts[i]
 		for n, unsaved := range p.unsaved() {
-			a := addition{period: p.period, known: p.dictionary.len(), segment: unsaved}
+			a := addition{period: p.period, known: p.dictionary.Len(), segment: unsaved}
 			if n == 0 {
 				a.known, a.defined = p.savedSeries, p.unsavedSeries()
 			}
@@ -129,7 +130,7 @@ func (r *rolledSource) merge() (err error) {
 	r.row.additions = slices.CompactFunc(r.row.additions, func(a, b addition) bool { return a.period == b.period })
 	for i := range r.row.additions {
 		a := &r.row.additions[i]
-		a.segment, err = mergeSegments(r.before.part(a.period).unsaved())
+		a.segment, err = segment.Merge(r.before.part(a.period).unsaved())
 		if err != nil {
 			return fmt.Errorf("samples of %.200q: %w", r.before.name, err)
 		}
@@ -152,7 +153,7 @@ func (r rolledSource) applyTo(src *source) {
 			p.replace(p.savedSegments, len(before.segments), a.segment)
 		}
 		p.savedSegments++
-		p.savedSeries = before.dictionary.len()
+		p.savedSeries = before.dictionary.Len()
 	}
 	src.noteIfIdle()
 }
@@ -203,7 +204,7 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 		}
 		for _, a := range rolled.row.additions {
 			r.Period = max(r.Period, a.period)
-			err := hold.Add(int64(len(a.defined.encoded)))
+			err := hold.Add(int64(len(a.defined.Encoded)))
 			if err != nil {
 				return nil, err
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // search finds the series that pass some matchers and have a sample within a span, in one part after another.
@@ -21,10 +22,10 @@ type search struct {
 	// verdicts has one for each pair of its dictionary, so that a matcher sees each value once.
 	verdicts []verdict
 	// Only series with a pair among starts can pass, if narrowed. There are at most candidates of those.
-	starts, spare []pairID
+	starts, spare []segment.PairID
 	narrowed      bool
 	candidates    int
-	cells         []cell
+	cells         []segment.Cell
 }
 
 type verdict uint8
@@ -62,14 +63,14 @@ func (s *search) enter(p *part) bool {
 	}
 	s.part = p
 	s.narrowed = false
-	s.candidates = p.dictionary.len()
+	s.candidates = p.dictionary.Len()
 	for _, m := range s.matchers {
 		s.narrow(m)
 		if s.candidates == 0 {
 			return false
 		}
 	}
-	s.verdicts = append(s.verdicts[:0], make([]verdict, len(p.dictionary.pairs))...)
+	s.verdicts = append(s.verdicts[:0], make([]verdict, p.dictionary.CountPairs())...)
 	return true
 }
 
@@ -81,21 +82,21 @@ func (s *search) narrow(m *labels.Matcher) {
 	case m.Matches(""):
 		return
 	case m.Type == labels.MatchEqual:
-		if id, found := d.pairOf(labels.Label{Name: m.Name, Value: m.Value}); found {
+		if id, found := d.PairOf(labels.Label{Name: m.Name, Value: m.Value}); found {
 			s.spare = append(s.spare, id)
 		}
 	default:
-		pairs := d.pairsNamed(m.Name)
+		pairs := d.PairsNamed(m.Name)
 		if len(pairs) >= s.candidates {
 			return
 		}
 		for _, id := range pairs {
-			if m.Matches(d.label(id).Value) {
+			if m.Matches(d.Label(id).Value) {
 				s.spare = append(s.spare, id)
 			}
 		}
 	}
-	if uses := d.uses(s.spare...); uses < s.candidates {
+	if uses := d.Uses(s.spare...); uses < s.candidates {
 		s.starts, s.spare = s.spare, s.starts
 		s.narrowed = true
 		s.candidates = uses
@@ -103,10 +104,10 @@ func (s *search) narrow(m *labels.Matcher) {
 }
 
 // found yields the series of the part that the search is for, in no fixed order.
-func (s *search) found(yield func(seriesRef) bool) {
+func (s *search) found(yield func(segment.Ref) bool) {
 	d := &s.part.dictionary
 	if !s.narrowed {
-		for ref := range seriesRef(d.len()) {
+		for ref := range segment.Ref(d.Len()) {
 			if s.accepts(ref) && !yield(ref) {
 				return
 			}
@@ -114,7 +115,7 @@ func (s *search) found(yield func(seriesRef) bool) {
 		return
 	}
 	for _, id := range s.starts {
-		for ref := range d.having(id) {
+		for ref := range d.Having(id) {
 			if s.accepts(ref) && !yield(ref) {
 				return
 			}
@@ -122,12 +123,12 @@ func (s *search) found(yield func(seriesRef) bool) {
 	}
 }
 
-func (s *search) accepts(ref seriesRef) bool { return s.matches(ref) && s.hasSample(ref) }
+func (s *search) accepts(ref segment.Ref) bool { return s.matches(ref) && s.hasSample(ref) }
 
-func (s *search) matches(ref seriesRef) bool {
+func (s *search) matches(ref segment.Ref) bool {
 	needed := 0
-	for rest := s.part.dictionary.series(ref); len(rest) > 0; {
-		id, _ := rest.next()
+	for rest := s.part.dictionary.Series(ref); len(rest) > 0; {
+		id, _ := rest.Next()
 		switch s.verdict(id) {
 		case fails:
 			return false
@@ -138,9 +139,9 @@ func (s *search) matches(ref seriesRef) bool {
 	return needed == len(s.needed)
 }
 
-func (s *search) verdict(id pairID) verdict {
+func (s *search) verdict(id segment.PairID) verdict {
 	if s.verdicts[id] == unjudged {
-		s.verdicts[id] = s.judge(s.part.dictionary.label(id))
+		s.verdicts[id] = s.judge(s.part.dictionary.Label(id))
 	}
 	return s.verdicts[id]
 }
@@ -158,20 +159,20 @@ func (s *search) judge(l labels.Label) verdict {
 }
 
 // hasSample reports true for cells that cannot be decoded, so that the read of them fails.
-func (s *search) hasSample(ref seriesRef) bool {
-	for _, segment := range slices.Backward(s.part.segments) {
-		if !segment.overlaps(s.span) {
+func (s *search) hasSample(ref segment.Ref) bool {
+	for _, seg := range slices.Backward(s.part.segments) {
+		if !seg.Overlaps(s.span) {
 			continue
 		}
-		data := segment.find(ref)
+		data := seg.Find(ref)
 		if data == nil {
 			continue
 		}
-		if s.findsEmpty || segment.span().Intersect(s.span) == segment.span() {
+		if s.findsEmpty || seg.Span().Intersect(s.span) == seg.Span() {
 			return true
 		}
 		var err error
-		s.cells, err = decodeCells(s.cells[:0], data, segment.times, s.span.From, s.span.To)
+		s.cells, err = segment.DecodeCells(s.cells[:0], data, seg.Times, s.span.From, s.span.To)
 		if err != nil || len(s.cells) > 0 {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 const (
@@ -66,20 +67,20 @@ func (l *Log) mergeSome(ctx context.Context, name plan.Source) (bool, error) {
 }
 
 // mergeCharged is mergeSegments, but first charges for its buffer and its result.
-func (l *Log) mergeCharged(ctx context.Context, segments []*segment) (*segment, error) {
+func (l *Log) mergeCharged(ctx context.Context, segments []*segment.Segment) (*segment.Segment, error) {
 	_, hold, end := l.maintenanceContext(ctx)
 	defer end()
-	err := hold.Add(2 * bytesOfSegments(segments))
+	err := hold.Add(2 * segment.BytesOf(segments))
 	if err != nil {
 		return nil, err
 	}
-	return mergeSegments(segments)
+	return segment.Merge(segments)
 }
 
 // mergeAllDue is for a part that nobody reads yet.
 func (p *part) mergeAllDue() error {
 	for from, to := p.dueMerge(); from < to; from, to = p.dueMerge() {
-		merged, err := mergeSegments(p.segments[from:to])
+		merged, err := segment.Merge(p.segments[from:to])
 		if err != nil {
 			return err
 		}
@@ -105,14 +106,14 @@ func (p *part) dueMerge() (from, to int) {
 	case p.savedSegments-p.packed >= packSegments:
 		from = p.packed
 		for to = from; to < from+packSegments && bytes < maxPackBytes; to++ {
-			bytes += p.segments[to].bytes()
+			bytes += p.segments[to].Bytes()
 		}
 	case len(p.unsaved()) >= maxUnmergedSegments:
 		// These reach back to one that is far larger than all after it, so a sample is merged a logarithmic number of times.
 		from, to = len(p.segments), len(p.segments)
-		for from > p.savedSegments && (from-p.savedSegments > maxUnmergedSegments/2 || p.segments[from-1].bytes() <= 2*bytes) {
+		for from > p.savedSegments && (from-p.savedSegments > maxUnmergedSegments/2 || p.segments[from-1].Bytes() <= 2*bytes) {
 			from--
-			bytes += p.segments[from].bytes()
+			bytes += p.segments[from].Bytes()
 		}
 	}
 	return from, to

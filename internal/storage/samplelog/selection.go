@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // selection is what one Select finds in the tail, and what it must ask of blocks.
@@ -33,7 +34,7 @@ type selection struct {
 // partSeries is at least one series of a part.
 type partSeries struct {
 	part *part
-	refs []seriesRef
+	refs []segment.Ref
 }
 
 // partSeriesBytes is about what one takes while it is read, apart from its refs.
@@ -91,7 +92,7 @@ func (s *selection) add(finder *search, p *part, most int) (int, error) {
 	if !worthIt {
 		return 0, nil
 	}
-	var refs []seriesRef
+	var refs []segment.Ref
 	for ref := range finder.found {
 		refs = append(refs, ref)
 		if len(refs) == most {
@@ -114,7 +115,7 @@ func (s *selection) sort(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		slices.SortFunc(p.refs, p.part.dictionary.compare)
+		slices.SortFunc(p.refs, p.part.dictionary.Compare)
 	}
 	s.sorted = true
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // Sender is a writer's memory of what the logs have acknowledged, from which it makes continuations. It is only a
@@ -37,7 +38,7 @@ type sentSource struct {
 
 	mu     sync.Mutex
 	series []sentSeries
-	byKey  hashIndex
+	byKey  segment.HashIndex
 	// bytes is its part of the Sender's, until it is dropped.
 	bytes   int64
 	dropped bool
@@ -50,7 +51,7 @@ type sentSeries struct {
 	// time and base are of its newest acknowledged sample. time is inFlight from a write of it until that is acknowledged.
 	time     int64
 	base     float64
-	ref      seriesRef
+	ref      segment.Ref
 	metadata uint32
 }
 
@@ -64,7 +65,7 @@ const (
 )
 
 func (s *sentSource) find(key seriesKey) (uint32, bool) {
-	return s.byKey.find(key[0], func(at uint32) bool { return s.series[at].key == key })
+	return s.byKey.Find(key[0], func(at uint32) bool { return s.series[at].key == key })
 }
 
 func hashOfMetadata(s *series.Series) uint32 {
@@ -238,7 +239,7 @@ func (s *Sender) editionOf(outcome Outcome) *sentSource {
 
 func (s *sentSource) add(sent sentSeries) {
 	s.series = append(s.series, sent)
-	s.byKey.push(func(at uint32) uint64 { return s.series[at].key[0] })
+	s.byKey.Push(func(at uint32) uint64 { return s.series[at].key[0] })
 }
 
 // thinned returns the series that have not ended, if it is time to look and they are under half of all.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -293,3 +294,5 @@ func (s *Snapshot) Metadata(metric string) map[string][]header.Description {
 	}
 	return found
 }
+
+var allTime = pane.Span{From: math.MinInt64, To: math.MaxInt64}

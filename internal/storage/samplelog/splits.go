@@ -66,9 +66,9 @@ func (l *Log) findSplits(ctx context.Context, now time.Time) (all []replica.Spli
 
 func (s *source) hasBeatsInTail() bool {
 	d := s.fullestDictionary()
-	if d.len() == 0 {
+	if d.Len() == 0 {
 		return false
 	}
-	_, found := d.pairOf(labels.Label{Name: model.MetricNameLabel, Value: replica.BeatName})
+	_, found := d.PairOf(labels.Label{Name: model.MetricNameLabel, Value: replica.BeatName})
 	return found
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // state is what a log's durable records add up to. A clone is cheap, and later changes never show in it.
@@ -104,7 +105,7 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 		switch {
 		case u.addition.segment != nil:
 			if u.addition.period <= s.Cut || u.addition.period > s.Cut+2 {
-				return fmt.Errorf("%w: samples of period %d follow the cut of period %d", errMalformed, u.addition.period, s.Cut)
+				return fmt.Errorf("%w: samples of period %d follow the cut of period %d", segment.ErrMalformed, u.addition.period, s.Cut)
 			}
 			err := src.extend(u.addition)
 			if err != nil {
@@ -113,7 +114,7 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 			e.period = u.addition.period
 			if e.written == nil {
 				d := &src.part(e.period).dictionary
-				e.written, e.revised = describe(u.addition.segment, u.keepsPast, func(_ uint32, ref seriesRef) traits { return d.traits(ref) })
+				e.written, e.revised = describe(u.addition.segment, u.keepsPast, func(_ uint32, ref segment.Ref) segment.Traits { return d.Traits(ref) })
 			}
 		case len(r.adopted) > 0:
 			e.period = 0

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // Cardinality reports where the log's series are, with enough for the first few of each list. It reads no series but drafts: it adds up
@@ -54,15 +55,14 @@ func (l *Log) survey(ctx context.Context) (*cardinality.Survey, error) {
 	l.active.mu.Lock()
 	s.Metrics, s.Teams = l.active.metrics.byName(), l.active.teams.byName()
 	l.active.mu.Unlock()
-	var chains []chain
+	var counts []uint32
 	for _, src := range state.sources.unpacked() {
 		d := src.fullestDictionary()
-		chains = d.appendChains(chains[:0])
-		d.uncountFurtherDrafts(chains)
-		for id, c := range chains {
-			pair := d.label(pairID(id))
+		counts = d.CountSeries(counts)
+		for id, count := range counts {
+			pair := d.Label(segment.PairID(id))
 			if !isHidden(pair) {
-				s.AddPair(pair, int64(c.count))
+				s.AddPair(pair, int64(count))
 			}
 		}
 	}
@@ -86,21 +86,11 @@ func (l *Log) activeBySource() map[string]int64 {
 }
 
 // fullestDictionary chooses between the two that a source has during a cut, which mostly have the same series.
-func (s *source) fullestDictionary() (fullest dictionary) {
+func (s *source) fullestDictionary() (fullest segment.Dictionary) {
 	for i := range s.parts {
-		if s.parts[i].dictionary.len() > fullest.len() {
+		if s.parts[i].dictionary.Len() > fullest.Len() {
 			fullest = s.parts[i].dictionary
 		}
 	}
 	return fullest
-}
-
-// appendChains appends the chain of each pair.
-func (d *dictionary) appendChains(out []chain) []chain {
-	if d.index == nil {
-		return out
-	}
-	d.index.mu.Lock()
-	defer d.index.mu.Unlock()
-	return append(out, d.index.chains[:len(d.pairs)]...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // tailSet steps through the series of a selection. It holds the labels of one series for each part.
@@ -42,7 +43,7 @@ func (c *cursors) Pop() any {
 func newTailSet(s *selection) *tailSet {
 	t := &tailSet{current: tailSeries{selection: s}}
 	for _, p := range s.parts {
-		t.cursors.Push(&cursor{p, p.part.dictionary.labels(p.refs[0], &t.builder)})
+		t.cursors.Push(&cursor{p, p.part.dictionary.Labels(p.refs[0], &t.builder)})
 	}
 	if s.sorted {
 		heap.Init(&t.cursors)
@@ -73,7 +74,7 @@ func (t *tailSet) take() match {
 	c.refs = c.refs[1:]
 	switch {
 	case len(c.refs) > 0:
-		c.labels = c.part.dictionary.labels(c.refs[0], &t.builder)
+		c.labels = c.part.dictionary.Labels(c.refs[0], &t.builder)
 	case t.current.selection.sorted:
 		t.cursors.Swap(0, len(t.cursors)-1)
 		t.cursors.Pop()
@@ -108,14 +109,14 @@ type tailSeries struct {
 // match is a series in one part of the tail.
 type match struct {
 	part *part
-	ref  seriesRef
+	ref  segment.Ref
 }
 
 func (t tailSeries) Labels() labels.Labels { return t.labels }
 
 // buffers is the memory that an iterator passes on to the next.
 type buffers struct {
-	cells   []cell
+	cells   []segment.Cell
 	samples []series.Sample
 }
 
@@ -129,15 +130,15 @@ func (t tailSeries) decode(b *buffers) (err error) {
 		if m.part == nil {
 			continue
 		}
-		b.cells, err = appendCells(b.cells, m.part.segments, m.ref, t.selection.span)
+		b.cells, err = segment.AppendCells(b.cells, m.part.segments, m.ref, t.selection.span)
 		if err != nil {
 			return err
 		}
 	}
-	sortCells(b.cells)
+	segment.SortCells(b.cells)
 	bytes := 64 * len(b.cells)
 	for i := range b.cells {
-		bytes += 16 * len(b.cells[i].histogram)
+		bytes += 16 * len(b.cells[i].Histogram)
 	}
 	if bytes > smallSeriesBytes {
 		t.selection.mu.Lock()
@@ -148,7 +149,7 @@ func (t tailSeries) decode(b *buffers) (err error) {
 		}
 	}
 	for _, c := range b.cells {
-		sample, err := c.sample()
+		sample, err := c.Sample()
 		if err != nil {
 			b.samples = nil
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/cardinality"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/segment"
 )
 
 // transaction is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
@@ -65,14 +66,14 @@ type transaction struct {
 	// next is the series that is likely to come next, since senders keep their order.
 	next  uint32
 	keys  keyer
-	cells []cell
+	cells []segment.Cell
 }
 
 // keptSeries is the new samples of one series, rising.
 type keptSeries struct {
 	// at is its place in appender.series.
 	at  uint32
-	ref seriesRef
+	ref segment.Ref
 	// index is its place in the write, or negative if that does not spell it out.
 	index   int32
 	labels  labels.Labels
@@ -259,7 +260,7 @@ func (t *transaction) newSamples(index int, s *series.Series, known *knownSeries
 		if sample.H != nil {
 			var err error
 			sample.F = 0
-			sample.H, err = normalHistogram(sample.H)
+			sample.H, err = segment.NormalHistogram(sample.H)
 			if err != nil {
 				t.refuse(index, series.KindInvalid, "the native histogram is not valid: "+err.Error(), sample.T)
 				continue
@@ -342,9 +343,9 @@ func (t *transaction) storedAt(at int64, known *knownSeries, inWrite ...[]series
 	if at > known.latest || at < t.view.Forgotten {
 		return series.Sample{}, false, nil
 	}
-	i, found := slices.BinarySearchFunc(t.cells, at, func(c cell, at int64) int { return cmp.Compare(c.time, at) })
+	i, found := slices.BinarySearchFunc(t.cells, at, func(c segment.Cell, at int64) int { return cmp.Compare(c.Time, at) })
 	if found {
-		sample, err := t.cells[i].sample()
+		sample, err := t.cells[i].Sample()
 		return sample, true, err
 	}
 	return series.Sample{}, false, nil
@@ -388,15 +389,15 @@ func (t *transaction) update(keepsPast bool) update {
 	if len(t.kept) == 0 {
 		return u
 	}
-	var defined definitionWriter
+	var defined segment.DefinitionWriter
 	var times []int64
 	for i := range t.kept {
 		k := &t.kept[i]
 		var known bool
 		k.ref, known = a.refIn(a.period, &a.series[k.at])
 		if !known {
-			k.ref = seriesRef(a.defined + defined.count)
-			defined.add(k.labels)
+			k.ref = segment.Ref(a.defined + defined.Count)
+			defined.Add(k.labels)
 		}
 		t.order = append(t.order, uint64(k.ref)<<32|uint64(i))
 		times = appendTimes(times, k.samples)
@@ -407,20 +408,20 @@ func (t *transaction) update(keepsPast bool) update {
 	slices.Sort(t.order)
 	inOrder := func(index uint32) *keptSeries { return &t.kept[uint32(t.order[index])] }
 
-	builder := newSegmentBuilder(times, len(t.kept), 8*t.added)
+	builder := segment.NewBuilder(times, len(t.kept), 8*t.added)
 	for i := range uint32(len(t.kept)) {
 		k := inOrder(i)
 		t.cells = t.cells[:0]
 		for _, sample := range k.samples {
 			t.cells = append(t.cells, cellOf(sample))
 		}
-		builder.add(k.ref, t.cells)
+		builder.Add(k.ref, t.cells)
 	}
-	u.addition = addition{period: a.period, known: a.defined, defined: defined.definitions, segment: builder.finish()}
+	u.addition = addition{period: a.period, known: a.defined, defined: defined.Definitions, segment: builder.Finish()}
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
-	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ seriesRef) traits { return a.series[inOrder(index).at].traits() })
+	u.written, u.revised = describe(u.addition.segment, keepsPast, func(index uint32, _ segment.Ref) segment.Traits { return a.series[inOrder(index).at].traits() })
 	return u
 }
 
@@ -465,6 +466,6 @@ func (t *transaction) commit(u *update, seq uint64) {
 		a.room.renew()
 	}
 	t.commitBacklog()
-	a.defined += u.addition.defined.count
+	a.defined += u.addition.defined.Count
 	a.queued = append(a.queued, queuedSegment{seq: seq, period: a.period, segment: u.addition.segment})
 }

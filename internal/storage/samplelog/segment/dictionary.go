@@ -1,4 +1,4 @@
-package samplelog
+package segment
 
 import (
 	"cmp"
@@ -16,22 +16,22 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
-// seriesRef is the place of a series in a dictionary.
-type seriesRef = uint32
+// Ref is the place of a series in a dictionary.
+type Ref = uint32
 
-// pairID is the place of a label's name and value among the distinct ones of a dictionary.
-type pairID = uint32
+// PairID is the place of a label's name and value among the distinct ones of a dictionary.
+type PairID = uint32
 
-// dictionary has the series of one source in one period, and is their index too. A process may have tens of millions of
+// Dictionary has the series of one source in one period, and is their index too. A process may have tens of millions of
 // series, so each takes only a few bytes for a label, and no pointer.
 //
 // A value never changes. Extending it gives another, which shares its arrays and appends to them.
-type dictionary struct {
+type Dictionary struct {
 	names []string
 	pairs []pair
 	// values has the value of each pair, one after the other.
 	values string
-	// data has two varints for each label of each series: its pairID, and how many series before this one the last
+	// data has two varints for each label of each series: its PairID, and how many series before this one the last
 	// with that pair is, or 0. So the series of a pair form a chain. ends says where each series ends.
 	data  []byte
 	ends  []int
@@ -47,28 +47,35 @@ type pair struct {
 type dictionaryIndex struct {
 	// mu is never held while a matcher runs.
 	mu      sync.Mutex
-	newest  dictionary
+	newest  Dictionary
 	values  strings.Builder
 	nameIDs map[string]int
-	byPair  hashIndex
+	byPair  HashIndex
 	// pairsOf has the pairs of each name, in ascending order.
-	pairsOf [][]pairID
+	pairsOf [][]PairID
 	// chains has one for each pair.
 	chains []chain
 }
 
 // chain is the series that have one pair.
 type chain struct {
-	last  seriesRef
+	last  Ref
 	count uint32
 }
 
 var pairSeed = maphash.MakeSeed()
 
-func (d *dictionary) len() int { return len(d.ends) }
+// Len returns the number of series.
+func (d *Dictionary) Len() int { return len(d.ends) }
 
-// bytes is about what the dictionary takes, with its index. Its values count twice, since a cut needs room for a copy.
-func (d *dictionary) bytes() int64 {
+// CountPairs returns how many distinct labels the series have. Their ids count from 0.
+func (d *Dictionary) CountPairs() int { return len(d.pairs) }
+
+// LabelNames returns those of all the series. The caller must not change them.
+func (d *Dictionary) LabelNames() []string { return d.names }
+
+// Bytes is about what the dictionary takes, with its index. Its values count twice, since a cut needs room for a copy.
+func (d *Dictionary) Bytes() int64 {
 	if d.index == nil {
 		return 0
 	}
@@ -79,8 +86,8 @@ func (d *dictionary) bytes() int64 {
 	return int64(bytes)
 }
 
-// extended returns the dictionary with more series. It must be the newest value, or the zero one.
-func (d *dictionary) extended(more definitions) dictionary {
+// Extended returns the dictionary with more series. It must be the newest value, or the zero one.
+func (d *Dictionary) Extended(more Definitions) Dictionary {
 	x := d.index
 	if x == nil {
 		x = &dictionaryIndex{nameIDs: map[string]int{}}
@@ -88,7 +95,7 @@ func (d *dictionary) extended(more definitions) dictionary {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	more.each(func(series []labels.Label) {
+	more.Each(func(series []labels.Label) {
 		for _, l := range series {
 			x.addLabel(l)
 		}
@@ -104,8 +111,8 @@ func (x *dictionaryIndex) addLabel(l labels.Label) {
 	if !found {
 		id = x.addPair(l)
 	}
-	ref := seriesRef(d.len())
-	back := seriesRef(0)
+	ref := Ref(d.Len())
+	back := Ref(0)
 	if found {
 		back = ref - x.chains[id].last
 	}
@@ -114,11 +121,11 @@ func (x *dictionaryIndex) addLabel(l labels.Label) {
 	d.data = binary.AppendUvarint(d.data, uint64(back))
 }
 
-func (x *dictionaryIndex) find(l labels.Label) (pairID, bool) {
-	return x.byPair.find(maphash.Comparable(pairSeed, l), func(id pairID) bool { return x.newest.label(id) == l })
+func (x *dictionaryIndex) find(l labels.Label) (PairID, bool) {
+	return x.byPair.Find(maphash.Comparable(pairSeed, l), func(id PairID) bool { return x.newest.Label(id) == l })
 }
 
-func (x *dictionaryIndex) addPair(l labels.Label) pairID {
+func (x *dictionaryIndex) addPair(l labels.Label) PairID {
 	d := &x.newest
 	name, found := x.nameIDs[l.Name]
 	if !found {
@@ -127,17 +134,18 @@ func (x *dictionaryIndex) addPair(l labels.Label) pairID {
 		x.nameIDs[d.names[name]] = name
 		x.pairsOf = append(x.pairsOf, nil)
 	}
-	id := pairID(len(d.pairs))
+	id := PairID(len(d.pairs))
 	x.values.WriteString(l.Value)
 	d.values = x.values.String()
 	d.pairs = append(d.pairs, pair{name: name, valueEnd: len(d.values)})
 	x.pairsOf[name] = append(x.pairsOf[name], id)
 	x.chains = append(x.chains, chain{})
-	x.byPair.push(func(id pairID) uint64 { return maphash.Comparable(pairSeed, d.label(id)) })
+	x.byPair.Push(func(id PairID) uint64 { return maphash.Comparable(pairSeed, d.Label(id)) })
 	return id
 }
 
-func (d *dictionary) label(id pairID) labels.Label {
+// Label returns the name and value of a pair.
+func (d *Dictionary) Label(id PairID) labels.Label {
 	start := 0
 	if id > 0 {
 		start = d.pairs[id-1].valueEnd
@@ -148,83 +156,84 @@ func (d *dictionary) label(id pairID) labels.Label {
 // encodedSeries is what is left to read of one series in a dictionary's data.
 type encodedSeries []byte
 
-func (d *dictionary) series(ref seriesRef) encodedSeries {
+// Series returns the pairs of a series, to be read in order.
+func (d *Dictionary) Series(ref Ref) encodedSeries {
 	if ref == 0 {
 		return d.data[:d.ends[0]]
 	}
 	return d.data[d.ends[ref-1]:d.ends[ref]]
 }
 
-// next reads a label.
-func (e *encodedSeries) next() (id pairID, back seriesRef) {
+// Next reads a label.
+func (e *encodedSeries) Next() (id PairID, back Ref) {
 	first, n := binary.Uvarint(*e)
 	second, m := binary.Uvarint((*e)[n:])
 	*e = (*e)[n+m:]
-	return pairID(first), seriesRef(second)
+	return PairID(first), Ref(second)
 }
 
-// labels returns labels that share no memory with the dictionary.
-func (d *dictionary) labels(ref seriesRef, builder *labels.ScratchBuilder) labels.Labels {
+// Labels returns labels that share no memory with the dictionary.
+func (d *Dictionary) Labels(ref Ref, builder *labels.ScratchBuilder) labels.Labels {
 	builder.Reset()
-	for rest := d.series(ref); len(rest) > 0; {
-		id, _ := rest.next()
-		l := d.label(id)
+	for rest := d.Series(ref); len(rest) > 0; {
+		id, _ := rest.Next()
+		l := d.Label(id)
 		builder.Add(l.Name, l.Value)
 	}
 	return builder.Labels()
 }
 
-// compare is labels.Compare for two of its series.
-func (d *dictionary) compare(a, b seriesRef) int {
-	restA, restB := d.series(a), d.series(b)
+// Compare is labels.Compare for two of its series.
+func (d *Dictionary) Compare(a, b Ref) int {
+	restA, restB := d.Series(a), d.Series(b)
 	for len(restA) > 0 && len(restB) > 0 {
-		idA, _ := restA.next()
-		idB, _ := restB.next()
+		idA, _ := restA.Next()
+		idB, _ := restB.Next()
 		if idA != idB {
-			labelA, labelB := d.label(idA), d.label(idB)
+			labelA, labelB := d.Label(idA), d.Label(idB)
 			return cmp.Or(strings.Compare(labelA.Name, labelB.Name), strings.Compare(labelA.Value, labelB.Value))
 		}
 	}
 	return len(restA) - len(restB)
 }
 
-// traits is traitsOf for one of its series.
-func (d *dictionary) traits(ref seriesRef) traits {
+// Traits is TraitsOf for one of its series.
+func (d *Dictionary) Traits(ref Ref) Traits {
 	name, isCopy := "", false
-	for rest := d.series(ref); len(rest) > 0; {
-		id, _ := rest.next()
+	for rest := d.Series(ref); len(rest) > 0; {
+		id, _ := rest.Next()
 		switch d.names[d.pairs[id].name] {
 		case model.MetricNameLabel:
-			name = d.label(id).Value
+			name = d.Label(id).Value
 		case replica.Label:
-			isCopy = !replica.NamesDraft(d.label(id).Value)
+			isCopy = !replica.NamesDraft(d.Label(id).Value)
 		}
 	}
 	return newTraits(name, isCopy)
 }
 
-// pairOf finds a label.
-func (d *dictionary) pairOf(l labels.Label) (pairID, bool) {
+// PairOf finds a label.
+func (d *Dictionary) PairOf(l labels.Label) (PairID, bool) {
 	d.index.mu.Lock()
 	defer d.index.mu.Unlock()
 	id, found := d.index.find(l)
 	return id, found && int(id) < len(d.pairs)
 }
 
-// pairsNamed returns the pairs of a label name. The caller must not change them.
-func (d *dictionary) pairsNamed(name string) []pairID {
+// PairsNamed returns the pairs of a label name. The caller must not change them.
+func (d *Dictionary) PairsNamed(name string) []PairID {
 	d.index.mu.Lock()
 	defer d.index.mu.Unlock()
 	id, found := d.index.nameIDs[name]
 	if !found {
 		return nil
 	}
-	known, _ := slices.BinarySearch(d.index.pairsOf[id], pairID(len(d.pairs)))
+	known, _ := slices.BinarySearch(d.index.pairsOf[id], PairID(len(d.pairs)))
 	return d.index.pairsOf[id][:known]
 }
 
-// uses returns at least how many series have any of some pairs.
-func (d *dictionary) uses(ids ...pairID) (count int) {
+// Uses returns at least how many series have any of some pairs.
+func (d *Dictionary) Uses(ids ...PairID) (count int) {
 	d.index.mu.Lock()
 	defer d.index.mu.Unlock()
 	for _, id := range ids {
@@ -233,17 +242,17 @@ func (d *dictionary) uses(ids ...pairID) (count int) {
 	return count
 }
 
-// having yields the series that have a pair, falling.
-func (d *dictionary) having(id pairID) iter.Seq[seriesRef] {
-	return func(yield func(seriesRef) bool) {
+// Having yields the series that have a pair, falling.
+func (d *Dictionary) Having(id PairID) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
 		d.index.mu.Lock()
 		newest, ref := d.index.newest, d.index.chains[id].last
 		d.index.mu.Unlock()
-		for int(ref) >= d.len() || yield(ref) {
-			rest := newest.series(ref)
-			other, back := rest.next()
+		for int(ref) >= d.Len() || yield(ref) {
+			rest := newest.Series(ref)
+			other, back := rest.Next()
 			for other != id {
-				other, back = rest.next()
+				other, back = rest.Next()
 			}
 			if back == 0 {
 				return
@@ -253,17 +262,18 @@ func (d *dictionary) having(id pairID) iter.Seq[seriesRef] {
 	}
 }
 
-// traits is what headers and limits need to know of a series.
-type traits struct {
-	metric pane.Metric
+// Traits is what headers and limits need to know of a series.
+type Traits struct {
+	Metric pane.Metric
 	// isCopy is set for a series of an HA replica, and isBeat for the beats that the owner adds for those.
-	isCopy, isBeat bool
+	IsCopy, IsBeat bool
 }
 
-func traitsOf(series labels.Labels) traits {
+// TraitsOf is Dictionary.Traits for a series that no dictionary has.
+func TraitsOf(series labels.Labels) Traits {
 	return newTraits(series.Get(model.MetricNameLabel), replica.IsCopy(series))
 }
 
-func newTraits(metric string, isCopy bool) traits {
-	return traits{metric: pane.MetricOf(metric), isCopy: isCopy, isBeat: metric == replica.BeatName}
+func newTraits(metric string, isCopy bool) Traits {
+	return Traits{Metric: pane.MetricOf(metric), IsCopy: isCopy, IsBeat: metric == replica.BeatName}
 }

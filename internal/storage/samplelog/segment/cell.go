@@ -1,8 +1,9 @@
-package samplelog
+package segment
 
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -13,25 +14,30 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
-// cell is a sample whose histogram, if it has one, is still encoded. A roll-up moves those without decoding them.
-type cell struct {
-	time      int64
-	float     float64
-	histogram []byte
+// ErrMalformed means that some bytes are not in the format.
+var ErrMalformed = errors.New("malformed")
+
+// Cell is a sample whose histogram, if it has one, is still encoded. A roll-up moves those without decoding them.
+type Cell struct {
+	Time      int64
+	Float     float64
+	Histogram []byte
 }
 
-func (c cell) sample() (series.Sample, error) {
-	if c.histogram == nil {
-		return series.Sample{T: c.time, F: c.float}, nil
+// Sample decodes any histogram.
+func (c Cell) Sample() (series.Sample, error) {
+	if c.Histogram == nil {
+		return series.Sample{T: c.Time, F: c.Float}, nil
 	}
-	h, err := decodeHistogram(c.histogram)
-	return series.Sample{T: c.time, H: h}, err
+	h, err := DecodeHistogram(c.Histogram)
+	return series.Sample{T: c.Time, H: h}, err
 }
 
-func sortCells(cells []cell) {
+// SortCells sorts by time, and is quick for cells that are in order.
+func SortCells(cells []Cell) {
 	for i := 1; i < len(cells); i++ {
-		if cells[i].time < cells[i-1].time {
-			slices.SortFunc(cells, func(a, b cell) int { return cmp.Compare(a.time, b.time) })
+		if cells[i].Time < cells[i-1].Time {
+			slices.SortFunc(cells, func(a, b Cell) int { return cmp.Compare(a.Time, b.Time) })
 			return
 		}
 	}
@@ -63,11 +69,11 @@ func units(f, scale float64) int64 {
 	return 0
 }
 
-// appendCell encodes c, which follows a cell whose float was previous.
-func appendCell(out []byte, c cell, previous float64, skip int) []byte {
+// AppendCell encodes c, which follows a cell whose float was previous.
+func AppendCell(out []byte, c Cell, previous float64, skip int) []byte {
 	// This shortcut gives the same bytes as the rest, for a change from one whole number to another.
-	n, before := int64(c.float), int64(previous)
-	if skip < longSkip && c.histogram == nil && n > 0 && n != before && uint64(n|before) < 1<<53 && float64(n) == c.float && float64(before) == previous {
+	n, before := int64(c.Float), int64(previous)
+	if skip < longSkip && c.Histogram == nil && n > 0 && n != before && uint64(n|before) < 1<<53 && float64(n) == c.Float && float64(before) == previous {
 		return binary.AppendVarint(append(out, byte(skip)<<codeWidth|codeDecimal), n-before)
 	}
 	first := len(out)
@@ -75,11 +81,11 @@ func appendCell(out []byte, c cell, previous float64, skip int) []byte {
 	if skip >= longSkip {
 		out = binary.AppendUvarint(out, uint64(skip-longSkip))
 	}
-	bits := math.Float64bits(c.float)
+	bits := math.Float64bits(c.Float)
 	switch {
-	case c.histogram != nil:
+	case c.Histogram != nil:
 		out[first] |= codeHistogram
-		return appendBytes(out, c.histogram)
+		return varint.AppendBytes(out, c.Histogram)
 	case bits == math.Float64bits(previous):
 		out[first] |= codeUnchanged
 		return out
@@ -88,7 +94,7 @@ func appendCell(out []byte, c cell, previous float64, skip int) []byte {
 		return out
 	}
 	for i, scale := range decimalScales {
-		n := units(c.float, scale)
+		n := units(c.Float, scale)
 		if math.Float64bits(float64(n)/scale) == bits {
 			out[first] |= byte(codeDecimal + i)
 			return binary.AppendVarint(out, n-units(previous, scale))
@@ -98,8 +104,8 @@ func appendCell(out []byte, c cell, previous float64, skip int) []byte {
 	return binary.LittleEndian.AppendUint64(out, bits)
 }
 
-// firstSkip returns the place, among its segment's times, of the first of some encoded cells.
-func firstSkip(data []byte) uint64 {
+// FirstSkip returns the place, among its segment's times, of the first of some encoded cells.
+func FirstSkip(data []byte) uint64 {
 	if len(data) == 0 {
 		return 0
 	}
@@ -111,8 +117,8 @@ func firstSkip(data []byte) uint64 {
 	return skip + more
 }
 
-// decodeCells appends the cells of one series that lie from one time to another.
-func decodeCells(out []cell, data []byte, times []int64, from, to int64) ([]cell, error) {
+// DecodeCells appends the cells of one series that lie from one time to another.
+func DecodeCells(out []Cell, data []byte, times []int64, from, to int64) ([]Cell, error) {
 	reader := cellReader{data: data, times: times}
 	return reader.read(out, from, to)
 }
@@ -127,28 +133,28 @@ type cellReader struct {
 }
 
 // read moves past the cells up to one time, and appends those of them from another on.
-func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
+func (cr *cellReader) read(out []Cell, from, to int64) ([]Cell, error) {
 	// The loop keeps its place in numbers, since each store of a slice would cost a write barrier.
 	data, times, previous := cr.data, cr.times, cr.previous
 	at, next, passed := 0, 0, 0
 	for at < len(data) {
-		var c cell
+		var c Cell
 		var size int
 		skip := int(data[at] >> codeWidth)
-		c.float, size = readCommon(data[at:], previous)
+		c.Float, size = readCommon(data[at:], previous)
 		if size == 0 {
-			c, skip, size = readCell(data[at:], previous, len(times)-next)
+			c, skip, size = ReadCell(data[at:], previous, len(times)-next)
 		}
 		if size == 0 || next+skip >= len(times) {
-			return out, errMalformed
+			return out, ErrMalformed
 		}
-		c.time = times[next+skip]
-		if c.time > to {
+		c.Time = times[next+skip]
+		if c.Time > to {
 			passed = skip
 			break
 		}
-		at, next, previous = at+size, next+skip+1, c.float
-		if c.time >= from {
+		at, next, previous = at+size, next+skip+1, c.Float
+		if c.Time >= from {
 			out = append(out, c)
 		}
 	}
@@ -156,7 +162,7 @@ func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
 	return out, nil
 }
 
-// readCommon is a shortcut for readCell: a short skip, and no change or a small whole one. For any other cell its size is 0.
+// readCommon is a shortcut for ReadCell: a short skip, and no change or a small whole one. For any other cell its size is 0.
 func readCommon(data []byte, previous float64) (_ float64, size int) {
 	code := data[0] & (1<<codeWidth - 1)
 	switch {
@@ -174,64 +180,66 @@ func readCommon(data []byte, previous float64) (_ float64, size int) {
 	return 0, 0
 }
 
-// readCell reads the first cell of some, but for its time. Its size is 0 if it is malformed.
-func readCell(data []byte, previous float64, timesLeft int) (_ cell, skip, size int) {
+// ReadCell reads the first cell of some, but for its time. Its size is 0 if it is malformed.
+func ReadCell(data []byte, previous float64, timesLeft int) (_ Cell, skip, size int) {
 	r := varint.Reader{Rest: data[1:]}
 	skip = int(data[0] >> codeWidth)
 	if skip == longSkip {
 		skip += r.UpTo(timesLeft)
 	}
-	c := readValue(&r, data[0], previous)
+	c := ReadValue(&r, data[0], previous)
 	if r.Bad {
-		return cell{}, 0, 0
+		return Cell{}, 0, 0
 	}
 	return c, skip, len(data) - len(r.Rest)
 }
 
-// readValue reads the rest of a cell that begins with a byte. It leaves the time 0.
-func readValue(r *varint.Reader, first byte, previous float64) cell {
-	var c cell
+// ReadValue reads the rest of a cell that begins with a byte. It leaves the time 0.
+func ReadValue(r *varint.Reader, first byte, previous float64) Cell {
+	var c Cell
 	code := first & (1<<codeWidth - 1)
 	switch code {
 	case codeUnchanged:
-		c.float = previous
+		c.Float = previous
 	case codeStale:
-		c.float = math.Float64frombits(value.StaleNaN)
+		c.Float = math.Float64frombits(value.StaleNaN)
 	case codeBits:
-		c.float = r.Float()
+		c.Float = r.Float()
 	case codeHistogram:
-		c.histogram = r.Bytes()
+		c.Histogram = r.Bytes()
 	default:
 		scale := decimalScales[code-codeDecimal]
-		c.float = float64(units(previous, scale)+r.Int()) / scale
+		c.Float = float64(units(previous, scale)+r.Int()) / scale
 	}
 	return c
 }
 
-// batchCells is the most cells that one segment adds to a batch.
-const batchCells = 4096
+// BatchCells is the most cells that one segment adds to a batch.
+const BatchCells = 4096
 
-// cellMerger reads one series from several segments, in order. A cell takes ten times as much decoded, so it does that
+// CellMerger reads one series from several segments, in order. A cell takes ten times as much decoded, so it does that
 // in batches: a cut or a roll-up must never fail for the size of one series.
-type cellMerger struct {
+type CellMerger struct {
 	readers []cellReader
-	cells   []cell
+	cells   []Cell
 }
 
-func (m *cellMerger) add(s *segment, ref seriesRef) {
-	if data := s.find(ref); data != nil {
-		m.readers = append(m.readers, cellReader{data: data, times: s.times})
+// Add includes the cells that a segment has of a series.
+func (m *CellMerger) Add(s *Segment, ref Ref) {
+	if data := s.Find(ref); data != nil {
+		m.readers = append(m.readers, cellReader{data: data, times: s.Times})
 	}
 }
 
-func (m *cellMerger) done() bool { return len(m.readers) == 0 }
+// Done reports whether no cell is left.
+func (m *CellMerger) Done() bool { return len(m.readers) == 0 }
 
-// next returns the next batch within a span, which may be empty. It is valid until the next call.
-func (m *cellMerger) next(span pane.Span) (_ []cell, err error) {
+// Next returns the next batch within a span, which may be empty. It is valid until the next call.
+func (m *CellMerger) Next(span pane.Span) (_ []Cell, err error) {
 	end := span.To
 	for _, r := range m.readers {
-		if len(r.times) > r.passed+batchCells {
-			end = min(end, r.times[r.passed+batchCells-1])
+		if len(r.times) > r.passed+BatchCells {
+			end = min(end, r.times[r.passed+BatchCells-1])
 		}
 	}
 	m.cells = m.cells[:0]
@@ -242,7 +250,7 @@ func (m *cellMerger) next(span pane.Span) (_ []cell, err error) {
 		if err != nil {
 			return nil, err
 		}
-		rising = rising && (first == 0 || first == len(m.cells) || m.cells[first-1].time < m.cells[first].time)
+		rising = rising && (first == 0 || first == len(m.cells) || m.cells[first-1].Time < m.cells[first].Time)
 	}
 	if end == span.To {
 		m.readers = m.readers[:0]
@@ -251,6 +259,6 @@ func (m *cellMerger) next(span pane.Span) (_ []cell, err error) {
 	if rising {
 		return m.cells, nil
 	}
-	sortCells(m.cells)
-	return slices.CompactFunc(m.cells, func(a, b cell) bool { return a.time == b.time }), nil
+	SortCells(m.cells)
+	return slices.CompactFunc(m.cells, func(a, b Cell) bool { return a.Time == b.Time }), nil
 }

@@ -1,4 +1,4 @@
-package samplelog
+package segment
 
 import (
 	"encoding/binary"
@@ -12,8 +12,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
-// normalHistogram returns h in the form that is stored, or why it cannot be stored. It does not change h.
-func normalHistogram(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
+// NormalHistogram returns h in the form that is stored, or why it cannot be stored. It does not change h.
+func NormalHistogram(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
 	if value.IsStaleNaN(h.Sum) {
 		return &histogram.FloatHistogram{Sum: h.Sum}, nil
 	}
@@ -28,9 +28,9 @@ func normalHistogram(h *histogram.FloatHistogram) (*histogram.FloatHistogram, er
 	return h, native.Normalize(h)
 }
 
-// appendHistogram encodes h. Of its reset hint it keeps only whether h is a gauge, as a TSDB does:
+// AppendHistogram encodes h. Of its reset hint it keeps only whether h is a gauge, as a TSDB does:
 // any other hint speaks of the sample before, and a late sample can come between the two.
-func appendHistogram(out []byte, h *histogram.FloatHistogram) []byte {
+func AppendHistogram(out []byte, h *histogram.FloatHistogram) []byte {
 	gauge := byte(0)
 	if h.CounterResetHint == histogram.GaugeType {
 		gauge = 1
@@ -41,14 +41,14 @@ func appendHistogram(out []byte, h *histogram.FloatHistogram) []byte {
 		out = appendNumber(out, f)
 	}
 	for _, spans := range [...][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
-		out = appendCount(out, len(spans))
+		out = varint.AppendCount(out, len(spans))
 		for _, span := range spans {
 			out = binary.AppendVarint(out, int64(span.Offset))
 			out = binary.AppendUvarint(out, uint64(span.Length))
 		}
 	}
 	for _, numbers := range [...][]float64{h.PositiveBuckets, h.NegativeBuckets, h.CustomValues} {
-		out = appendCount(out, len(numbers))
+		out = varint.AppendCount(out, len(numbers))
 		for _, f := range numbers {
 			out = appendNumber(out, f)
 		}
@@ -56,7 +56,8 @@ func appendHistogram(out []byte, h *histogram.FloatHistogram) []byte {
 	return out
 }
 
-func decodeHistogram(data []byte) (*histogram.FloatHistogram, error) {
+// DecodeHistogram reads what AppendHistogram has written.
+func DecodeHistogram(data []byte) (*histogram.FloatHistogram, error) {
 	r := &varint.Reader{Rest: data}
 	h := &histogram.FloatHistogram{}
 	if r.UpTo(1) == 1 {
@@ -67,7 +68,7 @@ func decodeHistogram(data []byte) (*histogram.FloatHistogram, error) {
 		*f = readNumber(r)
 	}
 	for _, spans := range [...]*[]histogram.Span{&h.PositiveSpans, &h.NegativeSpans} {
-		*spans = readList(r, func(r *varint.Reader) histogram.Span {
+		*spans = varint.ReadList(r, func(r *varint.Reader) histogram.Span {
 			return histogram.Span{Offset: int32(r.Int()), Length: uint32(r.Uint())}
 		})
 	}
@@ -75,7 +76,7 @@ func decodeHistogram(data []byte) (*histogram.FloatHistogram, error) {
 		*numbers = readNumbers(r)
 	}
 	if !r.Done() {
-		return nil, fmt.Errorf("a histogram is %w", errMalformed)
+		return nil, fmt.Errorf("a histogram is %w", ErrMalformed)
 	}
 	return h, nil
 }
@@ -97,7 +98,7 @@ func readNumber(r *varint.Reader) float64 {
 	return float64(n - 1)
 }
 
-// readNumbers is readList of readNumber, with a short way for the small counts that most buckets have.
+// readNumbers is varint.ReadList of readNumber, with a short way for the small counts that most buckets have.
 func readNumbers(r *varint.Reader) []float64 {
 	count := r.Count()
 	if count == 0 {

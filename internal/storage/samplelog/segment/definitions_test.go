@@ -1,4 +1,4 @@
-package samplelog
+package segment
 
 import (
 	"fmt"
@@ -15,14 +15,14 @@ func TestDefinitionsRememberFewShortLabelsAndAllLongOnes(t *testing.T) {
 	nameOf := func(i int) labels.Labels {
 		return labels.FromStrings("id", fmt.Sprint(i), "job", fmt.Sprint(i%7), "long", long)
 	}
-	var w definitionWriter
+	var w DefinitionWriter
 	for i := range count {
-		w.add(nameOf(i))
+		w.Add(nameOf(i))
 	}
 	require.LessOrEqual(t, len(w.short), maxShortLabels)
-	require.Equal(t, 1, strings.Count(string(w.encoded), long))
+	require.Equal(t, 1, strings.Count(string(w.Encoded), long))
 	next := 0
-	require.True(t, w.each(func(found []labels.Label) {
+	require.True(t, w.Each(func(found []labels.Label) {
 		require.True(t, labels.Equal(nameOf(next), labels.New(found...)))
 		next++
 	}))
