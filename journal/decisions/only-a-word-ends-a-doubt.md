@@ -1,5 +1,7 @@
 # Only an agent's word, or an admin's, ends a doubt about lost samples (2.5, 21.4, 21.17, 22.1, 22.2)
 
+**Extended.** [Not every word counts, and more is now reserved](who-may-end-a-doubt.md).
+
 **Problem.** After a store has gone back, it does not know what it has lost. Release 0.4.1 took silence for "nothing is owed" in three places,
 and each lost acknowledged samples. Marked tests showed all three.
 

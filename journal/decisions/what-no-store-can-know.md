@@ -1,5 +1,7 @@
 # What no store can know (1.19, the rest of 2.5, the rest of 17.7)
 
+**Replaced in part.** Most of these choices were since made the other way: see [the first start](an-explicit-first-start.md), [the witnesses](who-may-end-a-doubt.md) and [the vote](a-vote-on-a-samples-time.md).
+
 Each of these is two histories that give a raw node the same evidence. They are in [limits A and C](../../docs/known-issues.md#five-limits).
 A second model attacked the arguments, and found that most are choices, and not impossibilities: the last column has what was not chosen.
 

@@ -1,6 +1,6 @@
 # A raw node's clock alone decided (17.7)
 
-**Replaced in part.** [`as_of` now takes the slowest clock, and the rest is limit C](../../decisions/what-no-store-can-know.md).
+**Replaced.** [`as_of` now takes the slowest clock](../../decisions/what-no-store-can-know.md), and [a vote judges samples](../../decisions/a-vote-on-a-samples-time.md).
 
 **Found by** a model checking a record of requests. With only the raw node's clock an hour ahead, its own answers had an `as_of` an hour ahead, and a sample 50 minutes ahead was acknowledged.
 With it an hour behind, every write got a 503, and status named no problem.
