@@ -43,8 +43,8 @@ type availability struct {
 	// copies has one entry for each source that is not declined.
 	copies   []storeapi.Copy
 	declined []plan.Source
-	// met says of each need whether all those sources have it.
-	met []bool
+	// unmet says why some of those sources lack each need. It is nil for a need that all have.
+	unmet []*wire.Error
 }
 
 // shortfall is what the copy lacks for a requirement, by log.
@@ -57,9 +57,10 @@ type shortfall struct {
 }
 
 var (
-	errResending   = wire.Errorf(wire.NotReady, "the agent is checking its samples against the raw store, or sending back what that has lost")
-	errBehind      = wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
-	errBackfilling = wire.Errorf(wire.NotReady, "the agent lacks samples that this depends on, and leaves it to the raw store for now")
+	errResending = wire.Errorf(wire.NotReady, "the agent is checking its samples against the raw store, or sending back what that has lost")
+	errBehind    = wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
+	errLacking   = wire.Errorf(wire.NotReady, "the agent lacks samples that this depends on, and leaves it to the raw store for now")
+	errFetching  = wire.Errorf(wire.Fetching, "the agent is fetching samples that this depends on")
 )
 
 // ensureAvailable brings the copy up to a requirement, as far as that is quick, and starts a backfill of the rest.
@@ -136,13 +137,14 @@ func joinTo(spans pane.Spans, most int) pane.Spans {
 func (a *Agent) checkAvailable(q requirement) (availability, shortfall, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	g := availability{era: a.holdings.era, met: make([]bool, len(q.needs))}
+	g := availability{era: a.holdings.era, unmet: make([]*wire.Error, len(q.needs))}
 	short := shortfall{behind: map[int][]plan.Source{}, lacking: map[int][]plan.Source{}}
 	var needed pane.Spans
 	for i, n := range q.needs {
-		g.met[i] = a.holdings.Retention.covers(n.metrics, n.span.From)
-		if g.met[i] {
+		if a.holdings.Retention.covers(n.metrics, n.span.From) {
 			needed = needed.Union(pane.Set(n.span))
+		} else {
+			g.unmet[i] = errLacking
 		}
 	}
 	for _, asked := range q.sources {
@@ -171,13 +173,24 @@ func (a *Agent) checkAvailable(q requirement) (availability, shortfall, error) {
 			short.lacking[held.log] = append(short.lacking[held.log], asked.Source)
 			short.times = short.times.Union(lacks)
 		}
-		unfit := lacks.Union(held.Surplus)
-		for i, n := range q.needs {
-			g.met[i] = g.met[i] && (len(unfit) == 0 || len(unfit.Intersect(pane.Set(n.span))) == 0)
-		}
+		g.noteUnmet(q.needs, held, lacks)
 		g.copies = append(g.copies, storeapi.Copy{Source: asked.Source, Whole: held.Whole})
 	}
 	return g, short, nil
+}
+
+// noteUnmet marks the needs that a holding cannot meet, given the times that it lacks.
+// A need counts as being fetched only if nothing else keeps it from being met, and the last fetch has not failed.
+func (g availability) noteUnmet(needs []need, held *holding, lacks pane.Spans) {
+	for i, n := range needs {
+		touches := func(times pane.Spans) bool { return len(times) > 0 && len(times.Intersect(pane.Set(n.span))) > 0 }
+		switch {
+		case touches(held.Surplus), touches(lacks) && time.Now().Before(held.postponedUntil):
+			g.unmet[i] = errLacking
+		case touches(lacks) && g.unmet[i] == nil:
+			g.unmet[i] = errFetching
+		}
+	}
 }
 
 // requestBackfill queues times of a holding for runBackfills. The caller holds mu.
@@ -199,7 +212,7 @@ func (a *Agent) validateRead(q requirement, g availability) ([]storeapi.Copy, er
 		return nil, errChanged
 	}
 	for i, n := range q.needs {
-		if g.met[i] && !a.holdings.Retention.covers(n.metrics, n.span.From) {
+		if g.unmet[i] == nil && !a.holdings.Retention.covers(n.metrics, n.span.From) {
 			return nil, errChanged
 		}
 	}

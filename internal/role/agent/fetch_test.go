@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -257,9 +259,9 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 			return call()
 		})
 		_, err = m.agent.Measure(t.Context(), measure)
-		require.True(t, wire.Is(err, wire.NotReady))
+		require.True(t, wire.Is(err, wire.Fetching))
 		_, err = m.agent.Progress(t.Context(), request)
-		require.True(t, wire.Is(err, wire.NotReady))
+		require.True(t, wire.Is(err, wire.Fetching))
 		pass(10 * time.Second)
 		got, err := m.agent.Progress(t.Context(), request)
 		require.NoError(t, err)
@@ -318,5 +320,69 @@ func TestAFetchOfRecentRecordsGoesBeforeStandInsAndOneOfHistoryDoesNot(t *testin
 		}
 		require.Equal(t, schedule.Urgent, priorityOfFetch(ago(2*time.Minute)))
 		require.Greater(t, priorityOfFetch(ago(2*time.Hour)), schedule.Urgent)
+	})
+}
+
+func TestAnEmptiedAgentFetchesItsLastMinutesUrgentlyAndItsDaysNot(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(20*time.Hour), ago(time.Minute)))
+		m.reboot(memdisk.New())
+		m.write(point("c", "one", now(), 1))
+		pass(time.Second)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		require.Equal(t, schedule.Urgent, m.readPriorities[0])
+		require.Greater(t, slices.Min(m.readPriorities[1:]), schedule.Live)
+	})
+}
+
+func TestAnAgentSaysThatItIsFetchingUntilAFetchFails(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(3*time.Hour), ago(time.Minute)))
+		m.reboot(memdisk.New())
+		m.setIntercept(func(method string, call func() error) error {
+			if method != storeapi.ReadMethod {
+				return call()
+			}
+			time.Sleep(10 * time.Second)
+			return errors.New("no reads")
+		})
+		m.write(point("c", "one", now(), 1))
+		codeAfter := func(d time.Duration) wire.Code {
+			pass(d)
+			reply, err := m.panes(m.request("one", now()))
+			require.NoError(t, err)
+			return reply.Results[0].Err.Code
+		}
+		require.Equal(t, wire.Fetching, codeAfter(time.Second))
+		require.Equal(t, wire.NotReady, codeAfter(15*time.Second))
+		m.setIntercept(nil)
+		pass(15 * time.Second)
+		m.requireGives("one", now())
+	})
+}
+
+// A busy agent often hears of its newest record from the aggregator first. That must not have it read its history again.
+func TestARecordThatComesDuringABackfillCostsOnlyItsOwnTimes(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(20*time.Minute), ago(time.Minute)))
+		m.reboot(memdisk.New())
+		m.setIntercept(func(method string, call func() error) error {
+			err := call()
+			if method == storeapi.ReadMethod {
+				time.Sleep(10 * time.Second)
+			}
+			return err
+		})
+		m.write(point("c", "one", now(), 1))
+		pass(time.Second)
+		w.store.Write(point("c", "one", now(), 2))
+		m.askSince("one", now())
+		pass(time.Minute)
+		m.requireGives("one", now())
+		require.Less(t, m.metric("samples_refilled_total"), 1.5*float64(len(w.stored("one"))))
 	})
 }

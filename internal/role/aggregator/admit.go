@@ -112,7 +112,7 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
-	total, agents := pull.NewMeasurement(len(summaries)), &hedgeGroup{delay: measureHedgeDelay}
+	total, agents := pull.NewMeasurement(len(summaries)), &hedgeGroup{delay: measureHedgeDelay, yielding: s.standIns.gate(ctx, pull.Day)}
 	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
 		total.Add(pull.MeasureReply{Profiles: shares[i].profile(index)})
 		numbers := slices.Collect(index.Select(shares[i].metrics).All())

@@ -3,13 +3,16 @@ package aggregator
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -95,5 +98,30 @@ func TestAScrapeThatWasInFlightAtTheLastCountIsNotBehind(t *testing.T) {
 		time.Sleep(14 * time.Second)
 		w.raw.Write(queue("a", 15*time.Second, 0))
 		require.Zero(w, w.behind())
+	})
+}
+
+func TestEmptiedAgentsThatAreFetchingDoNotEachBringAStandIn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const agents = 20
+		fetched := time.Now().Add(10 * time.Second)
+		errFetching := wire.Errorf(wire.Fetching, "the agent is fetching samples")
+		for i := range agents {
+			a := w.agent(strconv.Itoa(i))
+			a.write(sample("x", strconv.Itoa(i), w.at, 1))
+			pull.AgentPanes.Handle(a.handlers, func(ctx context.Context, request pull.PanesRequest) (pull.PanesReply, error) {
+				reply, err := a.panes(ctx, request)
+				if time.Now().Before(fetched) {
+					reply.Results = pull.Failed(request.Wants, errFetching)
+				}
+				return reply, err
+			})
+		}
+		w.round()
+		w.delayReads(4 * time.Second)
+		sum, _ := w.pull(schedule.With(w.Context(), schedule.Live), w.requestFor(pane.Span{From: w.at, To: w.at}))
+		require.Equal(w, float64(agents), sum)
+		require.LessOrEqual(w, w.standInRuns(), 4)
+		require.Empty(w, w.late())
 	})
 }
