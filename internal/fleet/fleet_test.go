@@ -286,3 +286,16 @@ func TestRecordIsSmallAndExact(t *testing.T) {
 	_, err = ReadRecords(path)
 	require.ErrorContains(t, err, "is not a write record")
 }
+
+func TestADeployReplacesEveryPodAndChangesNothingEarlier(t *testing.T) {
+	calm, deployed := DefaultModel(), DefaultModel()
+	deployed.Deploy = someTime
+	require.Equal(t, calm.Samples(0, 3, someTime-60_000, someTime), deployed.Samples(0, 3, someTime-60_000, someTime))
+	for number := range 20 {
+		h := deployed.Host(number)
+		before, after := h.Scrape(someTime), h.Scrape(someTime+DeployLength.Milliseconds())
+		for _, s := range h.Series(before, after) {
+			require.False(t, s.Labels.Has("pod") && s.First <= before && s.Last >= after, "%s outlives the deploy", s.Labels)
+		}
+	}
+}

@@ -21,7 +21,12 @@ type Model struct {
 	Even        bool    `help:"Deal the services to pods in turn, so that a small fleet has them all." json:"even,omitempty"`
 	Company     int     `placeholder:"TEAMS" help:"Teams that each run a service, and have metrics and a dashboard of their own." json:"company,omitempty"`
 	RegionHosts int     `help:"How many hosts in a row have one region. The default is 1." json:"region_hosts,omitempty"`
+	// Deploy, unless it is 0, is a Unix millisecond. Every pod is replaced in the DeployLength after it. No earlier sample depends on it.
+	Deploy int64 `json:"deploy,omitempty" kong:"-"`
 }
+
+// DeployLength is how long a deploy takes to replace every pod.
+const DeployLength = 2 * time.Minute
 
 // DefaultModel returns the fleet that the flags default to.
 func DefaultModel() Model { return Model{Seed: 1, Series: 1500, Services: 500, Late: 0.01} }

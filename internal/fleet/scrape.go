@@ -76,7 +76,8 @@ func (h *Host) fillNode(scrape int64, row []float64) {
 }
 
 func (h *Host) fillPod(p *pod, scrape int64, row []float64) {
-	started := max(p.lives.start(scrape), p.restarts.start(scrape))
+	born, _ := p.life(scrape)
+	started := max(born, p.restarts.start(scrape))
 	start, now, next := p.work(h.Time(started)), p.work(h.Time(scrape)), p.work(h.Time(scrape+1))
 	m := meter{
 		done: work{now.normal - start.normal, now.incident - start.incident},

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"regexp"
 	"runtime"
 	"slices"
@@ -45,19 +44,7 @@ func TestMain(m *testing.M) {
 		// This is for the programs that the test starts, such as each cluster's MinIO.
 		os.Setenv("GOMAXPROCS", strconv.Itoa(min(6, runtime.GOMAXPROCS(0))))
 	}
-	if !longtest.Wanted() || rig.Isolated() {
-		cluster.Main(m)
-		return
-	}
-	// The namespace has no way out, so the modules are fetched first.
-	if out, err := exec.Command("go", "-C", "../../..", "list", "-deps", "./cmd/...").CombinedOutput(); err != nil {
-		fmt.Printf("cannot fetch the modules: %v: %s", err, out)
-		os.Exit(1)
-	}
-	if err := rig.Isolate(); err != nil {
-		fmt.Println(err)
-		os.Exit(1)
-	}
+	cluster.MainInNamespaces(m)
 }
 
 // episode is one fault, from its start until it is mended.

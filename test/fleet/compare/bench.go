@@ -113,14 +113,14 @@ func (b *bench) thin() fleet.Model {
 
 func (b *bench) moveDriver(set unix.CPUSet) error {
 	runtime.GOMAXPROCS(set.Count())
-	return pin(set, os.Getpid())
+	return rig.Pin(set, os.Getpid())
 }
 
 // focus gives the serving cores to the processes that answer in some systems, and moves all else away.
 func (b *bench) focus(on ...*system) error {
 	err := b.clear(b.cores.rest)
 	for _, s := range on {
-		err = errors.Join(err, pin(b.cores.serving, s.serving...))
+		err = errors.Join(err, rig.Pin(b.cores.serving, s.serving...))
 	}
 	return err
 }
@@ -129,7 +129,7 @@ func (b *bench) focus(on ...*system) error {
 func (b *bench) clear(others unix.CPUSet) error {
 	err := b.moveDriver(b.cores.driver)
 	for _, s := range b.systems {
-		err = errors.Join(err, pin(others, s.pids()...))
+		err = errors.Join(err, rig.Pin(others, s.pids()...))
 	}
 	return err
 }

@@ -4,7 +4,6 @@ package main
 
 import (
 	"errors"
-	"os"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -37,25 +36,6 @@ func splitCores() (c cores, err error) {
 		}
 	}
 	return c, nil
-}
-
-// pin moves every thread of some processes. One that has ended is passed over.
-func pin(set unix.CPUSet, pids ...int) error {
-	// The second pass catches threads that began during the first.
-	for range 2 {
-		for _, pid := range pids {
-			threads, err := procfs.AllThreads(pid)
-			if err != nil && !errors.Is(err, os.ErrNotExist) {
-				return err
-			}
-			for _, thread := range threads {
-				if err := unix.SchedSetaffinity(thread.PID, &set); err != nil && !errors.Is(err, unix.ESRCH) {
-					return err
-				}
-			}
-		}
-	}
-	return nil
 }
 
 // usage returns the CPU seconds that some processes have used, and the largest private memory among them.

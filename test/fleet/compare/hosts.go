@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 const (
@@ -56,7 +57,7 @@ func (b *bench) hosts(ctx context.Context) error {
 		slices.Reverse(systems)
 	}
 	for round := range b.Rounds {
-		if err := errors.Join(b.clear(b.cores.last), pin(b.cores.serving, systems[0].serving...), pin(b.cores.secondServing, systems[1].serving...)); err != nil {
+		if err := errors.Join(b.clear(b.cores.last), rig.Pin(b.cores.serving, systems[0].serving...), rig.Pin(b.cores.secondServing, systems[1].serving...)); err != nil {
 			return err
 		}
 		p := phase{name: fmt.Sprint(busyRate), rate: busyRate, duration: paneCycle, draw: mix.Draw}

@@ -33,9 +33,6 @@ const (
 	centralEngines = 12
 )
 
-// roundTrips are those from each of fleet.Regions to the centre.
-var roundTrips = []time.Duration{70 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond, 30 * time.Millisecond}
-
 // shape is a fleet in small. The store, the controller and all engines are at the centre. Each region has one aggregator
 // with its full number of agents, most of which are simulated.
 type shape struct {
@@ -58,7 +55,7 @@ type spreadSystem struct {
 // spread starts a shape as an operator would, with mutual TLS, and loads a day of history.
 func (b *bench) spread(ctx context.Context, shape shape, hosts fleet.Model) (_ *spreadSystem, err error) {
 	s := &spreadSystem{system: &system{name: "terrace"}, shape: shape, binary: b.Terrace, dir: filepath.Join(b.dir, "terrace")}
-	s.wan, err = rig.NewWAN(roundTrips[:shape.regions]...)
+	s.wan, err = rig.NewWAN(rig.RoundTrips[:shape.regions]...)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (b *bench) add(s *system) (*system, error) {
 	defer b.mu.Unlock()
 	b.systems = append(b.systems, s)
 	// Loading is not timed, so it may use the whole machine.
-	return s, pin(b.cores.all, s.pids()...)
+	return s, rig.Pin(b.cores.all, s.pids()...)
 }
 
 func asIs(r load.Request) load.Request { return r }

@@ -16,7 +16,9 @@ type Node struct {
 	Role, ID, Region string
 	// URL is the base of the address for clients, and WriteURL is where an agent or a raw store takes Remote Write.
 	URL, WriteURL string
-	Disk          Disk
+	// PeerURL is where other nodes reach one of a Site. Change it for a node that has certificates.
+	PeerURL string
+	Disk    Disk
 	// Binary and Flags take effect when a Site next starts the node. The flags come after those that the Site gives.
 	Binary string
 	Flags  []string
@@ -35,7 +37,7 @@ type supervisor interface {
 
 // setURL gives the node its addresses.
 func (n *Node) setURL(url string) {
-	n.URL, n.WriteURL = url, url+"/api/v1/write"
+	n.URL, n.PeerURL, n.WriteURL = url, url, url+"/api/v1/write"
 	if n.Role == "raw" {
 		n.WriteURL += DirectWrite
 	}
@@ -90,6 +92,14 @@ func (nodes Nodes) Of(role string) Nodes {
 // Without returns all but some nodes.
 func (nodes Nodes) Without(these ...*Node) Nodes {
 	return nodes.Where(func(n *Node) bool { return !slices.Contains(these, n) })
+}
+
+// PeerURLs returns the nodes' URLs for other nodes.
+func (nodes Nodes) PeerURLs() (urls []string) {
+	for _, n := range nodes {
+		urls = append(urls, n.PeerURL)
+	}
+	return urls
 }
 
 // URLs returns the nodes' base URLs.

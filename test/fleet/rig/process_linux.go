@@ -2,6 +2,7 @@ package rig
 
 import (
 	"errors"
+	"os"
 	"runtime"
 	"syscall"
 
@@ -30,12 +31,33 @@ func childOf(pid, parent int) bool {
 	return err == nil && stat.PPID == parent
 }
 
-func (c Cores) confine(start func() error) error {
-	var set unix.CPUSet
+// Set returns the cores as the kernel takes them.
+func (c Cores) Set() (set unix.CPUSet) {
 	for _, core := range c {
 		set.Set(core)
 	}
-	return StartOn(set, start)
+	return set
+}
+
+func (c Cores) confine(start func() error) error { return StartOn(c.Set(), start) }
+
+// Pin moves every thread of some processes. One that has ended is passed over.
+func Pin(set unix.CPUSet, pids ...int) error {
+	// The second pass catches threads that began during the first.
+	for range 2 {
+		for _, pid := range pids {
+			threads, err := procfs.AllThreads(pid)
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+			for _, thread := range threads {
+				if err := unix.SchedSetaffinity(thread.PID, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // StartOn calls start, whose child processes inherit a set of cores. Servers size their workers as they start, so moving them later would not do.

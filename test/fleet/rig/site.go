@@ -81,7 +81,7 @@ func (s *Site) args(n *Node) []string {
 	case "controller":
 		return slices.Concat(args, s.StoreFlags)
 	default:
-		return slices.Concat(args, s.StoreFlags, []string{"--controllers", strings.Join(s.Nodes.Of("controller").URLs(), ",")})
+		return slices.Concat(args, s.StoreFlags, []string{"--controllers", strings.Join(s.Nodes.Of("controller").PeerURLs(), ",")})
 	}
 }
 
@@ -104,6 +104,14 @@ func (s *Site) Start(nodes ...*Node) error {
 
 // Running reports whether a node's process is there.
 func (s *Site) Running(n *Node) bool { return n.child != nil && n.child.Running() }
+
+// Processes lists the nodes that are running.
+func (s *Site) Processes() (running []Process) {
+	for _, n := range s.Nodes.Where(s.Running) {
+		running = append(running, Process{Role: n.Role, ID: n.ID, PID: n.child.PID(), URL: n.URL})
+	}
+	return running
+}
 
 // Stop ends nodes with a signal, and leaves them down. Its errors are those of Child.Stop.
 func (s *Site) Stop(signal syscall.Signal, nodes ...*Node) (err error) {

@@ -15,7 +15,7 @@ import (
 
 // WAN joins a centre and some regions, each a network namespace, by links with a delay. The process must be isolated,
 // and is itself at the centre. It carries each packet between the sites' TUN devices, so TCP feels the delay,
-// and the kernel needs no netem. The links lose nothing, and have no limit on their speed.
+// and the kernel needs no netem. The links lose nothing unless they are cut, and have no limit on their speed.
 type WAN struct {
 	// Regions are in the order of their round trips. They have no Limit, Received or Close of their own.
 	Regions []*Machine
@@ -24,6 +24,8 @@ type WAN struct {
 	devices  []*os.File
 	toCentre []time.Duration
 	delayed  atomic.Bool
+	// cutOff is the number of the site that is cut off, or 0 for none.
+	cutOff   atomic.Int64
 	carriers sync.WaitGroup
 }
 
@@ -38,6 +40,9 @@ const (
 	// packetsUnderWay is the most that one link holds in one direction.
 	packetsUnderWay = 1 << 14
 )
+
+// RoundTrips are those from each of fleet.Regions to the centre.
+var RoundTrips = []time.Duration{70 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond, 30 * time.Millisecond}
 
 // NewWAN makes a region for each round trip to the centre. Traffic between two regions goes by way of the centre.
 // The links have no delay until Delay is called. A process can have one WAN at a time.
@@ -85,6 +90,12 @@ func (w *WAN) plugIn(address string, toCentre time.Duration) error {
 // Delay gives the links their delays.
 func (w *WAN) Delay() { w.delayed.Store(true) }
 
+// Cut loses all packets to and from one of the regions, until Heal.
+func (w *WAN) Cut(region *Machine) { w.cutOff.Store(int64(1 + slices.Index(w.Regions, region))) }
+
+// Heal ends a cut.
+func (w *WAN) Heal() { w.cutOff.Store(0) }
+
 type packet struct {
 	data []byte
 	due  time.Time
@@ -112,6 +123,9 @@ func (w *WAN) carryFrom(site int) {
 		}
 		to := int(buffer[lastByteOfDestination]) - 1
 		if buffer[0]>>4 != version || to < 0 || to >= len(links) {
+			continue
+		}
+		if cut := int(w.cutOff.Load()); cut != 0 && (cut == site || cut == to) {
 			continue
 		}
 		p := packet{data: slices.Clone(buffer[:n])}

@@ -26,8 +26,11 @@ func AwaitUntil(deadline time.Time, what string, step func() error) error {
 var prober = http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // Get returns the body of a 200, on a connection that it does not keep.
-func Get(url string) ([]byte, error) {
-	response, err := prober.Get(url)
+func Get(url string) ([]byte, error) { return GetBy(&prober, url) }
+
+// GetBy is Get with another client.
+func GetBy(client *http.Client, url string) ([]byte, error) {
+	response, err := client.Get(url)
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -24,6 +26,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/nodelogs"
 )
 
@@ -41,6 +44,22 @@ func Main(m *testing.M) {
 	defer os.RemoveAll(dir)
 	binaries = dir
 	m.Run()
+}
+
+// MainInNamespaces is Main for a package whose long tests need namespaces of their own. See rig.Isolate.
+func MainInNamespaces(m *testing.M) {
+	if !longtest.Wanted() || rig.Isolated() {
+		Main(m)
+		return
+	}
+	// The namespace has no way out, so the modules are fetched first.
+	out, err := exec.Command("go", "list", "-deps", "github.com/pellucid-freight/terrace/cmd/...").CombinedOutput()
+	if err != nil {
+		log.Fatalf("cannot fetch the modules: %v: %s", err, out)
+	}
+	if err := rig.Isolate(); err != nil {
+		log.Fatal(err)
+	}
 }
 
 // builds has a function for each command, which builds it once.

@@ -28,6 +28,7 @@ type Front struct {
 	// heldUntil is a Unix millisecond.
 	heldUntil  atomic.Int64
 	mistreated atomic.Int64
+	refusing   atomic.Bool
 }
 
 // NewFront returns a front for a location from NewLocation. It lasts until the test ends.
@@ -45,6 +46,9 @@ func (f *Front) Mistreat(percent int64) { f.percent.Store(percent) }
 // Delay has each request wait for so long from now on.
 func (f *Front) Delay(each time.Duration) { f.delay.Store(int64(each)) }
 
+// Refuse says whether each request has its connection closed from now on, as when the bucket is down.
+func (f *Front) Refuse(all bool) { f.refusing.Store(all) }
+
 // Mistreated counts the requests that have met a fault.
 func (f *Front) Mistreated() int64 { return f.mistreated.Load() }
 
@@ -55,7 +59,7 @@ var frontFaults = []string{"lost", "reply lost", "late", "slow", "repeated at on
 
 func (f *Front) serve(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
-	if err != nil {
+	if err != nil || f.refusing.Load() {
 		panic(http.ErrAbortHandler)
 	}
 	for time.Now().UnixMilli() < f.heldUntil.Load() && f.ctx.Err() == nil {
