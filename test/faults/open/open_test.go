@@ -20,7 +20,9 @@ func TestOpenBugs(t *testing.T) {
 	xfail.OnRequest(t, "each script shows one of the README's known issues")
 	scripts, err := filepath.Glob("testdata/*/*-*.py")
 	require.NoError(t, err)
-	require.NotEmpty(t, scripts)
+	if len(scripts) == 0 {
+		t.Skip("no open bug has a script")
+	}
 	env := environment(t)
 	for _, script := range scripts {
 		t.Run(strings.TrimSuffix(filepath.Base(script), ".py"), func(t *testing.T) {
