@@ -13,7 +13,8 @@ import (
 // Census is Summaries that know which sources are behind or silent at a time, for a query with some selectors.
 type Census interface {
 	// Absent is for an answer from the panes of some views, which reflects the writes before asOf.
-	Absent(ctx context.Context, views []View, selectors []pane.Selector, at, asOf int64) census.Count
+	// One that is for drawing would rather count too many than wait for a busy store.
+	Absent(ctx context.Context, views []View, selectors []pane.Selector, at, asOf int64, draw bool) census.Count
 	// AbsentFromStore is for an answer from raw. It is asked first, so that a source which catches up
 	// during the read still counts.
 	AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64) census.Count
@@ -30,9 +31,9 @@ func asSelectors(matchers [][]*labels.Matcher) []pane.Selector {
 }
 
 // countSourcesBehind completes an answer from the panes of some views.
-func (e *Answerer) countSourcesBehind(ctx context.Context, a *Answer, views []View, selectors []pane.Selector) {
+func (e *Answerer) countSourcesBehind(ctx context.Context, a *Answer, views []View, selectors []pane.Selector, draw bool) {
 	if sources, ok := e.summaries.(Census); ok {
-		a.setAbsentSources(sources.Absent(ctx, views, selectors, a.EvaluatedAt, a.AsOf))
+		a.setAbsentSources(sources.Absent(ctx, views, selectors, a.EvaluatedAt, a.AsOf, draw))
 	}
 }
 

@@ -22,23 +22,25 @@ const (
 	rawCensusBytes = 16 << 20
 	// holderCountTimeout is for an engine that has answered a read a moment ago.
 	holderCountTimeout = time.Second
+	// drawnRecheckTimeout is how long a panel's answer waits for all its questions to the store. A store that is not busy takes a few milliseconds.
+	drawnRecheckTimeout = 100 * time.Millisecond
 )
 
 var _ query.Census = (*Engine)(nil)
 
 // Absent implements query.Census. Each engine whose panes were read counts for them, since only its own rounds
 // say what they lack. This engine's last round before theirs may be from the middle of an outage that they have seen the end of.
-func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64) (count census.Count) {
+func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64, draw bool) (count census.Count) {
 	selectors = e.nameMetrics(ctx, selectors, asOf)
 	counted := map[string]bool{}
 	for _, view := range views {
 		switch remote, ok := view.(*remoteView); {
 		case !ok && !counted[e.id]:
 			counted[e.id] = true
-			count = count.Max(e.countSince(ctx, e.collector.CensusFrom(asOf), selectors, at))
+			count = count.Max(e.countSince(ctx, e.collector.CensusFrom(asOf), selectors, at, draw))
 		case ok && !counted[remote.peer.ID]:
 			counted[remote.peer.ID] = true
-			count = count.Max(remote.absent(ctx, selectors, at, asOf))
+			count = count.Max(remote.absent(ctx, selectors, at, asOf, draw))
 		}
 	}
 	return count
@@ -46,7 +48,12 @@ func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pan
 
 // countSince counts by the newest census too, which knows of more times. It does not do alone: a host that has
 // just caught up still counts until the panes that lack its samples are repaired.
-func (e *Engine) countSince(ctx context.Context, then collector.DatedCensus, selectors []pane.Selector, at int64) census.Count {
+func (e *Engine) countSince(ctx context.Context, then collector.DatedCensus, selectors []pane.Selector, at int64, draw bool) census.Count {
+	if draw {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, drawnRecheckTimeout)
+		defer cancel()
+	}
 	countBy := func(c collector.DatedCensus) census.Count {
 		return c.Recount(c.Census, census.Findings{Lacking: e.lackingSeries(ctx, c, selectors, at)}, at, selectors...)
 	}
@@ -62,6 +69,7 @@ func (e *Engine) countSince(ctx context.Context, then collector.DatedCensus, sel
 type behindRequest struct {
 	Selectors [][]matcher
 	At, AsOf  int64
+	Draw      bool `cbor:",omitempty"`
 }
 
 func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (census.Count, error) {
@@ -75,12 +83,12 @@ func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (censu
 	if then.Census == collector.EmptyCensus {
 		return census.Count{}, wire.Errorf(wire.NotReady, "engine %s has completed no round", e.id)
 	}
-	return e.countSince(ctx, then, compiled, request.At), nil
+	return e.countSince(ctx, then, compiled, request.At, request.Draw), nil
 }
 
 // absent asks the holder. If that has just failed, this engine counts all that may be behind.
-func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, asOf int64) census.Count {
-	e, request := v.engine, behindRequest{At: at, AsOf: asOf + v.ahead}
+func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, asOf int64, draw bool) census.Count {
+	e, request := v.engine, behindRequest{At: at, AsOf: asOf + v.ahead, Draw: draw}
 	for _, selector := range selectors {
 		request.Selectors = append(request.Selectors, encodeMatchers(selector))
 	}
@@ -92,7 +100,7 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 	if newest := e.collector.CensusAt(math.MaxInt64); newest.Outdated(selectors, at, asOf) {
 		return newest.Recount(e.rawCensus(ctx, selectors, newest).Census, census.Findings{}, at, selectors...)
 	}
-	return e.countSince(ctx, e.collector.CensusAt(asOf), selectors, at)
+	return e.countSince(ctx, e.collector.CensusAt(asOf), selectors, at, draw)
 }
 
 // AbsentFromStore implements query.Census. The last round names the suspects, and the store says which of them have caught up or returned since.

@@ -249,14 +249,7 @@ func TestASummaryWithLongStepsIsBuiltThoughItsOlderPanesComeFirst(t *testing.T) 
 func TestGraphsDoNotWaitForAStoreThatIsCatchingUp(t *testing.T) {
 	tell(t, func(s *story) {
 		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: time.Hour.Milliseconds()}})
-		for range 4 {
-			var scrape []series.Series
-			for i := range 20 {
-				scrape = append(scrape, one(time.Now().UnixMilli(), 1, "__name__", "g", "host", "late", "service", fmt.Sprint("late", i)))
-			}
-			require.NoError(s.t, s.write(s.all("agent")[0], nil, scrape))
-			time.Sleep(15 * time.Second)
-		}
+		s.writeAHostOfManyServices()
 		s.writeWithoutAgent(time.Minute)
 		engine := s.all("engine")[0].engine
 		s.pause(true, s.all("raw")...)
@@ -290,4 +283,40 @@ func TestGraphsDoNotWaitForAStoreThatIsCatchingUp(t *testing.T) {
 		// One request finds out again after each pull.YieldFor.
 		require.LessOrEqual(s.t, slow.Load(), int64(4))
 	})
+}
+
+// The store is slow while panes are not late, as when it has just begun to stand in for a region.
+func TestPanelsDoNotWaitForABusyStoreToCountLateHosts(t *testing.T) {
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: time.Hour.Milliseconds()}})
+		s.writeAHostOfManyServices()
+		s.writeWithoutAgent(time.Minute)
+		s.meddle(func(m message) fate {
+			if m.method == storeapi.LookUp.Name {
+				return fate{delay: time.Second}
+			}
+			return fate{}
+		})
+		for i, engine := range s.all("engine") {
+			r, asked := lastHalfHour(), time.Now()
+			r.Query = fmt.Sprintf(`sum by (service) (sum_over_time(g{service=~"s0|other%d"}[1m]))`, i)
+			a, err := engine.engine.Queries.Query(s.ctx, r)
+			require.NoError(s.t, err)
+			require.Less(s.t, time.Since(asked), 300*time.Millisecond)
+			require.Positive(s.t, a.SourcesBehind, "a host that the store has not ruled out counts")
+			a.Close()
+		}
+	})
+}
+
+// writeAHostOfManyServices writes it for a minute. Only the store can then say which selectors it has.
+func (s *story) writeAHostOfManyServices() {
+	for range 4 {
+		var scrape []series.Series
+		for i := range 20 {
+			scrape = append(scrape, one(time.Now().UnixMilli(), 1, "__name__", "g", "host", "late", "service", fmt.Sprint("late", i)))
+		}
+		require.NoError(s.t, s.write(s.all("agent")[0], nil, scrape))
+		time.Sleep(15 * time.Second)
+	}
 }
