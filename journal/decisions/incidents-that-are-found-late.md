@@ -77,7 +77,7 @@ With the first four fixes, 497 of 500 fresh seeds passed (90000 to 90499). In th
 |---|---|---|---|
 | 90131 | `ALERTS` stayed wrong. | After a restore, an engine stored an alert again at times that had been mended. | Fixed: such a write has those times mended again. |
 | 90024 | An incident's own notice came late. | All engines stopped just before its turn. It came 17 s after their return. | The new check's deadline now allows for a fault that begins within it. A reviewer agreed. |
-| 90182 | No notice followed the true time of a page. It also fails before this work. | `for` ran on while a sample was late, so the page came a minute early. The alert was firing at the true time, and ended before it was next repeated. | Marked: `TestASeedInWhichAPageComesEarly`. The check is unchanged. |
+| 90182 | No notice followed the true time of a page. It also fails before this work. | `for` ran on while a sample was late, so the page came a minute early. The alert was firing at the true time, and ended before it was next repeated. A review found the check wrong. It now also accepts such a page while that is still firing. |
 
 `rules-on-a-bucket.py` was run once in four scenes on the first version, with a real Alertmanager and `END=645`. No point and no sample of `ALERTS` differed in any.
 In `bucket` and `engines` no page differed. In `verylate` and `region` no incident paged twice, and the script reports what promises 3 to 5 allow: two short incidents of a lost region and one of a very late host had no page,

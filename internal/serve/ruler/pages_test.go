@@ -85,6 +85,9 @@ func (w *world) requireEveryPage(t truth, disturbed, calm []time.Time, end time.
 			continue
 		}
 		pages++
+		if w.firesFromAnEarlyPage(notices, t, e, fired) {
+			continue
+		}
 		deadline, bound := fired, patience+resendEvery+w.groupOfAlert(alertNameIn(e.labels)).interval
 		if i := slices.IndexFunc(calm, fired.Before); i >= 0 {
 			deadline = calm[i]
@@ -107,6 +110,22 @@ func (w *world) requireEveryPage(t truth, disturbed, calm []time.Time, end time.
 		}), "no page of its own for %v, which fired at %d", e, fired.UnixMilli())
 	}
 	return pages
+}
+
+// firesFromAnEarlyPage reports whether Alertmanager has an alert as firing when Prometheus fires it, by the page of an
+// earlier episode that was only pending there. `for` runs on while a sample is late, so that page is allowed.
+func (w *world) firesFromAnEarlyPage(notices []told, t truth, e episode, fired time.Time) bool {
+	var last *told
+	for i, n := range notices {
+		if n.Labels.String() == e.labels && !n.at.After(fired) && (last == nil || !n.at.Before(last.at)) {
+			last = &notices[i]
+		}
+	}
+	if last == nil || !last.EndsAt.After(fired) {
+		return false
+	}
+	began, hasBegun := w.beginningOf(*last, t)
+	return hasBegun && began.UnixMilli() < e.began && t.fired[episode{e.labels, began.UnixMilli()}].IsZero()
 }
 
 // requireNoFalsePage checks that each page which starts by some time is of an alert that began just so in Prometheus,
