@@ -53,6 +53,31 @@ The checker judged the claims of every answer. In the last run it also compared 
 - A failed call still starts a stand-in at once, whatever the agent's state.
 - Emptied agents, a region's return, and the other failures of the study were not run. The simulation still gives work no cost.
 
+## The slow answers after the return
+
+The guesses above were half right. Listing each request of over 200 ms, with its time and its warnings, showed three causes. Wide graphs with a hole were a handful of the 155.
+
+| When | Cause | Change |
+|---|---|---|
+| 2.5 to 5 s after the return | The store answered its probe, so every request asked it. It was so busy that a refusal took a second. | The end of a silence counts as a refusal. |
+| Every 20 s after that | The remembered refusal ran out, and all requests asked until the next came. | One request finds out, and the others go on expecting it. |
+| Throughout, for graphs with a filter | To count `sources_behind`, each asked the store which late hosts had its series, and waited up to 500 ms. After an outage nearly all hosts are late. | While the raw nodes refuse queries, those hosts simply count. |
+
+The last was first tied to the engine's own lateness. That ends when the newest pane is in, a minute before the hole is filled, and the slow answers came back at 50 s.
+
+The same scene as above, with other work on the machine's other cores. The rows are in the order of the runs, and each is one run. No request was refused in any.
+
+| Build | p99 in the 80 s after the return | p99 in the worst 10 s | The last dated answer |
+|---|---|---|---|
+| f0282378, before | 829 ms | 1,325 ms | 87 s |
+| 1ff87c53, tied to the engine's lateness | 354 ms | 597 ms | 92 s |
+| As built | 104 ms | 292 ms | 118 s |
+| f0282378 again | 473 ms | 951 ms | 79 s |
+| 2ea95a49, as built | 31 ms | 515 ms | 32 s |
+
+The time until the last dated answer follows the agents' core, and varies too much to say whether these changes move it. The later builds also have other changes.
+In the last run the worst 10 s were those in which the raw nodes granted fallbacks again, just before the last hole was filled. These runs did not check the answers' values.
+
 ## A deadlock that it brought
 
 History first waited for the newest pane of any summary that lacked it. On a drop-down's grid of ten minutes, that pane is mostly older than the three minutes of the live lane,

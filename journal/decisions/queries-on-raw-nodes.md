@@ -45,6 +45,18 @@ The engine then knows what the query costs an agent, and keeps all such queries 
 With one huge source there is nothing to scale. At first such a query was taken to need as long again as it had had. That served the newest first, and at three times the node's capacity queries took over 46 s in
 `TestUnderOverloadEachQueryIsAnsweredInTimeOrRefusedSoon`. They now go in order of arrival.
 
+### Cold blocks (24.2)
+
+After a restart, a graph of 2,000 hosts over 120 days was refused as taking 11 minutes, and `source=store` drew it in 2 s. The four batches behind that estimate
+took 2,531, 2,804, 5 and 274 ms. The first two, one for each worker, had waited for the same blocks to be opened. Only one was left out as the costliest.
+
+Batches that begin before any has ended now count for nothing in the estimate. Of the later ones the costliest are left out, up to one for each worker and
+at most half, since a cold page can hold up every worker too. A first batch has one source and not two, so that a refusal comes no later than before.
+A median was the other option. It would never see the heavy tenth of a fleet.
+
+The graph is now drawn, in 16.8 s where `source=store` took 3.5, in one run on a busy machine. That gap was not traced.
+A log with no more sources than the node has cores, and four, gets no estimate, so a costly query of it runs until its timeout.
+
 ## What each change gains
 
 These are on 100 full hosts with 75 minutes in the tail, on a busy machine. Each pair ran one after the other on the same data.

@@ -1,6 +1,7 @@
 package pushdown
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ const (
 	decideWithin = time.Second
 	// maxAdmitted bounds the time that an estimate takes.
 	maxAdmitted = 2048
-	// minBatches must have ended before a query is judged by them, and minSpent have been spent on those.
+	// minBatches must have ended, apart from the opening ones, before a query is judged by them, and minSpent have been spent on those.
 	minBatches, minSpent = 4, 20 * time.Millisecond
 )
 
@@ -32,8 +33,11 @@ type progress struct {
 
 	// The node's lock guards the rest.
 	sources int
-	// ended adds up the batches that have, and costliest is the one with the most time for a source.
-	ended, costliest batchTotals
+	// ended adds up the batches that have. steady leaves out the opening ones, which began before any had ended.
+	// Those all wait for the same blocks to be opened, which happens once.
+	ended, steady batchTotals
+	// costliest are the steady batches with the most time for a source, in that order. There is at most one for each worker.
+	costliest []batchTotals
 	// running is the time so far of those that have not.
 	running time.Duration
 	// turns counts those that the request holds. It has held none since idleSince, and for waited before that.
@@ -45,6 +49,14 @@ type progress struct {
 type batchTotals struct {
 	batches, sources int
 	took             time.Duration
+}
+
+func (t batchTotals) plus(o batchTotals) batchTotals {
+	return batchTotals{t.batches + o.batches, t.sources + o.sources, t.took + o.took}
+}
+
+func (t batchTotals) minus(o batchTotals) batchTotals {
+	return batchTotals{t.batches - o.batches, t.sources - o.sources, t.took - o.took}
 }
 
 func (t batchTotals) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
@@ -72,12 +84,13 @@ func (p *progress) end() {
 	p.node.admitted = slices.DeleteFunc(p.node.admitted, func(other *progress) bool { return other == p })
 }
 
-// beginTurn notes that a batch has got a core.
-func (p *progress) beginTurn() {
+// beginTurn notes that a batch has got a core, and reports whether none has ended yet.
+func (p *progress) beginTurn() (isOpening bool) {
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
 	p.waited = p.waitedSoFar()
 	p.turns++
+	return p.ended.batches == 0
 }
 
 // endTurn adds a turn to the time of the batches that are running.
@@ -111,7 +124,7 @@ func (p *progress) patienceLeft() time.Duration {
 }
 
 // endBatch takes in a batch whose time has been spent. One that failed has done no sources.
-func (p *progress) endBatch(sources int, took time.Duration) {
+func (p *progress) endBatch(sources int, took time.Duration, isOpening bool) {
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
 	p.running -= took
@@ -119,21 +132,30 @@ func (p *progress) endBatch(sources int, took time.Duration) {
 		return
 	}
 	batch := batchTotals{1, sources, took}
-	p.ended = batchTotals{p.ended.batches + 1, p.ended.sources + sources, p.ended.took + took}
-	if batch.perSource() >= p.costliest.perSource() {
-		p.costliest = batch
+	p.ended = p.ended.plus(batch)
+	if isOpening {
+		return
 	}
+	p.steady = p.steady.plus(batch)
+	p.costliest = append(p.costliest, batch)
+	slices.SortFunc(p.costliest, func(a, b batchTotals) int { return cmp.Compare(b.perSource(), a.perSource()) })
+	p.costliest = p.costliest[:min(len(p.costliest), p.node.workers)]
 }
 
-// typical leaves out the costliest batch. One source, such as a cluster's exporter, can have more series than all the others.
+// typical is the steady batches without the costliest, and at least half of them. One source, such as a cluster's exporter,
+// can have more series than all the others. And every worker can be waiting for one page that hundreds of sources share.
 func (p *progress) typical() batchTotals {
-	return batchTotals{p.ended.batches - p.costliest.batches, p.ended.sources - p.costliest.sources, p.ended.took - p.costliest.took}
+	rest := p.steady
+	for _, batch := range p.costliest[:min(len(p.costliest), p.steady.batches/2)] {
+		rest = rest.minus(batch)
+	}
+	return rest
 }
 
 // projected returns the work that is left by the batches so far, or 0 if those are too few to tell.
 func (p *progress) projected() time.Duration {
 	typical := p.typical()
-	if p.ended.batches < minBatches || typical.took < minSpent {
+	if p.steady.batches < minBatches || typical.took < minSpent {
 		return 0
 	}
 	return time.Duration(typical.perSource() * float64(p.sources-p.ended.sources))
@@ -213,11 +235,15 @@ func (p *progress) review() (time.Duration, error) {
 
 // batchSize returns how many sources take about so long. It grows by steps, since the first sources may lack the series.
 func (p *progress) batchSize(target time.Duration) int {
-	const first, growth = 2, 8
+	const first, growth = 1, 8
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
 	if p.ended.sources == 0 {
 		return first
 	}
-	return int(max(1, min(float64(target)/max(p.ended.perSource(), 1), float64(growth*p.ended.sources))))
+	known := p.ended
+	if p.steady.batches > 0 {
+		known = p.typical()
+	}
+	return int(max(1, min(float64(target)/max(known.perSource(), 1), float64(growth*p.ended.sources))))
 }

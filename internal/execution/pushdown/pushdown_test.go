@@ -123,7 +123,7 @@ func sumOf(panes int64, by ...string) pull.LogPanesRequest {
 }
 
 // ask returns the sum of the first pane's groups, and how long the answer took.
-func ask(ctx context.Context, n *Node, l *slowLog, request pull.LogPanesRequest) (sum int, took time.Duration, _ error) {
+func ask(ctx context.Context, n *Node, l Log, request pull.LogPanesRequest) (sum int, took time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(schedule.With(ctx, schedule.Query), 2*time.Minute)
 	defer cancel()
 	began := time.Now()
@@ -351,4 +351,33 @@ func TestARequestThatDefersHasOnlyWhatLiveWorkLeavesAndEnds(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, took, 2*alone, "other requests are not slowed")
 	})
+}
+
+// coldLog is one whose blocks are not cached. Every read waits until they have been loaded, which the first one begins.
+// Some of the next reads wait for a page too.
+type coldLog struct {
+	*slowLog
+	load  func()
+	reads atomic.Int64
+}
+
+func (l *coldLog) Read(sources []plan.Source) storage.Queryable {
+	l.load()
+	if n := l.reads.Add(1); n == 5 || n == 6 {
+		time.Sleep(300 * time.Millisecond)
+	}
+	return l.slowLog.Read(sources)
+}
+
+func TestWhatTheFirstBatchesPayForColdBlocksIsNotMultiplied(t *testing.T) {
+	for _, cores := range []int{2, 4, 32} {
+		synctest.Test(t, func(t *testing.T) {
+			loaded := time.Now().Add(2500 * time.Millisecond)
+			l := &coldLog{slowLog: newLog(20_000, host{1, 100 * time.Microsecond}), load: func() { time.Sleep(time.Until(loaded)) }}
+			sum, took, err := ask(t.Context(), NewNode(cores), l, sumOf(1))
+			require.NoError(t, err, "on %d cores", cores)
+			require.Equal(t, 20_000, sum)
+			require.Less(t, took, 5*time.Second)
+		})
+	}
 }

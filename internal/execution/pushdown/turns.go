@@ -37,6 +37,8 @@ type turns struct {
 	held  *schedule.Turn
 	began time.Time
 	spent time.Duration
+	// isOpening is set if the batch has had a turn before any batch of the request had ended.
+	isOpening bool
 }
 
 func newTurns(ctx context.Context, p *progress, leastCost time.Duration) *turns {
@@ -84,7 +86,7 @@ func (t *turns) await(work schedule.Work) (*schedule.Turn, error) {
 	if err != nil {
 		return nil, cmp.Or(context.Cause(t.ctx), err)
 	}
-	t.progress.beginTurn()
+	t.isOpening = t.progress.beginTurn() || t.isOpening
 	return turn, nil
 }
 
@@ -102,7 +104,7 @@ func (t *turns) leave() {
 // end ends the attempt, which has done so many sources.
 func (t *turns) end(sources int) {
 	t.leave()
-	t.progress.endBatch(sources, t.spent)
+	t.progress.endBatch(sources, t.spent, t.isOpening)
 	t.stop(nil)
 }
 
