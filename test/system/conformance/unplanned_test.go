@@ -60,11 +60,13 @@ func (g generator) untidy(t *testing.T) []series.Series {
 	return series
 }
 
+// perSeries shifts time() to the epoch of born. Prometheus takes a difference's series in the order of a Go map,
+// and its variance of values near 1.8e9 then differs from run to run by more than the tolerance.
 func (g generator) perSeries() string {
 	modifiers := g.pick("", "", "", "", "", " offset 1m", " offset 77s", g.at())
 	return fmt.Sprintf(g.pick(
 		"g%s", "g%s", `g{s=~"0|1"}%s > 60`, "rate(c_total[2m]%s)", `increase(c_total{code="500"}[97s]%s)`, "irate(c_total[1m]%s) * 8", "version%s", "born%s",
-		"max_over_time(g[3m]%s)", "clamp_max(g%s, 90)", "timestamp(g%s)", "time() - born%s", `label_replace(g%s, "s", "t$1", "s", "(.)")`,
+		"max_over_time(g[3m]%s)", "clamp_max(g%s, 90)", "timestamp(g%s)", "time() + 1800010000 - born%s", `label_replace(g%s, "s", "t$1", "s", "(.)")`,
 		`rate(c_total{code="500"}[2m]%[1]s) / ignoring (code) rate(c_total{code="200"}[2m]%[1]s)`, "g%[1]s / on (host, instance) group_left load%[1]s",
 		"g%[1]s and on (instance) load%[1]s > 60", "g%[1]s unless on (host) load%[1]s > 70", "g%s + on (pod) version", "g%s or born",
 		"sum by (host, s) (g%s)", "max by (instance) (g%s)", "sum without (code) (rate(c_total[2m]%s)) > 0.5", "histogram_count(rate(h[2m]%s))",
