@@ -20,6 +20,8 @@ type beat struct {
 	due int64
 	// period is the shortest interval that the replica has kept to in the longest round before, or 0.
 	period int64
+	// interval is that of the schedule which it is a round of, or 0 if the beats before it show none.
+	interval int64
 }
 
 // until returns the last time at which the replica is not silent. Its next beat may be in a queue for a while after it is due.
@@ -109,6 +111,7 @@ func (w *witness) findPeriods() {
 	for i, b := range w.beats {
 		if interval := intervalEnding(w.beats[:i+1]); interval > 0 {
 			negated.add(b.t, -interval)
+			w.beats[i].interval = interval
 		}
 		shortest, _ := negated.since(b.t - longestRound + proofRounds*longestPeriod)
 		w.beats[i].period = -shortest

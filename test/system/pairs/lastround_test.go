@@ -8,12 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // One replica is sound, and the other dies. Its successor's term begins in the past, and the label changes at each moment near that.
 func TestALabelThatChangesAtAChangeOfLeaderIsOfTheSameScrapeAsTheRest(t *testing.T) {
-	xfail.Always(t, "a series that begins just where a term does is joined by itself, so one scrape shows without it")
 	const interval, last = 10 * second, 20 * minute
 	for phase := second; phase < interval; phase += second {
 		for changes := last - 4*minute; changes < last-3*minute; changes += second {
