@@ -142,10 +142,7 @@ It waits 6.5 minutes, because a restarted follower's rules record labels that ar
 
 An import names a replica only for targets that have beats in the store (18.4). Naming one for every import would make all imported history take the slower path of pairs.
 
-## What is left
+## What was left
 
-- The owner forgets what it knew when the log changes hands. A queue that is late from before then gets no more grades. Reading each pair's last minutes at its first write would mend that,
-  at a cost to takeovers that was not measured.
-- Two changes of leader within a few rounds can lose one. The first change has replaced a sample that the second comes too late to bring back.
-
-Each has a test that is marked to fail. The grader's cost in memory and in time for each write was not measured.
+A new owner forgot what the last one knew, two changes of leader could lose a round, and the five doubles were not traced.
+[The next entry](pairs-takeovers-and-edges.md) ends those, and has the grader's cost.

@@ -345,7 +345,7 @@ func (a *account) forgetAbandoned() {
 
 // recount returns by how much the account's memory has grown since the last call. Maps are at times half empty.
 func (a *account) recount() int64 {
-	const accountBytes, seriesBytes, turnBytes, roundBytes = 1024, 80, 48, 80
+	const accountBytes, seriesBytes, turnBytes, roundBytes = 1024, 128, 48, 80
 	before := a.bytes
 	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.buckets)+len(a.holes)+len(a.awaited)+len(a.absences)) + roundBytes*cap(a.rounds))
 	return a.bytes - before
