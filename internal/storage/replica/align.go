@@ -72,13 +72,12 @@ func edgeAt(c *copyOf, round, t int64) (edge, bool) {
 
 // withEnds aligns a series' picks, and adds the markers that end it.
 func withEnds(copies []*copyOf, picks []pick) []pick {
-	edges := edgesOf(copies, picks)
-	for _, e := range edges {
+	for _, e := range edgesOf(copies, picks) {
 		picks = e.removeOthers(e.addSamples(picks))
 	}
 	// Which markers are needed depends on what is shown, and those then need aligning too.
 	picks = union(picks, endings(copies, picks))
-	for _, e := range edges {
+	for _, e := range edgesOf(copies, picks) {
 		picks = e.removeOthers(e.addMarker(picks))
 	}
 	return picks
@@ -95,9 +94,14 @@ func (e edge) removeOthers(picks []pick) []pick {
 		if !found || last.T == p.T || p.T >= last.T+2*e.interval || p.copy != nil && !e.isRound(p) {
 			return false
 		}
-		if !isLive(p.Sample) {
-			ends = append(ends, p.T)
+		if isLive(p.Sample) {
+			return true
 		}
+		own, hasSample := e.sampleOf(last.copy, last.T)
+		if !hasSample || !isLive(own.Sample) {
+			return false // It is late already.
+		}
+		ends = append(ends, p.T)
 		return true
 	})
 	for _, t := range ends {
@@ -209,12 +213,13 @@ func (e edge) omits(rounds *copyOf, having pane.Span) bool {
 	c := copyIn(e.copies, rounds.line, rounds.replica)
 	return slices.ContainsFunc(rounds.between(having.From+1, having.To-1), func(round series.Sample) bool {
 		last, found := c.newest(round.T-lookback, round.T)
+		b, _ := rounds.witness().beatAt(round.T)
 		switch {
 		case rounds.witness().isShortAt(round.T):
 			return false
 		case !found:
 			return round.T > having.From+lag
-		case !isLive(last):
+		case !isLive(last) || last.T < b.since: // A replica that restarts writes no marker.
 			return round.T < having.To-lag
 		}
 		return last.T < round.T

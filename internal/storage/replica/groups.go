@@ -105,7 +105,11 @@ func (l *timeline) scheduledGroup(own *witness, t int64, span pane.Span) (g grou
 		default:
 			return group{}
 		}
-		g.rounds = append(g.rounds, l.roundsOf(w, span, func(t int64) bool { return theirs.has(t) && w.scrapeAt(t) == nil }))
+		g.rounds = append(g.rounds, l.roundsOf(w, span, func(t int64) bool {
+			// The cadence may be that of a scrape whose `up` was lost for a while, or a scrape may be just as near as the round.
+			isAlone := w.beatsThrough(t+jitter)-w.beatsThrough(t-jitter-1) == 1
+			return theirs.has(t) && (isAlone || w.scrapeAt(t) == nil)
+		}))
 	}
 	return g
 }
