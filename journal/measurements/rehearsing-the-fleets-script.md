@@ -16,7 +16,6 @@ Two more are the planned queries' p99 beside the teams' dashboards: 15 to 67 ms,
 ## What the report does not show
 
 The engine that the step `engine` empties was still not ready when the run ended, over two minutes later. It was copying from the other holder at 1 to 4 MB a second, on loopback.
-No answer suffered, but the two steps after it ran on one engine. The cause was not traced. A copy takes at most an hour of one bundle in each call, four at a time, and saves after each,
-so a plan of many small summaries with long histories is a likely one. The step should wait for that engine, and report how long it took.
+No answer suffered, but the two steps after it ran on one engine. [It has since been traced and fixed](../bugs/overload/an-emptied-engine-took-minutes.md). The step should wait for that engine, and report how long it took.
 
 `outside`, a bucket, and real machines were not rehearsed.

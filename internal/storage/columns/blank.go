@@ -20,6 +20,12 @@ func (st *Store) PutCoarseBlank(s *plan.Summary, span pane.Span) {
 	st.loaded(s).putBlank(span, pane.Spans.Subtract)
 }
 
+// Blank returns the spans that PutBlank has filled, and no later put has.
+func (p Panes) Blank() pane.Spans {
+	snap := p.snapshot()
+	return snap.blank.Intersect(snap.held)
+}
+
 // putBlank makes a span blank. hold adds it to what is held, or takes it away.
 func (sh *shelf) putBlank(span pane.Span, hold func(held, put pane.Spans) pane.Spans) {
 	if span.Empty() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ const (
 	chunksAtOnce = 4
 	// firstChunk is the width of a bundle's first chunk, whose size is not known. Each is at most chunkGrowth times the last.
 	firstChunk, chunkGrowth = time.Minute, 8
+	// maxChunkSteps bounds a chunk however small its panes are, since saving each of its tiles goes through all that are unsaved.
+	maxChunkSteps = 1440
 )
 
 // absent returns the history of which a ledger has no pane, and is pulling none.
@@ -240,7 +243,7 @@ func (c *Collector) copyChunk(ctx context.Context, t *transfer) bool {
 	err := t.err
 	if err == nil && len(wants) > 0 {
 		request := ExportRequest{Era: t.era, PlanID: fetches[0].ledger.summary.PlanID, Wants: wants}
-		reply, err = exportMethod.Call(c.puller.Pace(ctx, t.peer.ID, expected, t.rate), c.peers, t.peer, request)
+		reply, err = ExportMethod.Call(c.puller.Pace(ctx, t.peer.ID, expected, t.rate), c.peers, t.peer, request)
 	}
 	var bytes int64
 	if err == nil {
@@ -248,37 +251,68 @@ func (c *Collector) copyChunk(ctx context.Context, t *transfer) bool {
 		err = cmp.Or(refusal, err)
 	}
 	c.copied.Add(bytes)
-	c.update(func() {
-		t.out--
-		t.density = float64(bytes) / float64(pane.Set(window).Length())
-		t.width = int64(min(float64(c.batchBytes/chunksAtOnce)/t.density, float64(chunkGrowth*t.width), float64(tile.Milliseconds())))
-		lacking := pane.Set(window)
-		if err != nil {
-			c.log.Info("cannot copy panes", "from", t.peer.ID, "err", err)
-			lacking, t.left = lacking.Union(t.left), nil
-		}
-		// What the source did not send after all is left to the lanes.
-		for _, f := range t.fetches {
-			l := f.ledger
-			for _, span := range lacking {
-				l.unoffered = l.unoffered.Union(pane.Set(l.summary.Grid.Snap(span).Intersect(f.span)).Subtract(l.fresh))
-			}
-		}
-		if len(t.left) == 0 && t.out == 0 {
-			t.end()
-		}
-	})
+	c.mu.Lock()
+	isOver := c.endChunk(t, window, bytes, err)
+	c.mu.Unlock()
+	if isOver { // An update has every lane look through its bundles, which takes longer than a small chunk does.
+		c.update(func() {})
+	}
 	c.store.Spill()
 	return true
 }
 
-// next takes the newest chunk that is left, which stays within one tile. It returns the fetch of each want.
+// endChunk takes in the outcome of a chunk, and reports whether that has ended its transfer. The caller holds the lock.
+func (c *Collector) endChunk(t *transfer, window pane.Span, bytes int64, err error) (isOver bool) {
+	chunkBytes := float64(c.batchBytes / chunksAtOnce)
+	t.out--
+	t.density = float64(bytes) / float64(pane.Set(window).Length())
+	t.width = int64(min(chunkBytes/t.density, float64(chunkGrowth*t.width), t.safeWidth(chunkBytes)))
+	lacking := pane.Set(window)
+	if err != nil {
+		c.log.Info("cannot copy panes", "from", t.peer.ID, "err", err)
+		lacking, t.left = lacking.Union(t.left), nil
+	}
+	// What the source did not send after all is left to the lanes.
+	for _, f := range t.fetches {
+		l := f.ledger
+		for _, span := range lacking {
+			l.unoffered = l.unoffered.Union(pane.Set(l.summary.Grid.Snap(span).Intersect(f.span)).Subtract(l.fresh))
+		}
+	}
+	isOver = len(t.left) == 0 && t.out == 0
+	if isOver {
+		t.end()
+	}
+	return isOver
+}
+
+// safeWidth returns the milliseconds that a chunk may cover, whatever the last one took. Older panes may be far larger than
+// newer ones, so past one tile it goes by the disk that the plan has reserved.
+func (t *transfer) safeWidth(chunkBytes float64) float64 {
+	var density float64
+	width := math.Inf(1)
+	for _, l := range t.bundle.ledgers {
+		density += float64(l.summary.Reserved[plan.Engine].Disk) / float64(max(1, l.summary.History))
+		width = min(width, float64(maxChunkSteps*slices.Min(l.summary.Grid)))
+	}
+	if density == 0 {
+		return float64(tile.Milliseconds())
+	}
+	return max(min(width, chunkBytes/density), float64(tile.Milliseconds()))
+}
+
+// next takes the newest chunk that is left, which stays within one tile, or else ends with a whole one. It returns the fetch of each want.
 func (t *transfer) next() (window pane.Span, fetches []*paneFetch, wants []pull.Want) {
 	if len(t.left) == 0 {
 		return pane.Span{From: 1}, nil, nil
 	}
 	to := t.left.Hull().To
-	window = pane.Span{From: max(to-max(t.width, time.Second.Milliseconds()), pane.Grid{tile.Milliseconds()}.Floor(to-1)) + 1, To: to}
+	tiles := pane.Grid{tile.Milliseconds()}
+	from := to - max(t.width, time.Second.Milliseconds())
+	if from < tiles.Floor(to-1) {
+		from = tiles.Next(from - 1)
+	}
+	window = pane.Span{From: from + 1, To: to}
 	t.left, t.out = t.left.Subtract(pane.Spans{window}), t.out+1
 	for _, f := range t.fetches {
 		if span := f.ledger.summary.Grid.Snap(window).Intersect(f.span); !span.Empty() {
@@ -309,13 +343,19 @@ func (c *Collector) publishChunk(t *transfer, fetches []*paneFetch, wants []pull
 	stored := 0
 	for _, p := range reply.Pieces {
 		err = p.check(fetches, wants)
-		if err == nil {
-			err = c.store.Import(fetches[p.Want].ledger.summary, p.Block)
+		if err != nil {
+			break
+		}
+		if s := fetches[p.Want].ledger.summary; p.Blank {
+			c.store.PutBlank(s, p.Span)
+		} else {
+			err = c.store.Import(s, p.Block)
+			bytes += p.Block.Bytes()
 		}
 		if err != nil {
 			break
 		}
-		stored, bytes = stored+1, bytes+p.Block.Bytes()
+		stored++
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -331,9 +371,10 @@ func (c *Collector) publishChunk(t *transfer, fetches []*paneFetch, wants []pull
 
 // check refuses a piece unless it has every pane of its span, and that was asked for.
 func (p exported) check(fetches []*paneFetch, wants []pull.Want) error {
-	if p.Want >= 0 && p.Want < len(wants) && p.Block != nil {
+	if p.Want >= 0 && p.Want < len(wants) {
 		grid := fetches[p.Want].ledger.summary.Grid
-		if p.Span == grid.Snap(p.Span).Intersect(wants[p.Want].Span) && slices.Equal(p.Block.Times, grid.Times(p.Span)) {
+		isAsked := !p.Span.Empty() && p.Span == grid.Snap(p.Span).Intersect(wants[p.Want].Span)
+		if isAsked && (p.Blank || (p.Block != nil && slices.Equal(p.Block.Times, grid.Times(p.Span)))) {
 			return nil
 		}
 	}

@@ -26,8 +26,8 @@ var (
 	offerMethod = wire.Method[[]SummaryID, []pane.Spans]{Name: "engine/offer2"}
 	// ReachMethod returns once the engine's cursors have reached the caller's. The reply is the engine's era.
 	ReachMethod = wire.Method[[]objectlog.Position, uint64]{Name: "engine/reach2"}
-	// exportMethod returns those of the wanted panes that are still fresh.
-	exportMethod = wire.Method[ExportRequest, ExportReply]{Name: "engine/export4"}
+	// ExportMethod returns those of the wanted panes that are still fresh.
+	ExportMethod = wire.Method[ExportRequest, ExportReply]{Name: "engine/export4"}
 )
 
 // ExportRequest asks for some panes.
@@ -52,13 +52,15 @@ type exported struct {
 	Want  int
 	Span  pane.Span
 	Block *summary.Block
+	// Blank, in place of a block, says that all the panes are empty.
+	Blank bool `cbor:",omitempty"`
 }
 
 // ServeCopies registers the methods by which other engines copy panes from this one.
 func (c *Collector) ServeCopies(s wire.Server) {
 	offerMethod.Handle(s, c.offer)
 	ReachMethod.Handle(s, c.ReachCursors)
-	exportMethod.Handle(s, c.Export)
+	ExportMethod.Handle(s, c.Export)
 }
 
 func (c *Collector) offer(_ context.Context, ids []SummaryID) ([]pane.Spans, error) {
@@ -98,7 +100,7 @@ func (c *Collector) ReachCursors(ctx context.Context, cursors []objectlog.Positi
 	return era, err
 }
 
-// Export serves exportMethod.
+// Export serves ExportMethod.
 func (c *Collector) Export(ctx context.Context, request ExportRequest) (reply ExportReply, err error) {
 	refusal := c.processor.Do(ctx, schedule.Work{Kind: "export"}, func(context.Context) {
 		reply.Pieces, err = c.exportPanes(memory.HoldOf(ctx), request.PlanID, request.Wants)
@@ -120,7 +122,11 @@ const exportCopies = 3
 // exportPanes returns the confirmed panes of wants. They stay charged to hold until the request ends.
 func (c *Collector) exportPanes(hold *memory.Hold, planID uint64, wants []pull.Want) (all []exported, _ error) {
 	for i, held := range c.confirmedPanes(planID, wants) {
-		for _, span := range held.spans {
+		blank := held.spans.Intersect(held.panes.Blank())
+		for _, span := range blank {
+			all = append(all, exported{Want: i, Span: span, Blank: true})
+		}
+		for _, span := range held.spans.Subtract(blank) {
 			block, err := held.panes.Charging(hold).Export(held.summary, span)
 			if err == nil {
 				err = hold.Add(exportCopies * block.Bytes())
@@ -130,7 +136,7 @@ func (c *Collector) exportPanes(hold *memory.Hold, planID uint64, wants []pull.W
 			}
 			// Panes that the disk has damaged are left out, and the caller gets them from the agents.
 			if err == nil {
-				all = append(all, exported{i, span, block})
+				all = append(all, exported{Want: i, Span: span, Block: block})
 			}
 		}
 	}
