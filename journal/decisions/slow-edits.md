@@ -27,7 +27,14 @@ After 30 s an edit is set aside if all of these hold:
 
 Nothing was timed: the rule was tested on a scripted cluster only.
 
+## Slow finer steps
+
+An edit whose coarse steps are quick is active already, and the next generation waits for its finer steps. Setting it aside would take served graphs away.
+So by the same rule the edits that wait for it go into the fold, if the large plan is idle.
+
+With at most 128 queries in all, each edit is a fold. I guessed that one then waits for any earlier rollout, and a test showed that wrong: behind a staged generation it already went into the small plan.
+It waited only behind another owner's partial one, and now goes into the small plan there too. `TestAnEditIsServedBesideAnyKindOfSlowGeneration` has the four cases, and two failed before.
+
 ## What is left
 
-- An edit whose coarse steps are quick, and whose finer steps are slow, is active already. Setting it aside would take served graphs away, so other edits still wait for it.
-- With at most 128 queries in all there is no small plan, and each edit waits for the rollout before it.
+There are two tracks, so two slow builds at once, one in each, still hold up a third edit. An edit that was set aside shares its fold with all other queries.

@@ -38,7 +38,7 @@ type Owner struct {
 	Active bool `json:"active"`
 	// Reached is the ID of the last earlier install that became active only after Install was made, or 0.
 	Reached uint64 `json:"reached,string,omitempty"`
-	// Unfit is set if the small plan could not take its new queries, or they were too slow to build there. They then wait for a fold.
+	// Unfit is set if the small plan could not take its new queries, or they were set aside because a build there is slow. They then wait for a fold.
 	Unfit bool `json:"unfit,omitempty"`
 	// Rejected says why the controller took back the install before Install, which was admitted on guessed sizes.
 	Rejected string `json:"rejected,omitempty"`

@@ -81,7 +81,7 @@ func (c *controller) maintainSmallPlan(ctx context.Context) {
 	c.afterEachChange(ctx, "the small plan is out of date", func() error { return c.advanceSmallPlan(ctx) })
 }
 
-// setAsideSlowEdits is the duty that leaves an edit to a fold, if it holds up those of other owners.
+// setAsideSlowEdits is the duty that leaves edits to a fold, if one holds up others.
 func (c *controller) setAsideSlowEdits(ctx context.Context) {
 	for await.Sleep(ctx, replanCheckEvery) {
 		state, leads := c.leading()
@@ -89,12 +89,12 @@ func (c *controller) setAsideSlowEdits(ctx context.Context) {
 		if !leads || reports.CatchingUp() { // While live panes are late, every build is slow.
 			continue
 		}
-		slow := state.SlowOwners(func(p *plan.Plan) rules.Assessment { return rules.Assess(p, state.Catalog(), reports) }, now())
-		if len(slow) == 0 {
+		owners := state.ToSetAside(func(p *plan.Plan) rules.Assessment { return rules.Assess(p, state.Catalog(), reports) }, now())
+		if len(owners) == 0 {
 			continue
 		}
 		c.warn(ctx, "Cannot set a slow edit aside", c.changeAsLeader(ctx, func(ch *rules.Change) {
-			for _, owner := range slow {
+			for _, owner := range owners {
 				ch.MarkUnfit(owner)
 			}
 		}))

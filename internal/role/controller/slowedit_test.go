@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,4 +46,30 @@ func TestASlowEditThatHoldsUpNobodyStaysInTheSmallPlan(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.Contains(c, c.served(plan.Small), "slow")
 	})
+}
+
+func TestAnEditIsServedBesideAnyKindOfSlowGeneration(t *testing.T) {
+	for plans, run := range map[string]func(*testing.T, func(*cluster)){"few queries": serving, "many queries": servingMany} {
+		for steps, hasCoarse := range map[string]bool{"slow graphs": false, "slow finer steps": true} {
+			t.Run(plans+"/"+steps, func(t *testing.T) {
+				run(t, func(c *cluster) {
+					c.script(func() {
+						c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
+							isQuick := s.Input != "slow"
+							return controlapi.SummaryReport{Coarse: hasCoarse || isQuick, Ready: isQuick}
+						}
+					})
+					served := func() []string { return slices.Concat(c.served(plan.Large), c.served(plan.Small)) }
+					c.installAs("red", "slow")
+					time.Sleep(10 * time.Second)
+					c.installAs("blue", "quick")
+					for range 60 {
+						time.Sleep(time.Second)
+						require.Equal(c, hasCoarse, slices.Contains(served(), "slow"), "no graph that is served is taken away")
+					}
+					require.Contains(c, served(), "quick")
+				})
+			})
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,27 +9,40 @@ import (
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 )
 
-// All owners' edits share the small plan, whose next generation waits for the one that is being built. So an edit that is
-// slow to build is set aside: it goes into a fold, which is built beside the small plan. See journal/decisions/slow-edits.md.
+// All owners' edits share the small plan, whose next generation waits for the one that is being built. So when an edit is
+// slow to build, it or those behind it are set aside for a fold, which is built beside the small plan.
+// See journal/decisions/slow-edits.md.
 
 // editPatience is how long a generation of the small plan is built before its pace is judged.
 const editPatience = 30 * time.Second
 
-// SlowOwners returns those whose edits should be set aside, given the state of the small plan's staged generation.
-// That is so only while another owner waits, and only if a fold should serve them as soon. On a fleet where everything is slow,
+// ToSetAside returns the owners whose edits should be left to a fold. There are some only while an edit waits for a generation
+// of the small plan, and only if a fold should take no longer than the rest of that. On a fleet where everything is slow,
 // each edit would otherwise become a fold.
-func (s *State) SlowOwners(assess func(*plan.Plan) Assessment, now int64) (slow []plan.Owner) {
-	record, isStaged := s.Catalog().Numbered(s.Basis(plan.Small).Staged)
-	if !isStaged || now-record.Installed < editPatience.Milliseconds() {
+func (s *State) ToSetAside(assess func(*plan.Plan) Assessment, now int64) []plan.Owner {
+	small, large := s.Catalog().Rollout(plan.Small), s.Catalog().Rollout(plan.Large)
+	record, isBuilding := s.Catalog().Numbered(cmp.Or(small.Partial, small.Staged))
+	if !isBuilding || now-record.Installed < editPatience.Milliseconds() {
 		return nil
 	}
-	staged := s.Installed(record.Number)
-	a := assess(staged.Plan)
-	large, _ := s.Catalog().Numbered(s.Basis(plan.Large).Active)
-	left := TimeLeft(record, a.Progress(staged.Plan), now)
-	if left > 0 && left.Milliseconds() <= large.Activated-large.Installed {
+	building := s.Installed(record.Number)
+	a := assess(building.Plan)
+	lastFold, _ := s.Catalog().Numbered(large.Active)
+	left := TimeLeft(record, a.Progress(building.Plan), now)
+	switch {
+	case left > 0 && left.Milliseconds() <= lastFold.Activated-lastFold.Installed:
+		return nil
+	case !record.Partial:
+		return s.slowOwners(building, a)
+	case a.Ready() || s.MayStageSmall() || large.Staged != 0 || large.Partial != 0:
 		return nil
 	}
+	// The slow edit serves graphs already, so it stays, and those that wait for it go.
+	return s.SmallPlan().Joining
+}
+
+// slowOwners returns those who keep the small plan's staged generation from becoming active, if another owner waits for it.
+func (s *State) slowOwners(staged *Installed, a Assessment) (slow []plan.Owner) {
 	unbuilt := staged.unbuiltNeeds(a)
 	for _, o := range s.Catalog().Owners {
 		if !o.Unfit && slices.ContainsFunc(s.stagedFor(o), func(need Need) bool { return unbuilt[need.Digest] }) {

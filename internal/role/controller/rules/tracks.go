@@ -369,6 +369,11 @@ func (s *State) MayStageSmall() bool {
 // MayReplace reports whether an install of an owner may stage a generation of the large plan now. s includes that install.
 func (s *State) MayReplace(owner string) bool {
 	large := s.rollout(plan.Large)
+	// A staged generation waits for a partial one. If that is another owner's, the small plan serves the install meanwhile.
+	partial, isPartial := s.Catalog().Numbered(s.Catalog().Rollout(plan.Large).Partial)
+	if isPartial && partial.Owner != owner && !s.IsAlone(owner) && s.addsWanted(large.active, large.whole) {
+		return false
+	}
 	staged, found := s.Catalog().Numbered(s.Basis(plan.Large).Staged)
 	return !found || (staged.Owner == owner || s.IsAlone(owner)) && !s.addsWanted(large.newest, large.active)
 }
