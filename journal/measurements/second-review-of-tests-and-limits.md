@@ -47,7 +47,7 @@ The check is wrong here too. A rerun logged the notices. Prometheus is pending a
 The break was in late samples, so Terrace pages at 85567, repeats that at 85619, and resolves at 85647. Alertmanager thus has the alert at its true time, but the check wants a notice after that.
 A replacement that is as strict also accepts a last firing notice that outlasts the true time, if its own episode never fired in Prometheus. 4e3ed822 does just that.
 
-## Three flaws of slow pairs
+## Flaws of slow pairs
 
 Each has an interval of over a minute, so it is outside the manual's promise. The contract has no such condition.
 
@@ -55,6 +55,7 @@ Each has an interval of over a minute, so it is outside the manual's promise. Th
 |---|---|
 | A late queue is filled in series by series, though the other replica is sound throughout (seeds 18046 and 19110). | **A wrong answer.** The contract excepts only rules at a change of replica. |
 | One restart shows two values of a label at once (853). | **A wrong answer.** The senders do not count once. |
+| A label is absent or doubled for a round at a change of leader (the rest of 29.3). | **A wrong answer,** by its author's description. No stated rule allows it. |
 | A counter that is recorded from a slow scrape falls at a change of leader. | Exact by the contract, and an ordinary bug |
 
 ## The changes up to 083ce669
@@ -97,3 +98,7 @@ All five hold on 083ce669, and all five fail on 3b452cf, which had their bugs. S
 | `FuzzHoldings` calls the decoder directly, a test expects a longer message, and the open bugs' test skips when there is no script. | Mechanical |
 
 Nobody had seen `TestAfterABlindRestoreBacklogsWaitForAnAdminsWord` fail. With the hold taken out, it does.
+
+Two more were reviewed before they landed. The test of a large source's census passes what the stand-in now does, and is as strict.
+The test of one step's timeout (5.13) went from wall time to processor time, which was **weaker**: it allowed twice the work after the deadline on busy cores, and any wait.
+We asked for processor time from the deadline on, and a loose limit on wall time.

@@ -9,8 +9,9 @@ The scripts are in `test/faults/open/testdata/witnessed/by-hand`, and need `test
 | Id | What happened | State |
 |---|---|---|
 | 29.2 | After a raw node's pause of 80 s, its own answers stated an `as_of` that was 79 s old, past `max_lag` and with no warning. It took an engine's delayed call for a slow clock. The values were right. | Fixed. The script passes on 062a127e. |
-| 29.3 | A label that changed just at a pair's change of leader was absent from one scrape, or came from the other replica's. Also in 0.4.1. The seeded test had left that series out of its check of whole rounds. | `TestALabelThatChangesAtAChangeOfLeaderIsOfTheSameScrapeAsTheRest` shows it. |
+| 29.3 | A label that changed just at a pair's change of leader was absent from one scrape, or came from the other replica's. Also in 0.4.1. The seeded test had left that series out of its check of whole rounds. | Fixed in 97582253 for intervals of up to a minute |
 | 29.4 | An emptied agent was named after a restore, but second values took its lost samples' places before it was given up. | Fixed. The script passes on 062a127e. |
+| 29.5 | An engine that starts on an empty disk does not name a cut-off region in raw answers until its first round. That took 2 s with other aggregators up, and had not come after 10 s with none. The values were right. | Open: `restores/emptied-engine-names-no-region.py`, whose control passes |
 | 27.1, the rest | After its first fix, a quantile of `increase` that was served from a summary of `rate` differed from Prometheus, and now from raw too, at 196 of 2,370 points. | Fixed. On 2894c95a, 8 queries equal Prometheus by each of 4 routes. |
 
 ## Dated answers, and a cut-off region
@@ -24,6 +25,8 @@ Clients asked for graphs and for present and past instants, for drawing and not.
 | A region's agents are frozen for 90 s. Then its aggregators are too, for 400 s, while an engine is emptied and another aggregator restarts. | MinIO | 454,000 points were right. The region was first named 25 s after its last write, both times, and by every answer from 45 s on. |
 
 No answer warned in health. On MinIO, no planned request for drawing was refused, but 11 of about 1,700 took from 1.7 to 12 s during the outages. The folder's refusals were as many, and were not sorted.
+
+On 2a980d9c the store's faults ran again on MinIO, and the region's on a folder. No point was wrong, and the region was named after 22 s. That run found 29.5.
 
 ## Two real Prometheus servers
 
@@ -82,8 +85,10 @@ Nodes of each role are killed, and agents, aggregators and engines are also paus
 | 083ce669 | Folder | 3 | 870,000 | 0 |
 | 2894c95a | MinIO, with two restores | 4 | 1,160,000 | 0 |
 | dbc5c73e | Folder | 8 | 8 million | 0 |
+| 6ffc671b | Folder, with more emptied engines | 7 | 6.7 million | 0 |
+| 6ffc671b | MinIO, two runs, with one restore | 5 | 4.2 million | 0 |
 
-Those commits are from before any redesign of history.
+The [new design for history](../unmerged/history-in-swaths.md) was not merged, and so was not tried.
 
 ## The tester's own mistakes
 

@@ -87,6 +87,7 @@ def scene(folder):
         lose_region("region cut off", f.agents[1::2] + f.aggregators[1::2], 400, lambda: (restart(f.engines[1], True), restart(f.aggregators[0])))
     f.begin("rest")
     time.sleep(30)
+    f.phase = "over"  # Clients go on while the nodes are stopped.
     return f.report()
 
 
