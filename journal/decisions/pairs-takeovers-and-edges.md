@@ -93,6 +93,6 @@ A whole takeover was not timed, nor a recall from the bucket.
 
 | Flaw | Worlds | Cause, from reading a few of them |
 |---|---|---|
-| A round is of two replicas | 8 | A queue becomes late just after missed rounds, so its series show the wrong interval and get no grade. |
+| A round is of two replicas | 8 | A queue becomes late just after missed rounds, so its series show the wrong interval and get no grade. [A later entry](pairs-borrow-the-interval.md) ends that cause, and found another. |
 | A recorded counter falls | 43 | Its scrape is slower than the time for which a counter is held. |
 | A label counts twice | 1 | The rule for edges stops at 90 s. |

@@ -26,6 +26,10 @@ type account struct {
 	// It and rounds go back to the oldest turn at which a series is due.
 	next   map[turn]int64
 	rounds []tally
+	// early is next for the samples that came too soon to be of a turn's next round, or after a turn that has no interval.
+	early map[turn]int64
+	// firstScrapes has the turns that an `up` series began at, for as long as they matter.
+	firstScrapes map[turn]bool
 	// newest is the time of the last round.
 	newest int64
 	// knownFrom is the time from which a recall read the target's samples.
@@ -48,6 +52,7 @@ func newAccount(beats labels.Labels) *account {
 	return &account{
 		beats: beats, series: map[uint64]entry{}, buckets: map[uint64]int{}, waiting: map[turn]int{}, next: map[turn]int64{},
 		holes: map[uint64]debt{}, awaited: map[uint64]int64{}, absences: map[turn]*absence{},
+		early: map[turn]int64{}, firstScrapes: map[turn]bool{},
 		newest: math.MinInt64, knownFrom: math.MinInt64,
 	}
 }
@@ -67,6 +72,8 @@ type entry struct {
 	histogram uint64
 	// isAwaited is set if the replica has yet to send the series. Its turn is then that of its scrape.
 	isAwaited bool
+	// isPresumed is set for a bucket that its histogram's first round lacks. Its turn is one before that round, and was never made.
+	isPresumed bool
 }
 
 // after returns the state that follows with a sample. The interval is the shorter of the last two gaps, so a series that has
@@ -75,7 +82,7 @@ func (e entry) after(s series.Sample) entry {
 	switch {
 	case !isLive(s):
 		return entry{}
-	case e.turn == turn{}:
+	case e.turn == turn{}, e.isPresumed:
 		return entry{turn: turn{last: s.T}}
 	}
 	gap := s.T - e.last
@@ -106,9 +113,10 @@ type tally struct {
 	isLost bool
 }
 
-// lacks takes in that a series with some interval is overdue at the round.
-func (t *tally) lacks(interval int64) {
-	if t.earned == short || slices.Contains(t.intervals, interval) {
+// lacks takes in that some series are overdue at the round. It is one of their own if it has their interval,
+// or if it keeps to their schedule, since the series of a replica that misses rounds show a longer one.
+func (t *tally) lacks(d debt) {
+	if t.earned == short || slices.Contains(t.intervals, d.interval) || isWholeRounds(t.t-d.From+d.interval, d.interval) {
 		t.earned = short
 	} else {
 		t.earned = owing
@@ -130,6 +138,9 @@ func (a *account) takeIn(sent []arrival) {
 				a.noteRound(e.turn, s.T)
 			}
 			e = e.after(s)
+			if sent[i].isUp && isLive(s) && e.interval == 0 {
+				a.firstScrapes[e.turn] = true
+			}
 		}
 		if e.turn != (turn{}) {
 			e.histogram = sent[i].histogram
@@ -163,7 +174,7 @@ func (a *account) expectBuckets(sent []arrival, all map[string]*account) {
 	for _, other := range all {
 		turns := map[uint64]turn{}
 		for _, one := range sent {
-			if one.histogram != 0 && other.buckets[one.histogram] > a.buckets[one.histogram] && a.series[one.series].interval > 0 {
+			if one.histogram != 0 && other.buckets[one.histogram] > a.buckets[one.histogram] && a.series[one.series].turn != (turn{}) {
 				turns[one.histogram] = a.series[one.series].turn
 			}
 		}
@@ -173,17 +184,32 @@ func (a *account) expectBuckets(sent []arrival, all map[string]*account) {
 		for hash, e := range other.series {
 			_, known := a.series[hash]
 			if at, isLacking := turns[e.histogram]; isLacking && !known {
-				a.add(hash, entry{turn: at})
+				a.expectBucket(hash, at, e)
 			}
 		}
 	}
 }
 
+// expectBucket has the replica owe one bucket, given its histogram's turn and another replica's copy. A histogram's first round
+// owes it too. That may be the first after an absence so long that the replica's series were forgotten.
+func (a *account) expectBucket(hash uint64, at turn, elsewhere entry) {
+	if at.interval > 0 || !elsewhere.keepsTime() {
+		a.add(hash, entry{turn: at})
+		return
+	}
+	before := turn{last: at.last - elsewhere.interval, interval: elsewhere.interval}
+	a.add(hash, entry{turn: before, isPresumed: true})
+	keepEarliest(a.next, before, at.last)
+}
+
 // noteRound takes in that a series which was at some turn has been sampled at a time.
 func (a *account) noteRound(before turn, t int64) {
-	isNextRound := before.interval > 0 && t-before.last > before.interval/2
-	if next, known := a.next[before]; isNextRound && (!known || t < next) {
-		a.next[before] = t
+	switch {
+	case before == turn{}:
+	case before.interval > 0 && t-before.last > before.interval/2:
+		keepEarliest(a.next, before, t)
+	default:
+		keepEarliest(a.early, before, t)
 	}
 	at, known := a.findRound(t)
 	if !known {
@@ -193,6 +219,12 @@ func (a *account) noteRound(before turn, t int64) {
 		round.intervals = append(round.intervals, before.interval)
 	}
 	a.newest = max(a.newest, t)
+}
+
+func keepEarliest(times map[turn]int64, at turn, t int64) {
+	if kept, known := times[at]; !known || t < kept {
+		times[at] = t
+	}
 }
 
 func (a *account) findRound(t int64) (int, bool) {
@@ -209,7 +241,7 @@ func (a *account) roundsIn(span pane.Span) []tally {
 func (a *account) othersGoOn(hash uint64, own entry, due int64, all map[string]*account) (until int64, found bool) {
 	for _, other := range all {
 		e := other.series[hash]
-		if other != a && e.last >= due && e.interval == own.interval && inSeconds(e.gap) == own.interval && isSchedule(own.gap, due-own.last, e.gap) {
+		if other != a && e.last >= due && e.interval == own.interval && e.keepsTime() && isSchedule(own.gap, due-own.last, e.gap) {
 			until, found = max(until, e.last+max(2*e.gap, lookback)), true
 		}
 	}
@@ -236,18 +268,24 @@ func (a *account) findLate(all map[string]*account) {
 		overdueBefore = max(overdueBefore, other.newest-lag)
 	}
 	oldest, anyIsDue := a.oldestDue()
-	if !anyIsDue || a.next[oldest] >= overdueBefore && !slices.ContainsFunc(a.rounds, tally.isOpen) {
+	if !anyIsDue || oldest >= overdueBefore && !slices.ContainsFunc(a.rounds, tally.isOpen) {
 		return
 	}
 	owed := map[debt]bool{}
-	for hash, e := range a.series {
-		due, isDue := a.next[e.turn]
+	for hash, stored := range a.series {
+		e, due, isDue := a.reckon(hash, stored, all)
 		if !isDue {
 			continue
 		}
 		if until, found := a.othersGoOn(hash, e, e.provenFrom(due), all); found && due < overdueBefore {
 			e.owedUntil = max(e.owedUntil, min(until, a.newest))
 			a.series[hash] = e
+			if e.turn != stored.turn {
+				// The debt must outlast the other replica's copy, so the series keeps the interval that it was judged by.
+				countDown(a.waiting, stored.turn)
+				a.waiting[e.turn]++
+				keepEarliest(a.next, e.turn, due)
+			}
 		}
 		if e.owedUntil >= due {
 			owed[debt{Span: pane.Span{From: due, To: e.owedUntil}, interval: e.interval}] = true
@@ -262,18 +300,18 @@ func (a *account) findLate(all map[string]*account) {
 func (a *account) findLacking(d debt) {
 	lacking := a.roundsIn(d.Span)
 	for i := range lacking {
-		lacking[i].lacks(d.interval)
+		lacking[i].lacks(d)
 	}
 }
 
 // isOpen reports whether the round has been graded, and may yet be completed.
 func (t tally) isOpen() bool { return t.given != "" && t.given != completed && !t.isLost }
 
-// oldestDue returns the turn at which a series has been due for longest.
-func (a *account) oldestDue() (oldest turn, found bool) {
-	for t := range a.waiting {
-		if due, isDue := a.next[t]; isDue && (!found || due < a.next[oldest]) {
-			oldest, found = t, true
+// oldestDue returns the earliest time at which a series may be due.
+func (a *account) oldestDue() (oldest int64, found bool) {
+	for at := range a.waiting {
+		if due, isDue := a.firstMove(at); isDue && (!found || due < oldest) {
+			oldest, found = due, true
 		}
 	}
 	return oldest, found
@@ -312,7 +350,7 @@ const keptRounds = 2048
 func (a *account) forgetRounds() {
 	keptFrom := int64(math.MaxInt64)
 	if oldest, found := a.oldestDue(); found {
-		keptFrom = a.next[oldest]
+		keptFrom = oldest
 	}
 	for _, hole := range a.holes {
 		keptFrom = min(keptFrom, hole.From)
@@ -320,7 +358,10 @@ func (a *account) forgetRounds() {
 	if len(a.rounds) > keptRounds {
 		keptFrom = max(keptFrom, a.rounds[len(a.rounds)-keptRounds].t)
 	}
-	maps.DeleteFunc(a.next, func(at turn, t int64) bool { return t < keptFrom && a.waiting[at] == 0 })
+	isPast := func(at turn, t int64) bool { return t < keptFrom && a.waiting[at] == 0 }
+	maps.DeleteFunc(a.next, isPast)
+	maps.DeleteFunc(a.early, isPast)
+	maps.DeleteFunc(a.firstScrapes, func(at turn, _ bool) bool { return isPast(at, a.early[at]) })
 	first, _ := a.findRound(keptFrom)
 	a.rounds = slices.Delete(a.rounds, 0, first)
 }
@@ -347,6 +388,6 @@ func (a *account) forgetAbandoned() {
 func (a *account) recount() int64 {
 	const accountBytes, seriesBytes, turnBytes, roundBytes = 1024, 128, 48, 80
 	before := a.bytes
-	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.buckets)+len(a.holes)+len(a.awaited)+len(a.absences)) + roundBytes*cap(a.rounds))
+	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.early)+len(a.firstScrapes)+len(a.buckets)+len(a.holes)+len(a.awaited)+len(a.absences)) + roundBytes*cap(a.rounds))
 	return a.bytes - before
 }

@@ -14,9 +14,9 @@ func (a *account) findHoles(sent []arrival, all map[string]*account) {
 	for _, one := range sent {
 		at := one.before
 		for _, s := range one.samples {
-			if due, isDue := a.next[at.turn]; isDue && due < s.T-jitter {
-				hole := debt{Span: pane.Span{From: due, To: s.T - 1}, interval: at.interval}
-				if _, othersHaveIt := a.othersGoOn(one.series, at, at.provenFrom(due), all); othersHaveIt && isLive(s) {
+			if e, due, isDue := a.reckon(one.series, at, all); isDue && due < s.T-jitter {
+				hole := debt{Span: pane.Span{From: due, To: s.T - 1}, interval: e.interval}
+				if _, othersHaveIt := a.othersGoOn(one.series, e, e.provenFrom(due), all); othersHaveIt && isLive(s) {
 					a.findLacking(hole)
 				}
 				if older, found := a.holes[one.series]; found {

@@ -88,7 +88,7 @@ func (a *account) findElsewhere(hash, up uint64, all map[string]*account) (isLiv
 func (one arrival) turnBeforeSuccess(t int64) (_ turn, found bool) {
 	at := one.before
 	for _, s := range one.samples {
-		if at.interval > 0 && s.T > t && isLive(s) && !isFailure(s) {
+		if at.turn != (turn{}) && s.T > t && isLive(s) && !isFailure(s) {
 			return at.turn, true
 		}
 		at = at.after(s)

@@ -8,7 +8,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
-// These worlds of agreeing replicas have a known flaw. Each has an interval of over a minute, so it is outside the manual's promise.
+// These worlds of agreeing replicas have a known flaw. Each has a group with an interval of over a minute.
 
 func assertLack(t *testing.T, f flaw, seeds ...uint64) {
 	t.Helper()
@@ -17,9 +17,9 @@ func assertLack(t *testing.T, f flaw, seeds ...uint64) {
 	}
 }
 
-func TestAQueueThatIsLateJustAfterMissedRoundsMixesNoRound(t *testing.T) {
-	xfail.Always(t, "the replica's series show another interval than the other's, so its rounds get no grade")
-	assertLack(t, mixed, 1107, 2479, 18046, 19110)
+func TestALateQueueMixesNoRoundWhileTheOtherReplicaOwesASlowerGroup(t *testing.T) {
+	xfail.Always(t, "an election ranks a replica that owes a series of another group no higher than one whose round is short")
+	assertLack(t, mixed, 13460)
 }
 
 func TestARestartOfASlowLeaderThatLosesAQueueCountsNoLabelTwice(t *testing.T) {
