@@ -45,6 +45,8 @@ They go through reloads, a late queue, another across a kill of the raw nodes, a
 The only samples that a cluster lacked were those that the killed server had not sent. Two earlier runs, on 083ce669 and 33302829, had the same kinds of flaw.
 Those were listed one by one for the folder, and each was 29.3.
 
+A last run had the fix of 29.3, built just before it landed, with the merge of 97582253. It found **no flaw,** on a folder or on MinIO.
+
 ## The export
 
 `export-of-a-backlog.py` sends 30,300 samples of five hours to a Prometheus that takes nothing out of order.
