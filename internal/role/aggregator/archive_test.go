@@ -83,3 +83,31 @@ func TestAShardThatHasMovedAwayKeepsItsFilesOnlyWhileTheirPlanIsInUse(t *testing
 		require.Empty(w, filesAfterAPass())
 	})
 }
+
+func TestDamagedFilesOnlyCostACall(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"a flipped bit": func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+		"cut short":     func(data []byte) []byte { return data[:len(data)-1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.at = pane.Grid{window}.Floor(w.at - 30*minute)
+				a := w.agent("a")
+				a.write(sample("x", "h", w.at, 1))
+				w.round()
+				w.oldSum(schedule.History)
+				w.archiveAll()
+				files, err := w.env.Panes.List()
+				require.NoError(w, err)
+				require.NotEmpty(w, files)
+				for name := range files {
+					w.env.Panes.(*memdir.Dir).Damage(name, damage)
+				}
+				w.merged.Clear()
+				a.callsOf(pull.AgentPanes.Name)
+				require.EqualValues(w, 1, w.oldSum(schedule.History))
+				require.Equal(w, 1, a.callsOf(pull.AgentPanes.Name))
+			})
+		})
+	}
+}

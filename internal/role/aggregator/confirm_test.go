@@ -1,0 +1,90 @@
+package aggregator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// lastHour returns a request for the hour that ends at w.at, and its context.
+func (w *world) lastHour(priority schedule.Priority) (context.Context, pull.ShardPanesRequest) {
+	return schedule.With(w.Context(), priority), w.requestFor(pane.Span{From: w.at - 60*minute + 1, To: w.at})
+}
+
+// oldSum returns the pane at w.at, as part of the hour before it.
+func (w *world) oldSum(priority schedule.Priority) float64 {
+	sum, _ := w.pull(w.lastHour(priority))
+	return sum
+}
+
+// archiveAll runs the archiver until it has nothing left to do.
+func (w *world) archiveAll() {
+	ctx, cancel := context.WithTimeout(w.Context(), 2*archiveEvery)
+	defer cancel()
+	w.runArchiver(ctx)
+}
+
+// loseAWrite leaves an agent with a sample of 1 that the log has, and one of 2 that the log has lost.
+func (w *world) loseAWrite() {
+	a := w.agent("a")
+	a.write(sample("x", "h", w.at, 1))
+	revert := w.raw.Snapshot()
+	a.write(sample("x", "h", w.at, 2, "n", "2"))
+	revert()
+}
+
+func TestARefusedCopyReachesNoReplyCacheOrFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*world)
+		sum   float64
+	}{
+		"it has a lost record": {(*world).loseAWrite, 1},
+		"it lacks a record": {func(w *world) {
+			w.agent("a").write(sample("x", "h", w.at, 1))
+			w.raw.Write(sample("x", "h", w.at, 2, "n", "2"))
+		}, 3},
+	} {
+		for _, priority := range []schedule.Priority{schedule.Staged, schedule.Repair, schedule.History} {
+			t.Run(name+"/"+priority.String(), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.at = pane.Grid{window}.Floor(w.at - 30*minute)
+					c.spoil(w)
+					w.agent("b").write(sample("x", "sound", w.at, 10))
+					w.round()
+					require.Equal(w, 10+c.sum, w.oldSum(priority))
+					require.Equal(w, 10+c.sum, w.oldSum(priority), "from memory")
+
+					w.archiveAll()
+					w.restart()
+					w.round()
+					w.agents["b"].callsOf(pull.AgentPanes.Name)
+					require.Equal(w, 10+c.sum, w.oldSum(schedule.History), "from the archive")
+					require.Zero(w, w.agents["b"].callsOf(pull.AgentPanes.Name))
+				})
+			})
+		}
+	}
+}
+
+func TestACopyThatTheStoreCannotJudgeIsNotTaken(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.at = pane.Grid{window}.Floor(w.at - 30*minute)
+		w.loseAWrite()
+		w.round()
+		resume := w.raw.Pause()
+		reply, err := w.panes(w.lastHour(schedule.History))
+		require.True(w, err != nil || reply.Results[0].Err != nil)
+		w.archiveAll()
+
+		resume()
+		time.Sleep(time.Minute)
+		w.round()
+		require.EqualValues(w, 1, w.oldSum(schedule.History))
+	})
+}
