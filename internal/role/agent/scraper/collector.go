@@ -174,7 +174,9 @@ func (a *appender) Append(
 		return 0, err
 	}
 	if known.isDueDescription(a.began.UnixMilli()) {
-		next.metadata = &description{family: strings.Clone(opts.MetricFamilyName), Metadata: opts.Metadata}
+		// Prometheus ends the names of up and the like with this byte, to keep them apart from a target's in its cache.
+		family := strings.TrimSuffix(opts.MetricFamilyName, "\xff")
+		next.metadata = &description{family: strings.Clone(family), Metadata: opts.Metadata}
 	}
 	if a.isLarge() {
 		next.name = name.bare()

@@ -42,7 +42,7 @@ pages_total 1
 		mu.Lock()
 		defer mu.Unlock()
 		for _, s := range all {
-			if len(s.Samples) == 0 && !isReport(s.Labels) {
+			if len(s.Samples) == 0 {
 				types[s.Family()] = s.Metadata.Type
 			}
 		}
@@ -55,6 +55,11 @@ pages_total 1
 	}
 	b.configure("", fmt.Sprintf("}, {targets: [%q]", strings.TrimPrefix(target.URL, "http://")))
 	b.start(t.TempDir())
-	b.await(func() bool { return len(described()) > 0 })
-	require.Equal(t, map[string]model.MetricType{"requests": "counter", "build": "info", "queue": "gaugehistogram", "pages_total": "gauge"}, described())
+	want := map[string]model.MetricType{
+		"requests": "counter", "build": "info", "queue": "gaugehistogram", "pages_total": "gauge",
+		// These are the scraper's own.
+		"up": "gauge", "scrape_duration_seconds": "gauge", "scrape_samples_scraped": "gauge", "scrape_samples_post_metric_relabeling": "gauge", "scrape_series_added": "gauge",
+	}
+	b.await(func() bool { return len(described()) >= len(want) })
+	require.Equal(t, want, described())
 }
