@@ -67,9 +67,15 @@ func (k *kube) restart() {
 }
 
 func (k *kube) try(method, path, body string) error {
-	client, err := config.NewClientFromConfig(config.HTTPClientConfig{BearerToken: kubeToken, TLSConfig: config.TLSConfig{CAFile: k.caFile}}, "test")
+	_, err := k.tryAs(kubeToken, method, path, body)
+	return err
+}
+
+// tryAs makes a call with some token, and returns the reply.
+func (k *kube) tryAs(token config.Secret, method, path, body string) ([]byte, error) {
+	client, err := config.NewClientFromConfig(config.HTTPClientConfig{BearerToken: token, TLSConfig: config.TLSConfig{CAFile: k.caFile}}, "test")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer client.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(k.t.Context(), method, "https://"+k.address+path, strings.NewReader(body))
@@ -80,14 +86,14 @@ func (k *kube) try(method, path, body string) error {
 	}
 	reply, err := client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer reply.Body.Close()
 	text, err := io.ReadAll(reply.Body)
 	if reply.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s: %s", method, path, text)
+		return nil, fmt.Errorf("%s %s: %s", method, path, text)
 	}
-	return err
+	return text, err
 }
 
 func (k *kube) call(method, path, body string) {
