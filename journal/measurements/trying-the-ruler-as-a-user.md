@@ -32,7 +32,7 @@ There were 27 runs, one of each scene, about 13 at a time on 4 cores of a busy m
 4. **An alert that `label_replace` cuts off from its host stayed firing through a true resolve and a second start,** while another host was late. This is the third failure in another form.
 5. **One incident paged twice** when a host was later than the patience: once without its samples, and again, with the same start, after its backlog. It showed in 2 of 2 runs (`verylate`).
 6. **`ALERTS` is not fully mended after a lost region, or samples later than the patience.** Times judged without the samples keep an extra point or lack one. The manual says that it is mended to the true times.
-7. A first install warns that it "found no recent series" for a metric that the same install records. Open.
+7. A first install warns that it "found no recent series" for a metric that the same install records. Fixed: the note leaves out what any query of the plan records, and `TestAMetricThatThePlanRecordsIsNotNotedAsMisspelt` failed before.
 
 Samples 180 s late, with the default patience, also gave pages that Prometheus would not, and lost a 15 s one. Promise 3 allows that.
 A lost region's short incident got no page after the backlog either, as promise 4 allows.

@@ -15,7 +15,8 @@ import (
 
 // Unseen returns the metrics of which measuring the candidates found no series.
 // A misspelt name is otherwise planned, and answers with nothing.
-func Unseen(candidates []*plan.Summary, sizes []summary.Size) []string {
+// It leaves out those that the queries record, which have no series until the rules run.
+func Unseen(queries []plan.Query, candidates []*plan.Summary, sizes []summary.Size) []string {
 	seen := map[string]bool{}
 	for i, s := range candidates[:min(len(candidates), len(sizes))] {
 		expr, err := dialect.Parse(s.Input)
@@ -29,6 +30,9 @@ func Unseen(candidates []*plan.Summary, sizes []summary.Size) []string {
 				}
 			}
 		}
+	}
+	for _, q := range queries {
+		delete(seen, q.Records)
 	}
 	maps.DeleteFunc(seen, func(_ string, found bool) bool { return found })
 	return slices.Sorted(maps.Keys(seen))

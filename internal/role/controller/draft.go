@@ -205,7 +205,7 @@ func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Inte
 	}
 	outcome.Notes = notes
 	if len(g.notes) == 0 { // otherwise the series may be on a node that did not answer
-		outcome.Unseen = planner.Unseen(g.candidates, g.sizes)
+		outcome.Unseen = planner.Unseen(intent.Queries, g.candidates, g.sizes)
 	}
 	d := draft{Planned: outcome, report: report, reuses: reused >= 0, bytes: map[int]int64{}}
 	for i, q := range report.Queries {

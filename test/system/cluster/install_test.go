@@ -37,6 +37,18 @@ func TestAMisspeltMetricIsNoted(t *testing.T) {
 	require.Equal(t, []string{"jbos"}, planned.Unseen)
 }
 
+func TestAMetricThatThePlanRecordsIsNotNotedAsMisspelt(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now()
+	c.Write(0, Steady(at.Add(-5*time.Minute), at, "__name__", "jobs", "host", "a"))
+	planned, err := admin.Client{URL: c.Query[0]}.Check(t.Context(), admin.PlanRequest{Queries: []plan.Query{
+		{Name: "rule", Expr: "sum by (host) (jobs)", Records: "host:jobs"},
+		{Name: "reader", Expr: "max(host:jobs) / max(host:jbos)"},
+	}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"host:jbos"}, planned.Unseen)
+}
+
 func TestRestartingTheDemoKeepsThePlan(t *testing.T) {
 	longtest.Skip(t)
 	t.Parallel()
