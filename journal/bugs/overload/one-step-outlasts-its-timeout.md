@@ -8,6 +8,8 @@ It was a known issue. [An earlier fix](bug-largest-histograms-outlast-timeout.md
 A rehearsal can stop between any two additions. It ends the query as soon as the engine would have no time left for the same work, under the timeout or [the limit of 25 s](overloaded-queries-get-no-reply.md).
 The answer is still the engine's own.
 
+Above summaries, an operator's operands are tables that have been read already. So the operator is rehearsed if one of them has such a histogram, and nothing starts again.
+
 | Other way | Why not |
 |---|---|
 | Abandon the evaluation | It would go on using a core and memory that nothing counts. |
@@ -17,8 +19,9 @@ The answer is still the engine's own.
 
 **Cost.** Such a query reads its samples twice and adds them twice. So it is refused if its additions alone need over half of its time, and a watched operand counts twice towards the limit on points.
 
-**Left.** A client that hangs up during the engine's own pass does not stop that pass. Operators above summaries, and those that agents leave to the engine, are not rehearsed.
+**Left.** A client that hangs up during the engine's own pass does not stop that pass. Operators that agents leave to the engine are not rehearsed.
 The row's other half, a controller that took minutes to lead, was seen once and has not been looked into.
 
 **Tests.** `TestOneStepOfTheLargestHistogramsStopsAtItsTimeout` was marked as expected to fail. Its queries now end after 1.1 to 1.2 s of their 2 s. `TestARehearsedQueryHasItsAnswer`.
-`TestOneStepAboveSummariesStopsAtItsTimeout` is marked as expected to fail. An agent refused a step of 40 such histograms for its memory, before it added any.
+`TestOneStepAboveSummariesStopsAtItsTimeout` was marked too. Its query now ends after 0.6 to 1.0 s of its 1 s, in 12 runs on busy cores. `TestARehearsedQueryAboveSummariesHasItsAnswer`.
+An agent refused a step of 40 such histograms for its memory, before it added any.

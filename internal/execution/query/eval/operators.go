@@ -211,7 +211,7 @@ func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands
 		}
 		return over.operand(operand, t, ev.run.Rows(t, !ev.steps.Ordered(operand)))
 	}
-	value, notices, err := ev.session.Prometheus(ctx, dialect.WithOperands(expr, replace), over, ev.steps, nil)
+	value, notices, err := ev.session.Prometheus(ctx, dialect.WithOperands(expr, replace), over, ev.steps, ev.session.rehearsalFor(ctx, operands))
 	ev.notices.Merge(notices)
 	if err != nil {
 		return nil, err

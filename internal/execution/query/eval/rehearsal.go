@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -8,16 +10,42 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
 // The Prometheus engine adds native histograms in quadratic time, and nothing can stop it within a step. So a query
-// that meets a large histogram starts again, and rehearses the additions of each step on copies before the engine makes them.
+// that meets a large histogram rehearses the additions of each step on copies before the engine makes them.
 // A rehearsal can stop between any two. It ends the query unless the engine would then have time for the same work.
+
+// largeBuckets is a size up to which the quadratic part of an addition is small. Client libraries usually stop at 160.
+const largeBuckets = 2048
+
+// NeedsRehearsal reports whether a histogram, which may be nil, is too large to be added without a rehearsal.
+func NeedsRehearsal(h *histogram.FloatHistogram) bool {
+	return h != nil && len(h.PositiveBuckets)+len(h.NegativeBuckets) > largeBuckets
+}
 
 // Rehearsal rehearses the steps of one run of the engine.
 type Rehearsal struct {
-	// Check fails unless the query has so much time left.
-	Check func(needed time.Duration) error
+	// check fails unless the query has so much time left.
+	check func(needed time.Duration) error
+}
+
+// NewRehearsal returns the rehearsal for a run of the engine with the given context.
+func (n *Session) NewRehearsal(ctx context.Context) *Rehearsal {
+	return &Rehearsal{check: func(needed time.Duration) error { return n.options.LackOfTime(ctx, needed) }}
+}
+
+// rehearsalFor returns the rehearsal for an operator on some tables, or nil if none of them has a large histogram.
+func (n *Session) rehearsalFor(ctx context.Context, operands map[parser.Expr]*table.Table) *Rehearsal {
+	for _, t := range operands {
+		for _, column := range t.Histograms {
+			if slices.ContainsFunc(column, NeedsRehearsal) {
+				return n.NewRehearsal(ctx)
+			}
+		}
+	}
+	return nil
 }
 
 // operator is the rehearsal of one operator. The engine makes its additions once all its steps have been rehearsed.
@@ -128,7 +156,7 @@ func (o *operator) combine(op parser.ItemType, all ...*histogram.FloatHistogram)
 	began, result := time.Now(), all[0].Copy()
 	var compensation *histogram.FloatHistogram
 	for _, h := range all[1:] {
-		err := o.Check(o.took + time.Since(began))
+		err := o.check(o.took + time.Since(began))
 		if err != nil {
 			return err
 		}
@@ -140,5 +168,5 @@ func (o *operator) combine(op parser.ItemType, all ...*histogram.FloatHistogram)
 	}
 	result.Compact(0)
 	o.took += time.Since(began)
-	return o.Check(o.took)
+	return o.check(o.took)
 }

@@ -48,6 +48,8 @@ type Options struct {
 	// Queue gives evaluations their turns, and Patience is their schedule.Work.Patience.
 	Queue    *schedule.Queue
 	Patience time.Duration
+	// LackOfTime returns the error that would end the request within some time, or nil. Only a Rehearsal calls it.
+	LackOfTime func(ctx context.Context, needed time.Duration) error
 }
 
 // Session owns the memory of one request's evaluations. Their values are valid until Close. One goroutine uses it.

@@ -35,8 +35,8 @@ func (a *Attempt) RefuseAt(due time.Time, drawn bool) (stop func() bool) {
 	return timer.Stop
 }
 
-// lackOfTime returns the error that would end the request within some time, or nil.
-func (a *Attempt) lackOfTime(ctx context.Context, needed time.Duration) error {
+// LackOfTime returns the error that would end the request within some time, or nil.
+func (a *Attempt) LackOfTime(ctx context.Context, needed time.Duration) error {
 	end := time.Now().Add(needed)
 	deadline, limited := ctx.Deadline()
 	switch {

@@ -60,20 +60,13 @@ func (it *normalIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int6
 		panic(fmt.Errorf("the native histogram of %.1000s at %s cannot be evaluated, so leave that series or time out of the query: %w",
 			it.series.Labels().String(), eval.FormatTime(t), err))
 	}
-	if isLarge(h) && isUnrehearsed(it.series.ctx) {
+	if eval.NeedsRehearsal(h) && isUnrehearsed(it.series.ctx) {
 		panic(errUnrehearsed)
 	}
 	return t, h
 }
 
-// largeBuckets is a size up to which the quadratic part of an addition is small. Client libraries usually stop at 160.
-const largeBuckets = 2048
-
 var errUnrehearsed = errors.New("the query has met a large native histogram")
-
-func isLarge(h *histogram.FloatHistogram) bool {
-	return len(h.PositiveBuckets)+len(h.NegativeBuckets) > largeBuckets
-}
 
 type unrehearsedKey struct{}
 

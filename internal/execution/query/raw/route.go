@@ -261,7 +261,7 @@ func (a *Attempt) inEngine(ctx context.Context, q Query) (result Result, err err
 	run(context.WithValue(ctx, unrehearsedKey{}, true), nil)
 	if errors.Is(err, errUnrehearsed) {
 		a.series, a.samples = series, samples
-		run(ctx, &eval.Rehearsal{Check: func(needed time.Duration) error { return a.lackOfTime(ctx, needed) }})
+		run(ctx, q.Session.NewRehearsal(ctx))
 	}
 	if vector, ok := result.Value.(promql.Vector); ok && !q.Steps.Ordered(q.Expr) {
 		slices.SortFunc(vector, func(a, b promql.Sample) int { return labels.Compare(a.Metric, b.Metric) })
