@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 )
 
 var errLost = errors.New("lost")
@@ -169,6 +170,29 @@ func TestWritesFailWhileTheStoreIsDownAndResumeWithIt(t *testing.T) {
 			m.steady("one", time.Minute)
 			m.requireLevel("one")
 			require.Zero(t, m.metric("samples_resent_total"), "a restart of the store loses nothing")
+		})
+	}
+}
+
+func TestAWriteWaitsLongerForItsRefusalOnlyIfTheBucketWasSlow(t *testing.T) {
+	for pace, wait := range map[time.Duration]time.Duration{0: 15 * time.Second, 1400 * time.Millisecond: 22 * time.Second} {
+		simulate(t, func(t *testing.T, w *world) {
+			var delay atomic.Int64
+			w.store.Down()
+			w.store.Faults = func(buckettest.Request) buckettest.Fault {
+				return buckettest.Fault{Before: time.Duration(delay.Load())}
+			}
+			w.store.Up()
+			m := w.machine("a")
+			delay.Store(int64(pace))
+			m.steady("one", 2*time.Minute)
+
+			delay.Store(int64(time.Minute))
+			defer delay.Store(0)
+			began := time.Now()
+			_, err := m.agent.Write(t.Context(), []series.Series{point("c", "one", now()+1, 1)})
+			require.ErrorContains(t, err, "retry")
+			require.Equal(t, wait, time.Since(began).Truncate(time.Millisecond))
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
@@ -36,6 +37,8 @@ type Store struct {
 	// Net cuts callers off, by the ids of their clients, and counts calls.
 	Net    *memnet.Network
 	Bucket *buckettest.Memory
+	// Faults, unless nil, befall the node's requests to its bucket from the next Up.
+	Faults buckettest.Plan
 
 	t      testing.TB
 	config store.Config
@@ -61,8 +64,12 @@ func (s *Store) Up() {
 	if s.stop != nil {
 		return
 	}
+	var objects bucket.Bucket = folder{s.Bucket}
+	if s.Faults != nil {
+		objects = buckettest.NewFaulty(objects, s.Faults)
+	}
 	node, err := store.Start(store.Env{
-		Self: objectlog.Owner{ID: Host, Address: URL}, Dir: s.t.TempDir(), Bucket: folder{s.Bucket},
+		Self: objectlog.Owner{ID: Host, Address: URL}, Dir: s.t.TempDir(), Bucket: objects,
 		HTTP:   s.Net.Client(wire.Identity{Role: wire.Raw, ID: Host}),
 		Logger: slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}, s.config)
