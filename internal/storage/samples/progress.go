@@ -121,6 +121,9 @@ type family struct {
 	kept    bool
 }
 
+// noTrail is the trail of a family in which no series trails.
+var noTrail = pane.Span{From: math.MaxInt64}
+
 func (f *family) add(span pane.Span) {
 	switch last := len(f.overdue) - 1; {
 	case span.Empty():
@@ -134,11 +137,11 @@ func (f *family) add(span pane.Span) {
 }
 
 // Progress returns that of each of the sources that sent lately and has not ended.
-func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
+func (t *Tails) Progress(sources []plan.Source) []pane.Progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range t.families {
-		t.families[i].overdue, t.families[i].trail = t.families[i].overdue[:0], pane.Span{From: math.MaxInt64}
+		t.families[i].overdue, t.families[i].trail = t.families[i].overdue[:0], noTrail
 	}
 	for _, tail := range t.byHash {
 		f := &t.families[tail.family]
@@ -147,6 +150,11 @@ func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
 			f.trail = pane.Span{From: min(f.trail.From, tail.newest+Silence), To: f.trailing.LiveUntil()}
 		}
 	}
+	return t.progressOf(sources)
+}
+
+// progressOf is Progress, once every family has its overdue and its trail.
+func (t *Tails) progressOf(sources []plan.Source) (all []pane.Progress) {
 	for _, name := range sources {
 		if s := t.sources[name]; s != nil {
 			if lags := t.lags(s); len(lags) > 0 {

@@ -13,4 +13,7 @@ One selector for each long name was not tried, since each read would carry all t
 
 **Tests.** `TestSelectorsOfLongNamesTakeLittleMemory`, `TestAStandInNamesLongSourcesOnlyInItsScope` and `TestTheWantsThatWaitForChildrenKeepToTheCeiling`.
 
-**Still open, and not tried.** A census still holds one source's series at once: 40 MiB for 500,000, in the marked `TestACensusOfOneLargeSourceKeepsToTheCeiling`.
+**One large source.** A census still held one source's series at once: 40 MiB for 500,000. But one read shows all of a series' samples together, so `samples.Census` adds each series to its metric's lag and keeps nothing of it.
+Charging the records was not chosen, since a refused census would hold up a round. The tests are `TestACensusOfOneLargeSourceKeepsToTheCeiling` and `TestACensusHasTheProgressOfTails`.
+
+**Still open, and not tried.** The search for backlogs joins several reads, and a query's look at who is behind joins several selectors. Both still keep a record of each series that they read.

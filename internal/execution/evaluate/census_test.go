@@ -14,11 +14,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestACensusOfOneLargeSourceKeepsToTheCeiling(t *testing.T) {
-	xfail.OnRequest(t, "a stand-in's census holds all of one source's series at once, and is not charged for them")
+	longtest.Skip(t)
 	const ceiling = 32 << 20
 	var all []series.Series
 	for i := range 500_000 {
@@ -35,9 +35,9 @@ func TestACensusOfOneLargeSourceKeepsToTheCeiling(t *testing.T) {
 	}
 
 	ctx := memory.With(t.Context(), memory.New(ceiling).Open(memory.Upkeep, func(error) {}))
-	tails, before := samples.NewTails(plan.DefaultSourceLabels()), live()
-	require.NoError(t, evaluate.Observe(ctx, store, plan.DefaultSourceLabels(), []plan.Source{"host=one"}, 0, tails))
+	census, before := samples.NewCensus(plan.DefaultSourceLabels()), live()
+	require.NoError(t, evaluate.Observe(ctx, store, plan.DefaultSourceLabels(), []plan.Source{"host=one"}, 0, census))
 	require.Less(t, live()-before, int64(ceiling))
 	runtime.KeepAlive(store)
-	runtime.KeepAlive(tails)
+	require.Len(t, census.Progress([]plan.Source{"host=one"}), 1)
 }
