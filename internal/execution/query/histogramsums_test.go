@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,15 +55,26 @@ func answererOfLargeSums(t *testing.T, histograms, buckets int, limits Limits) *
 	return New(largeSums{w, histograms, pair}, w, limits, nil)
 }
 
+// processorTime returns how much the process has used.
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// Nothing can stop one addition, and on busy cores that takes any time. So this mainly limits the work after the deadline.
 func TestOneStepAboveSummariesStopsAtItsTimeout(t *testing.T) {
 	longtest.Skip(t)
 	const timeout = time.Second
-	began := time.Now()
+	began, atDeadline := time.Now(), make(chan time.Duration, 1)
+	time.AfterFunc(timeout, func() { atDeadline <- processorTime() })
 	_, err := answererOfLargeSums(t, 200, native.MaxBuckets, Limits{Timeout: timeout}).Query(t.Context(), Request{
 		Query:  `histogram_quantile(0.5, avg by (group) (sum by (group, which) (h)))`,
 		MaxLag: time.Minute, Start: 3_600_000, End: 3_600_000, Origin: FromSummary,
 	})
-	require.Less(t, time.Since(began), 2*timeout)
+	took, atEnd := time.Since(began), processorTime()
+	require.Less(t, atEnd-<-atDeadline, timeout)
+	require.Less(t, took, 30*time.Second)
 	require.ErrorAs(t, err, new(promql.ErrQueryTimeout))
 }
 

@@ -23,5 +23,6 @@ Above summaries, an operator's operands are tables that have been read already. 
 The row's other half, a controller that took minutes to lead, was seen once and has not been looked into.
 
 **Tests.** `TestOneStepOfTheLargestHistogramsStopsAtItsTimeout` was marked as expected to fail. Its queries now end after 1.1 to 1.2 s of their 2 s. `TestARehearsedQueryHasItsAnswer`.
-`TestOneStepAboveSummariesStopsAtItsTimeout` was marked too. Its query now ends after 0.6 to 1.0 s of its 1 s, in 12 runs on busy cores. `TestARehearsedQueryAboveSummariesHasItsAnswer`.
+`TestOneStepAboveSummariesStopsAtItsTimeout` was marked too. Its query now ends after 0.6 to 1.0 s of its 1 s, in 12 runs on busy cores. Without the fix it took 146 s.
+On overloaded cores it once took 2.5 s, since nothing stops one addition, so the test now allows 1 s of processor time after the deadline, and 30 s in all. `TestARehearsedQueryAboveSummariesHasItsAnswer`.
 An agent refused a step of 40 such histograms for its memory, before it added any.
