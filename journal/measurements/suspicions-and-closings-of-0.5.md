@@ -35,3 +35,34 @@ In one, Prometheus differed from itself. The last was `changes` of a quantile of
 | 22.7 | Going back to 0.4.0 loses what an agent had no room for. | Only that release could mend it. The page on upgrades says so. |
 | 22.10 | A large resend outlasts the promised 5 minutes. | No time can be promised for any amount. The manual gives [a rate](../bugs/store/resend-shows-half-a-scrape.md). |
 | 22.11 | `terrace wait` takes 2 minutes after a gap, or waits for a dead agent. | Intended: until then the store may lack acknowledged writes. |
+
+## A small join beside 4,000 sources got 503 (22.12): not reproduced
+
+Neither the query nor the refusal's text was kept. Four joins over 3 hosts were asked as instants and as graphs, before and after their install, on a real cluster with one agent and 4,000 other sources.
+
+| The other sources | Answers | Not 200 | Slowest |
+|---|---|---|---|
+| All on time | 5,112 | 0 | 95 ms |
+| Half stop, and a quarter are 3 minutes late | 11,384 | 0 | 157 ms |
+
+The values were not checked. The report stays open, with no test that shows it.
+
+## A write took 22 s to get its 503 (22.13): a slow bucket explains it
+
+An agent waits 15 s for the store, and [five requests' time more](../bugs/store/slow-bucket-refused-installs-and-queries.md) if the bucket has lately been slow. That is intended, but the limits did not say it, and now do.
+In `TestAWriteWaitsLongerForItsRefusalOnlyIfTheBucketWasSlow`, a bucket that stops gives a refusal after 15 s, and after 22 s if its requests took 1.4 s before.
+That pace was chosen to fit. The original run's is not known, so its cause may differ.
+
+## Two seeds did not end in 15 minutes (22.14): slow counts, and no hang
+
+`TestANodeOf256MiBKeepsEveryShapeThatItTakes` ran once, four seeds at a time, on 4 cores that other tests shared. After 15 minutes nine seeds had ended with no failure, and the run was stopped.
+The other three had done their writes and their restart. They were counting their batches, with one query over 50 hours for each of up to 100.
+
+| Seed | Counts answered | Mean time | Failed |
+|---|---|---|---|
+| 2 | 56 | 7.8 s | 0 |
+| 4 | 55 | 11.1 s | 25 |
+| 11 | 61 | 11.0 s | 14 |
+
+Their nodes had about half a core each. One more count was sent to each by hand, and was refused for memory. So the time goes into the test's check, and writes were not stuck.
+Why one count takes seconds of processor was not traced, and those three seeds were not seen to end.
