@@ -74,6 +74,10 @@ What went wrong on the way:
 In the first 130 of the mixes above it took gaps from 1,037 to 961, and doubles from 55 to 56. In the new double both replicas restart, and neither ends the label.
 One series that a blind leader has ended, with no `up`, now fills in a round later. The cost to reads of series that begin or end was not measured.
 
+The rule first stopped at intervals of 90 s, which left a label twice in seed 853. It now goes up to 5 minutes. Among 4,000 seeds, in the worlds with such intervals,
+those with a label a round early or late went from 271 to 179, though two are new (43 and 2991). Pairing slow groups by their interval alone doubled a label in seed 203,
+which was not traced, so that pairing still stops at 90 s. Those counts are from before that last step.
+
 ## The grader's cost
 
 `BenchmarkGrade` and `BenchmarkRecallOfAHealthyPair` have one target with 1,000 series on each of two replicas. These are three runs on a busy machine, so the times are upper bounds.
@@ -95,4 +99,3 @@ A whole takeover was not timed, nor a recall from the bucket.
 |---|---|---|
 | A round is of two replicas | 8 | A queue becomes late just after missed rounds, so its series show the wrong interval and get no grade. [A later entry](pairs-borrow-the-interval.md) ends that cause, and found another. |
 | A recorded counter falls | 43 | Its scrape is slower than the time for which a counter is held. |
-| A label counts twice | 1 | The rule for edges stops at 90 s. |

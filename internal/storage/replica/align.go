@@ -57,7 +57,7 @@ func edgesOf(copies []*copyOf, picks []pick) (edges []edge) {
 
 // edgeAt returns the edge at a time of a series that a copy has at some round.
 func edgeAt(c *copyOf, round, t int64) (edge, bool) {
-	needed := widen(pane.Span{From: t, To: t}, nearReach, edgeRounds*lag+backdate)
+	needed := widen(pane.Span{From: t, To: t}, nearReach, edgeRounds*lookback+backdate)
 	if _, isRound := c.witness().beatAt(round); !isRound {
 		return edge{}, false
 	}

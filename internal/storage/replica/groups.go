@@ -21,7 +21,7 @@ type group struct {
 }
 
 // groupAt returns the group of a replica's round, with its rounds in a span. Only what was stored up to that round decides which
-// group it is. There is none if that is unclear, or if its interval is over a lag.
+// group it is. There is none if that is unclear, or if its interval is over a lookback.
 func (l *timeline) groupAt(replica string, t int64, span pane.Span) (g group, found bool) {
 	own := l.witness(replica)
 	if i := slices.IndexFunc(own.ups, func(up samples) bool { return up.liveBetween(t, t) }); i >= 0 {
@@ -29,7 +29,7 @@ func (l *timeline) groupAt(replica string, t int64, span pane.Span) (g group, fo
 	} else {
 		g = l.scheduledGroup(own, t, span)
 	}
-	return g, g.interval > 0 && g.interval <= lag && len(g.rounds) > 1
+	return g, g.interval > 0 && g.interval <= lookback && len(g.rounds) > 1
 }
 
 // scrapeGroup returns the group of the scrapes that have some `up` series.
@@ -76,6 +76,7 @@ func (w *witness) isAwayAt(t int64) bool {
 
 // scheduledGroup returns the group of a round that has no `up`. Replicas evaluate a rule at the same times.
 // Failing that, two schedules are of one group if each is its replica's only one with that interval.
+// That holds only up to a lag, since a slower schedule is proved too seldom for all of a group's edges to pair it alike.
 func (l *timeline) scheduledGroup(own *witness, t int64, span pane.Span) (g group) {
 	all := make([][]cadence, len(l.witnesses))
 	for r, w := range l.witnesses {
@@ -95,7 +96,7 @@ func (l *timeline) scheduledGroup(own *witness, t int64, span pane.Span) (g grou
 		theirs := ours
 		switch {
 		case w == own || w.keeps(ours, t):
-		case isOnlyOne && countFunc(all[r], hasInterval) == 1:
+		case isOnlyOne && ours.interval <= lag && countFunc(all[r], hasInterval) == 1:
 			theirs = all[r][slices.IndexFunc(all[r], hasInterval)]
 		case w.beatsThrough(t) == w.beatsThrough(t-nearReach):
 			if next := w.beatsThrough(t); next < len(w.beats) {

@@ -22,11 +22,6 @@ func TestALateQueueMixesNoRoundWhileTheOtherReplicaOwesASlowerGroup(t *testing.T
 	assertLack(t, mixed, 13460)
 }
 
-func TestARestartOfASlowLeaderThatLosesAQueueCountsNoLabelTwice(t *testing.T) {
-	xfail.Always(t, "a series' edges follow its group's rounds only at intervals of up to 90 s")
-	assertLack(t, twoLabels, 853)
-}
-
 func TestACounterThatIsRecordedFromASlowScrapeDoesNotFall(t *testing.T) {
 	xfail.Always(t, "the replicas' values are further apart than a counter is held for")
 	assertLack(t, fall, 1768, 3219, 4113)
