@@ -72,7 +72,8 @@ What went wrong on the way:
 - The rule first applied only if the replicas' rounds fitted one moment of change. Recorded series differ by a scrape more, so one label was aligned and the other not: 105 doubles in 100 mixes, for 55.
 
 In the first 130 of the mixes above it took gaps from 1,037 to 961, and doubles from 55 to 56. In the new double both replicas restart, and neither ends the label.
-One series that a blind leader has ended, with no `up`, now fills in a round later. The cost to reads of series that begin or end was not measured.
+One series that a blind leader has ended, with no `up`, now fills in a round later. **It is slow:** `TestNeitherTheSpanNorTheMatchersChangeABit`, whose labels change often, took 6.3 s of CPU for 1.0 s, in one run each.
+Two thirds of that is `edgeAt`, which merges a group's rounds again for each edge of each series. One merge for each group and read would do.
 
 The rule first stopped at intervals of 90 s, which left a label twice in seed 853. It now goes up to 5 minutes. Among 4,000 seeds, in the worlds with such intervals,
 those with a label a round early or late went from 271 to 179, though two are new (43 and 2991). Pairing slow groups by their interval alone doubled a label in seed 203,
@@ -99,3 +100,7 @@ A whole takeover was not timed, nor a recall from the bucket.
 |---|---|---|
 | A round is of two replicas | 8 | A queue becomes late just after missed rounds, so its series show the wrong interval and get no grade. [A later entry](pairs-borrow-the-interval.md) ends that cause, and found another. |
 | A recorded counter falls | 43 | Its scrape is slower than the time for which a counter is held. |
+
+A label can also still show a round early or late at intervals of minutes (seeds 43 and 2991, marked), or if rules are out of phase (776, 979 and 2468, which the judge skips, so they have no test).
+The next thing to try is to have the log's owner, which sees which series share a round, store each round's group with its beat. A read would then pair no schedules,
+and could take every series from the group's rounds, in place of joining each by itself.
