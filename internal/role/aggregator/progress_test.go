@@ -119,9 +119,12 @@ func TestEmptiedAgentsThatAreFetchingDoNotEachBringAStandIn(t *testing.T) {
 		}
 		w.round()
 		w.delayReads(4 * time.Second)
+		// They are counted just before the agents answer. In that instant the gate may pass to stand-ins that are dropped at once.
+		standIns := make(chan int, 1)
+		time.AfterFunc(time.Until(fetched)-time.Millisecond, func() { standIns <- w.standInRuns() })
 		sum, _ := w.pull(schedule.With(w.Context(), schedule.Live), w.requestFor(pane.Span{From: w.at, To: w.at}))
 		require.Equal(w, float64(agents), sum)
-		require.LessOrEqual(w, w.standInRuns(), 4)
+		require.Equal(w, 3, <-standIns, "one at a time, for 4 s each")
 		require.Empty(w, w.late())
 	})
 }
