@@ -4,7 +4,7 @@
 
 When 200 agents came back on empty disks, five-minute windows were late for three and a half minutes. Rough patches of the priorities had not helped, so the case was profiled.
 
-The raw nodes spent 94% of their time serving reads, for over two minutes. The agents needed about a quarter of that. The rest was the same samples, read again and again:
+The raw nodes spent 94% of their time serving reads, for over two minutes. By estimate, the agents needed about a quarter of that. The rest was the same samples, read again and again:
 
 1. An emptied agent failed each call at once, and any failed call started a stand-in. So each host was read for its progress in every round, and for each class of panes.
    Reads for progress alone took half of the aggregators' time at first.
@@ -46,10 +46,20 @@ The last row also has the raw nodes' [spare cores](spare-cores.md). Its changes 
 - A record that an agent first heard of from its aggregator voided its whole backfill, and a busy agent hears of most that way. Now only that record's times are fetched again.
   This was found by reading, and shown by a test. How often it happened in the runs is unknown.
 
+## Where it does not help
+
+The script that found 25.4 gives all 200 agents one core, and still fails. It needs 135 of 150 probes to be fresh. The code before had 98, and this code 33, 94 and 57.
+Other tests shared the cores in the first two of those runs, and the machine was overloaded in at least those. In all three the agents' core was full throughout, while the raw nodes' mostly was not.
+So this may be worse than before where agents are short of cores: stand-ins then took work off them, and the gate now leaves the store idle.
+A gate that widens while the store has spare cores might serve both cases. That was not tried.
+
 ## What is left
 
 A log of every read showed each agent reading each span once. The limit is now the raw nodes' speed: about 25 s of their core for everyone's last 30 minutes,
 half of it to encode the tail as chunks. The first 20 s still go to stand-ins that began while the agents were down or starting, on two cores for 200 processes.
+
+An agent that said `fetching` for ever would be served through the gate, so a whole fleet of those would be served one at a time. A fetch that yields nothing
+for 30 s fails, and the agent then stops saying so. A store that answers "busy" for good is the exception, and it would refuse the stand-ins too.
 
 ## Hosts that are gone
 
