@@ -134,7 +134,7 @@ func TestAnEditBuildsOnlyItselfAndWaitsBehindAStagedGeneration(t *testing.T) {
 		require.EqualValues(c, 3, c.installAs("", append(slices.Clone(many), "x")...).Generation)
 		require.True(c, c.installAs("red", "y").Waits)
 		require.True(c, c.installAs("", append(slices.Clone(many), "x", "z")...).Waits)
-		time.Sleep(time.Minute)
+		time.Sleep(29 * time.Second) // After 30 s the generation is set aside, as in TestASlowEditHoldsUpNoOtherOwner.
 		require.Equal(c, []plan.State{plan.Retired, plan.Active, plan.Staged}, c.states())
 		require.Len(c, c.planOf(plan.Small, plan.Staged).Summaries, 1)
 		require.EqualValues(c, 3, c.catalog().Unserved)
