@@ -14,7 +14,7 @@ call that *the switch*.
 | [Measurements and checks](measurements/README.md) | Speed, cost, fleets and checks of the promises |
 | Bugs | [answers](bugs/answers/README.md), [exports](bugs/exports/README.md), [overload](bugs/overload/README.md), [pairs](bugs/pairs/README.md), [plans](bugs/plans/README.md), [rules](bugs/rules/README.md), [security](bugs/security/README.md), [status](bugs/status/README.md), [store](bugs/store/README.md), [tests](bugs/tests/README.md), [writes](bugs/writes/README.md) |
 | [Replaced mechanisms](replaced/README.md) | What is gone, and why. Each such entry says so in its first line. |
-| [Unmerged work](unmerged) | Designs that were built and not taken, as patches |
+| [Unmerged work](unmerged) | Designs that are yet to be built, and those that were built and not taken, as patches |
 
 ## Read these first
 

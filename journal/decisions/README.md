@@ -44,6 +44,10 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Only an agent's word, or an admin's, ends a doubt about lost samples (2.5, 21.4, 21.17, 22.1, 22.2)](only-a-word-ends-a-doubt.md)
 - [Backing off at SlowDown, and spreading the sweeps](slow-down-and-sweeps.md)
 - [What no store can know (1.19, the rest of 2.5, the rest of 17.7)](what-no-store-can-know.md)
+- [Whose word ends a doubt, and what the witnesses of a loss know (28.1, 29.4, the rest of 2.5)](who-may-end-a-doubt.md)
+- [A vote on a sample's time (17.7, 29.2)](a-vote-on-a-samples-time.md)
+- [A folder gets a store only at an explicit first start (1.19)](an-explicit-first-start.md)
+- [An export passes no held sample (the rest of 23.1)](an-export-passes-no-held-sample.md)
 
 ## Agents and HA pairs
 
@@ -62,6 +66,11 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Slow pairs, labels that are gone, and holes beside a healthy replica](slow-pairs-and-holes.md)
 - [Choosing by series for slow HA pairs: built, and not taken](slow-pairs-by-series.md)
 - [HA pairs: the owner grades rounds that came in part, and only counters are held](pairs-grade-short-rounds.md)
+- [HA pairs: the owner records what an election cannot see](pairs-record-what-elections-miss.md)
+- [HA pairs: a new owner recalls its grades, and a series' edges follow its scrape](pairs-takeovers-and-edges.md)
+- [HA pairs: a series that shows no true interval is graded by the other replica's](pairs-borrow-the-interval.md)
+- [Discovering pods](discovering-pods.md)
+- [The agents' chart, and an image without Docker](the-agents-chart.md)
 
 ## Summaries and their bounds
 
@@ -108,6 +117,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Owners, and a small plan beside the large one](small-and-large-plans.md)
 - [Summaries follow metrics](summaries-follow-metrics.md)
 - [A plan from the release is made again](plans-across-an-upgrade.md)
+- [A slow edit is set aside for a fold](slow-edits.md)
 
 ## Queries from raw samples
 
@@ -127,6 +137,8 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Series past a limit get a 400](series-limits-answer-400.md)
 - [Room for a shard's sources](room-for-sources.md)
 - [The queries of late summaries yield to live panes (25.1)](fallbacks-yield-to-live-panes.md)
+- [Work that can wait has the spare cores (25.1)](spare-cores.md)
+- [Stand-ins yield to an agent that is fetching its samples (25.4)](stand-ins-yield-to-fetches.md)
 
 ## Rules, security and operation
 
@@ -143,6 +155,8 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [The catalog keeps the versions of rules](versions-of-rules.md)
 - [A cut-off engine asks Alertmanager whether another runs the rules (4.11)](vouchers-in-alertmanager.md)
 - [What an export may give up (18.3, 23.1 to 23.4)](what-an-export-may-give-up.md)
+- [Incidents that are found late](incidents-that-are-found-late.md)
+- [The console and status in an outage (26.1)](console-in-outages.md)
 
 ## Ways of testing
 

@@ -24,12 +24,15 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [What bringing back split summaries cost](cost-of-split-summaries.md)
 - [The speed of unplanned queries, beside VictoriaMetrics](speed-of-unplanned-queries.md)
 - [What the fixes of 0.4.0's bugs cost](what-the-fixes-cost.md)
+- [A new plan's history, on one machine](history-on-one-machine.md)
 
 ## Fleets
 
 - [Rehearsing the fleet's run](rehearsing-the-fleet-run.md)
 - [The whole fleet, with a day of history](fleet-run-of-a-day.md)
 - [Figures of the earlier fleet runs](earlier-fleet-figures.md)
+- [The fleet's script, rehearsed for 0.5.0](rehearsing-the-fleets-script.md)
+- [Six large failures](large-failures.md)
 
 ## Checks of promises
 
@@ -50,3 +53,5 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [Review of the tests that moved to the log store](review-of-the-switched-tests.md)
 - [A review of the changed tests, and of the arguments that something has no fix](review-of-changed-tests-and-limits.md)
 - [Three suspicions of 0.4.1, and the reports that were closed without a fix](suspicions-and-closings-of-0.5.md)
+- [A second review of changed tests, and of arguments that something has no fix](second-review-of-tests-and-limits.md)
+- [Trying dated answers, pairs, the export, restores, alerts and rollouts as a user](trying-the-last-fixes-as-a-user.md)

@@ -64,6 +64,7 @@ These entries are about mechanisms that are gone, and about their bugs. Read the
 ## Others
 
 - [After a snapshot, a log that nobody called had no gap (21.4, fixed for folders)](snapshot-left-a-log-without-a-gap.md)
+- [An export that goes ahead of refused samples](export-lead.md)
 
 ## Cortex as the store
 

@@ -31,3 +31,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A node that was short of memory closed new connections, health checks too](short-of-memory-closed-connections.md)
 - [Quick refusals under overload turned away queries that would have had their turn](short-waits-refused-on-a-guess.md)
 - [Starved controllers](starved-controllers.md)
+- [An emptied engine took minutes to be ready](an-emptied-engine-took-minutes.md)

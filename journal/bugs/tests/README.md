@@ -18,3 +18,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [One simulated seed in 240 did not replay](seed-did-not-replay.md)
 - [Three tests failed now and then, on their own races](tests-that-raced-the-product.md)
 - [The upgrade test failed on overloaded cores](upgrade-on-overloaded-cores.md)
+- [A variance that Prometheus does not repeat](a-variance-that-prometheus-does-not-repeat.md)
