@@ -14,10 +14,10 @@ These give a wrong answer, so they come before speed work. None is known to lose
 | 29.3, the rest | At intervals of minutes, a label that changes at a join shows a round early or late. Before the last fix it was 179 of 4,000 worlds. Also in 0.4.1. | Seeds 43 and 2991, in `test/system/pairs/open_test.go` | Store each round's group with its beat. [Entry](decisions/pairs-takeovers-and-edges.md#what-is-left) |
 | 29.6 | A rule moves to another group, that group is removed, and a restore follows. The series lacks its last marker. It was one seed in 500. | `TestARemovedRulesSeriesEndsThoughARestoreFollows` | Not traced |
 
-The first two lie outside the manual's promise for pairs, but the contract has no such condition, and [the review](measurements/second-review-of-tests-and-limits.md#three-flaws-of-slow-pairs) calls such flaws wrong answers.
+The first needs two faults at once, and the second slow intervals. The contract excuses neither, and [the review](measurements/second-review-of-tests-and-limits.md#flaws-of-slow-pairs) calls such flaws wrong answers.
 Three more flaws of pairs have no marked test and no ruling: rule groups that are out of phase (seeds 776, 979 and 2468), holes at intervals of 10 to 30 minutes (`drawUnsteady` 73, 1572 and 1930), and the old history of a slow pair that stopped before the upgrade.
 
-**The merge of pairs has not converged.** Eleven fixes went in during the second part, and each stricter judge or wider scan found rarer flaws, mostly at intervals of minutes.
+**The merge of pairs has not converged.** About ten fixes went in during the second part, and each stricter judge or wider scan found rarer flaws, mostly at intervals of minutes.
 The rule for edges made reads of series that churn six times dearer in one test, and grading costs 1.2 to 1.5 µs a sample. Either the contract takes the manual's range of 5 to 60 s, or the merge needs the stored groups above.
 
 These are *choices*: a fix exists, and the review agrees that they lie outside their ids. Each is stated in the manual.
@@ -25,6 +25,9 @@ These are *choices*: a fix exists, and the review agrees that they lie outside t
 - A second value after a store has gone back by itself, with no witness (limit A).
 - An export's loss to a receiver that also refuses probes, and its streaks past 10,000 refusals.
 - Ties in comparisons and roundings of a sum of one series (limit D).
+
+A last review found two changed tests weaker, and both were tightened without another review. `TestOneStepAboveSummariesStopsAtItsTimeout` allows 5 s of waiting where it allowed 2.
+`TestEmptiedAgentsThatAreFetchingDoNotEachBringAStandIn` no longer counts stand-ins that begin as the agents answer.
 
 Going back to 0.4.1 discards the copy of an agent that holds drafts, so its samples since the backup are lost. That was found by reading, and the manual says so.
 

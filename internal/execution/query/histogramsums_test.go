@@ -74,7 +74,7 @@ func TestOneStepAboveSummariesStopsAtItsTimeout(t *testing.T) {
 	})
 	took, atEnd := time.Since(began), processorTime()
 	require.Less(t, atEnd-<-atDeadline, timeout)
-	require.Less(t, took, 30*time.Second)
+	require.Less(t, took, 5*timeout)
 	require.ErrorAs(t, err, new(promql.ErrQueryTimeout))
 }
 

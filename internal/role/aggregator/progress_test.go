@@ -125,6 +125,7 @@ func TestEmptiedAgentsThatAreFetchingDoNotEachBringAStandIn(t *testing.T) {
 		sum, _ := w.pull(schedule.With(w.Context(), schedule.Live), w.requestFor(pane.Span{From: w.at, To: w.at}))
 		require.Equal(w, float64(agents), sum)
 		require.Equal(w, 3, <-standIns, "one at a time, for 4 s each")
+		require.LessOrEqual(w, time.Since(fetched), 4*time.Second, "the pull waited for more stand-ins")
 		require.Empty(w, w.late())
 	})
 }
