@@ -19,3 +19,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Three tests failed now and then, on their own races](tests-that-raced-the-product.md)
 - [The upgrade test failed on overloaded cores](upgrade-on-overloaded-cores.md)
 - [A variance that Prometheus does not repeat](a-variance-that-prometheus-does-not-repeat.md)
+- [The test of shapes swapped two series in one process of six](shapes-swapped-two-series.md)

@@ -206,7 +206,11 @@ func (v view) Read(ctx context.Context, read plan.Read, times []int64) (*table.T
 	for i, column := range t.Values {
 		asOf, held := v.coverage.AsOf(panes(times[i], times[i]))
 		if asOf <= v.LateWrite {
-			copy(column, before.Values[i])
+			// The two stores may list their series in different orders.
+			for row, series := range t.Series {
+				same := slices.IndexFunc(before.Series, func(other labels.Labels) bool { return labels.Equal(series, other) })
+				column[row] = before.Values[i][same]
+			}
 		}
 		low, high := slices.Clone(column), slices.Clone(column)
 		for row, value := range column {
