@@ -79,3 +79,22 @@ machines:
 	require.ErrorContains(t, override.Run(), "edit roles.agent.sources")
 	require.Equal(t, wire.Scope{"instance=web2"}, scopeIn(t, dir, "web2", "agent-web2-0"))
 }
+
+func TestATeamsCertificateNamesItsOwnerInAFolderOfItsOwn(t *testing.T) {
+	c := certsCommand{Dir: t.TempDir(), Valid: model.Duration(time.Hour), Nodes: []string{"engine:web", "team:web", "team:shop/Zürich ops"}}
+	require.NoError(t, c.Run())
+	require.NoFileExists(t, filepath.Join(c.Dir, "web", "team.pem"))
+	before, err := certs.LoadUser(filepath.Join(c.Dir, "team@shop%2FZürich ops"))
+	require.NoError(t, err)
+
+	require.NoError(t, certsCommand{Dir: c.Dir, Valid: model.Duration(24 * time.Hour)}.Run())
+	renewed, err := certs.LoadUser(filepath.Dir(before.File))
+	require.NoError(t, err)
+	require.Equal(t, wire.Identity{Role: wire.Team, ID: "shop/Zürich ops"}, renewed.Holder())
+	require.Greater(t, time.Until(renewed.Expires()), 2*time.Hour)
+
+	for _, bad := range []string{"team:", "team:auto", "team:../x"} {
+		c.Nodes = []string{bad}
+		require.Error(t, c.Run(), bad)
+	}
+}

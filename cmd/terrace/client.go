@@ -19,7 +19,7 @@ import (
 
 // accessFlags are what a secured engine asks of a command.
 type accessFlags struct {
-	Certs      string `type:"path" env:"TERRACE_CERTS" placeholder:"DIR" help:"The admin folder from terrace certs. Changes to a cluster with certificates need it."`
+	Certs      string `type:"path" env:"TERRACE_CERTS" placeholder:"DIR" help:"The admin's folder from terrace certs, or a team's. Changes to a cluster with certificates need it."`
 	HTTPConfig string `name:"http-config" type:"path" env:"TERRACE_HTTP_CONFIG" placeholder:"FILE" help:"Credentials and TLS for an engine with --web-config, in the form of Prometheus's http_config."`
 }
 
@@ -61,12 +61,12 @@ func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {
 	if err != nil || f.Certs == "" {
 		return public, err
 	}
-	credential, err := certs.Load(f.Certs, certs.Admin)
+	credential, err := certs.LoadUser(f.Certs)
 	if err != nil {
 		return public, err
 	}
 	if len(credential.Endings()) > 0 {
-		progress("The admin's certificate ends at %s. Run terrace certs again to renew it.", credential.Expires().Format(time.RFC3339))
+		progress("The certificate in %s ends at %s. Run terrace certs again to renew it.", f.Certs, credential.Expires().Format(time.RFC3339))
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(f.URL, "/")+node.PeerPath, nil)
 	if err != nil {
