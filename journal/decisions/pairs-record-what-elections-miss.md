@@ -21,7 +21,12 @@ Three are now fixed, each by a grade that the log's owner stores. No read looks 
 
 The price is that two slow groups of one target may have different leaders, and that no single series is filled in beyond an hour.
 The first write of a replica on a target also asks the index whether the target has older beats, back to the source's first sample. That cost was not measured.
-History that was stored without grades is graded at the pair's next round, or by importing it again. A pair that had stopped before the upgrade stays as it was.
+History that was stored without grades is graded at the pair's next round, or by importing it again.
+
+That left a pair that had stopped before the upgrade, or had become faster, counting twice. We first took that for a limit, but the facts are stored, so a reviewer called it a wrong answer.
+A log whose checkpoint is of an earlier release now goes once through its beats, and takes each day's slow rounds for a write that has just come. A key of the checkpoint records that this is due.
+Grading at a read was not tried, since every read would then look back without a bound. Without the pass, 16 of the 24 seeds of `TestAnUpgradeGradesSlowPairsThatSendNoMoreSlowRounds` show wrong samples.
+The pass reads every beat once. Its time on a large store was not measured, and until it ends those rounds count as they did in 0.4.1.
 
 Wrong guesses:
 

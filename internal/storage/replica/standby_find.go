@@ -61,7 +61,7 @@ func (s *Standbys) inquiriesFor(write []series.Series) map[string]*inquiry {
 	for _, one := range write {
 		if IsPlainBeat(one.Labels) && !s.continues(one) {
 			target := TargetOf(one.Labels)
-			inquiries[keyOf(target)] = &inquiry{target: target}
+			inquiries[keyOf(target)] = &inquiry{target: target, horizon: farFuture}
 		}
 	}
 	if len(inquiries) == 0 {
@@ -116,6 +116,8 @@ type inquiry struct {
 	target labels.Labels
 	// beats and copies are what the write has of it.
 	beats, copies []series.Series
+	// horizon is the last time that is read. A later change to a faster schedule says nothing of these rounds.
+	horizon int64
 	// line has only witnesses. They have the write's beats too.
 	line timeline
 	// isFast is set once the target is found to have a schedule that elections can follow.
@@ -127,6 +129,7 @@ func (in *inquiry) run(ctx context.Context, q storage.Querier) ([]series.Series,
 	written := series.Hull(in.beats)
 	for reach := int64(longestRound); ; reach *= 2 {
 		span := widen(written, reach, reach)
+		span.To = min(span.To, in.horizon)
 		err := in.readBeats(ctx, q, span)
 		in.isFast = slices.ContainsFunc(in.line.witnesses, func(w *witness) bool { return intervalEnding(w.beats) > 0 })
 		if err != nil || in.isFast || in.isGraded() {

@@ -15,6 +15,9 @@ import (
 // checkpointVersion is the version of a checkpoint and its roll-ups. Version 1 only lacks some keys, and 2 has no drafts.
 const checkpointVersion = 3
 
+// firstGradedVersion is the first whose logs gave HA pairs their grades.
+const firstGradedVersion = 3
+
 // checkpoint is the State of an objectlog.Checkpoint.
 //
 // Its roll-ups give the tail and the table of sources as of Through. Its archive may be newer than that, but for Cut.
@@ -60,6 +63,7 @@ func decodeCheckpoint(data []byte) (checkpoint, error) {
 	if c.Version < 1 || c.Version > checkpointVersion {
 		return c, fmt.Errorf("the log has a checkpoint in format %d, and this release reads only up to format %d", c.Version, checkpointVersion)
 	}
+	c.Archive.Ungraded = c.Archive.Ungraded || c.Version < firstGradedVersion
 	c.Version = checkpointVersion
 	for _, meta := range slices.Concat(c.Archive.Blocks, c.Archive.Staged, c.Archive.Undescribed) {
 		err := meta.Validate()

@@ -143,7 +143,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 		cutting:      await.NewGate(1),
 		merging:      await.NewGate(1),
 		saving:       await.NewGate(1),
-		state:        &state{archive: archive{Forgotten: math.MinInt64}},
+		state:        &state{archive: archive{Forgotten: math.MinInt64, Ungraded: true}},
 		appenders:    map[plan.Source]*appender{},
 		needsMerge:   map[plan.Source]bool{},
 	}
@@ -174,6 +174,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 	l.workers.Go(func() { l.countQuietLoop(background) })
 	l.workers.Go(func() { l.saveTeamSizesLoop(background) })
 	l.workers.Go(func() { l.mendingLoop(background) })
+	l.workers.Go(func() { l.gradePastLoop(background) })
 	l.workers.Go(func() {
 		<-objects.Done()
 		stop()
@@ -204,6 +205,8 @@ func (l *Log) prepare(ctx context.Context, m *machine) error {
 func (l *Log) begin(s *state) {
 	// An import whose record is not in the log by now has failed.
 	s.Staged = nil
+	// With no checkpoint, only an empty log is known to have no samples of an earlier release.
+	s.Ungraded = s.Ungraded && s.sources.count() > 0
 	l.placement = newPlacement(l.number, l.logs, s)
 	l.rooms = map[int]header.Room{}
 	l.period = s.Cut + 1

@@ -51,6 +51,8 @@ type archive struct {
 	// a restore carried them over.
 	LimitsHeld int64     `cbor:"limits_held,omitzero"`
 	TeamSizes  teamSizes `cbor:"team_sizes,omitzero"`
+	// Ungraded says that an earlier release may have stored slow HA pairs, and that they have yet to get their grades.
+	Ungraded bool `cbor:"ungraded,omitzero"`
 }
 
 type shard struct {
