@@ -254,6 +254,27 @@ func (r *recorder) ends(span pane.Span) (ended []*spec) {
 	return ended
 }
 
+// outlasts reports whether the rule has begun by a time, and its series end only later, if at all.
+func (r *recorder) outlasts(at int64) bool {
+	for _, v := range slices.Backward(r.versions) {
+		if !v.spec.times.Empty() && v.spec.times.From <= at {
+			return v.spec.end == 0 || v.spec.end > at
+		}
+	}
+	return false
+}
+
+// endsAfter returns the times of its last markers that depend on the drafts of its metric in some spans.
+func (r *recorder) endsAfter(written pane.Spans) pane.Spans {
+	var times []pane.Span
+	for _, span := range written {
+		for _, ended := range r.ends(pane.Span{From: span.From, To: span.To + r.lookback()}) {
+			times = append(times, pane.Span{From: ended.end, To: ended.end})
+		}
+	}
+	return pane.Set(times...)
+}
+
 // timesIn returns those at which it has points or markers, in order.
 func (r *recorder) timesIn(span pane.Span) (times []int64) {
 	for _, v := range r.versions {

@@ -423,3 +423,34 @@ func TestASeriesThatALateSampleAddsToARemovedRuleIsEnded(t *testing.T) {
 		require.Equal(w.t, map[float64]int{1: 1, -1: 1}, w.recordedIn("copy", last, time.Now()))
 	})
 }
+
+func TestASeriesEndsOnceBothOfItsRulesAreRemoved(t *testing.T) {
+	for _, between := range []time.Duration{0, 2 * time.Minute} {
+		t.Run(between.String(), func(t *testing.T) {
+			inWorld(t, 1, func(w *world) {
+				first, second := groupOf("first", `{record: shared, expr: "1"}`), groupOf("second", `{record: shared, expr: "1"}`)
+				w.install(5*time.Minute, first, second)
+				if between > 0 {
+					w.install(between, second)
+				}
+				w.install(2 * mendEvery)
+				require.Equal(w.t, 1, w.recordedIn("shared", w.installed.Add(-10*time.Minute), time.Now())[-1])
+			})
+		})
+	}
+}
+
+func TestARemovedRuleEndsASeriesThatALateSampleTakesFromItsRival(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		began, rival := time.Now(), groupOf("rival", `{record: shared, expr: "absent(x)"}`)
+		w.install(5*time.Minute, groupOf("removed, interval: 5s", `{record: shared, expr: "1"}`), rival)
+		w.install(5*time.Minute, rival)
+		require.Zero(w.t, w.recordedIn("shared", began, time.Now())[-1])
+
+		// The rival's points change at times that lie several of the removed rule's before its marker.
+		last := w.installed.Add(-3 * time.Second)
+		w.sendBacklog("late", last.Add(-2*time.Minute), last)
+		time.Sleep(3 * mendEvery)
+		require.Equal(w.t, map[float64]int{-1: 1}, w.recordedIn("shared", last, last.Add(2*time.Millisecond)))
+	})
+}

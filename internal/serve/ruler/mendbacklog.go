@@ -98,8 +98,9 @@ func (b *mendBacklog) collect(l *lineage, changed pane.Changes, losses Losses, a
 			}
 		} else {
 			own.touch(r.reading(changed).Union(pane.Set(pane.Span{From: b.horizon + 1, To: min(horizon, r.until())})))
-			// Another engine may have written its metric, such as one that was thought dead.
-			own.stale = own.stale.Union(changed.Of(pane.MetricsOf(r.metric)))
+			// Another engine may have written its metric, such as one that was thought dead. So may a rival.
+			written := changed.Of(pane.MetricsOf(r.metric))
+			own.stale = own.stale.Union(written).Union(r.endsAfter(written))
 		}
 		own.stale = own.stale.Intersect(pane.Set(mendable)).Subtract(r.reaching(losses.Final))
 	}

@@ -60,7 +60,7 @@ func (g *group) findOpenSeries(ctx context.Context, out *batch) {
 		maps.Copy(r.written, all.of(r.spec.id).openBefore(at))
 	}
 	for _, gone := range replaced {
-		out.endOthers(gone.id, all.of(gone.id).openBefore(at), all.openBefore(at, gone.rivals()))
+		out.endOthers(gone.id, all.of(gone.id).openBefore(at), all.goingOn(at, gone.rivals()))
 	}
 }
 

@@ -38,11 +38,14 @@ func (s stored) of(id string) *drafts {
 	return s[id]
 }
 
-// openBefore returns the series that any of some rules has yet to end before a time.
-func (s stored) openBefore(end int64, rules []*recorder) seriesSet {
+// goingOn returns the series that some rules have open before a time, and will continue or end after it.
+// A rule that has ended by then has none, whatever its drafts show: its markers may be lost, or left to another rule.
+func (s stored) goingOn(at int64, rules []*recorder) seriesSet {
 	open := seriesSet{}
 	for _, r := range rules {
-		maps.Copy(open, s.of(r.id).openBefore(end))
+		if r.outlasts(at) {
+			maps.Copy(open, s.of(r.id).openBefore(at))
+		}
 	}
 	return open
 }
