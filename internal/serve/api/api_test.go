@@ -159,6 +159,16 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestASelectorInAMultipartBodyIsRefused(t *testing.T) {
+	const body = "--b\r\nContent-Disposition: form-data; name=\"match[]\"\r\n\r\nup\r\n--b--\r\n"
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/api/v1/series?match[]=other", strings.NewReader(body))
+	request.Header.Set("Content-Type", "multipart/form-data; boundary=b")
+	response := httptest.NewRecorder()
+	newMux(t).ServeHTTP(response, request)
+	require.Equal(t, http.StatusBadRequest, response.Code)
+	require.Contains(t, response.Body.String(), "multipart body")
+}
+
 func TestRawStoreDown(t *testing.T) {
 	down, mux := errors.New("connection refused"), http.NewServeMux()
 	store := storage.QueryableFunc(func(_, _ int64) (storage.Querier, error) { return nil, down })
