@@ -60,6 +60,8 @@ type Options struct {
 	ScrapeInterval time.Duration
 	// Evaluate keeps the groups of rules, and refuses any that Prometheus would.
 	Evaluate bool
+	// KeepLabels are labels on which a proxy may add a matcher to every selector of a request.
+	KeepLabels []string
 }
 
 type reader struct {
@@ -80,10 +82,12 @@ type reader struct {
 	object string
 	// rulesRead has the rules of that file which were read.
 	rulesRead map[*yaml.Node]bool
+	// evaluated has the indexes of the queries that are rules for the engines to evaluate.
+	evaluated map[int]bool
 }
 
 func newReader() *reader {
-	return &reader{seen: map[string]bool{}, names: map[string]int{}}
+	return &reader{seen: map[string]bool{}, names: map[string]int{}, evaluated: map[int]bool{}}
 }
 
 // Parse reads the contents of one file. The name is for origins and messages.
@@ -100,6 +104,9 @@ func Read(paths ...string) (Result, error) { return Options{}.Read(paths...) }
 
 // Read reads files, and folders at any depth. A file that is reached twice is read once.
 func (o Options) Read(paths ...string) (Result, error) {
+	if err := checkKeptLabels(o.KeepLabels); err != nil {
+		return Result{}, err
+	}
 	r := newReader()
 	r.options = o
 	for _, path := range paths {

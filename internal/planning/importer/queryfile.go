@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/prometheus/common/model"
 
@@ -138,7 +137,7 @@ func setKey(q *plan.Query, t *timing, key string, v value) (err error) {
 		}
 	case "filters":
 		for _, label := range v.list() {
-			if name := label.text(); name == "" || strings.ContainsFunc(name, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+			if name := label.text(); !isLabelName(name) {
 				return fmt.Errorf("%q is not a label name; write a list such as [service, route]", name)
 			}
 			q.Filters = append(q.Filters, label.text())

@@ -44,6 +44,7 @@ func (r *reader) readRules(file value) error {
 			if q.Skipped != "" && r.options.Evaluate {
 				return rule.errorf("rule %q cannot be evaluated: %s", q.Name, q.Skipped)
 			}
+			r.evaluated[len(r.Queries)] = r.options.Evaluate
 			r.add(q, rule.get("expr"))
 		}
 	}

@@ -28,6 +28,8 @@ const (
 	Collector Program = "github.com/pellucid-freight/terrace/test/support/peers/collector"
 	// Cortex is the store of earlier releases' fleets. The folder "cortex" is its module.
 	Cortex Program = "github.com/cortexproject/cortex/cmd/cortex"
+	// LabelProxy confines requests to the series of one team. The folder "labelproxy" is its module.
+	LabelProxy Program = "github.com/prometheus-community/prom-label-proxy"
 	// The releases are Terrace itself, from the repository's history.
 	FirstRelease  Program = "github.com/pellucid-freight/terrace/cmd/terrace"
 	SecondRelease Program = FirstRelease + "@3e0808c"
@@ -51,6 +53,8 @@ func Binary(p Program) (string, error) {
 	switch p {
 	case Cortex:
 		module = filepath.Join(module, "..", "cortex")
+	case LabelProxy:
+		module = filepath.Join(module, "..", "labelproxy")
 	case Collector:
 		module, inputs = filepath.Join(module, "..", "collector"), append(inputs, "main.go")
 	}
