@@ -54,6 +54,22 @@ func (f engineFlags) client() (admin.Client, error) {
 	return client, nil
 }
 
+// checkingClient reaches the engine as a team, if the certificate is a team's, so that a check finds what its install would.
+// Anyone else needs only the public port.
+func (f engineFlags) checkingClient(ctx context.Context) (admin.Client, error) {
+	if f.Certs == "" {
+		return f.client()
+	}
+	credential, err := certs.LoadUser(f.Certs)
+	if err != nil {
+		return admin.Client{}, err
+	}
+	if credential.Holder().Role != wire.Team {
+		return f.client()
+	}
+	return f.adminClient(ctx)
+}
+
 // adminClient reaches the engine as the admin. With a certificate that is on its peer port, so no secret
 // crosses the public one. The address may come over plain HTTP, since whoever is there must prove to be an engine.
 func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {

@@ -60,8 +60,8 @@ func (u Use) Admissible() bool {
 	return u.All.with(u.Large, func(all, large float64) float64 { return min(all, large/largeShare) }).Fit()
 }
 
-// use returns what the search has taken of the whole room, whatever other plans have of that.
-func (s *search) use(all []*chosen) (u Use) {
+// use returns what the search has taken of the whole room, whatever other plans have of that, and the part of each summary.
+func (s *search) use(all []*chosen) (u Use, each []Shares) {
 	alone := s.topology
 	alone.Taken = Shares{}
 	room := Shares(roomOf(&alone, nil).of)
@@ -69,9 +69,10 @@ func (s *search) use(all []*chosen) (u Use) {
 	u.All = Shares(s.used).with(room, partOf)
 	for _, k := range all {
 		part := Shares(s.takes(k.candidate)).with(room, partOf)
+		each = append(each, part)
 		if part.Most() > smallShare {
 			u.Large = u.Large.Plus(part)
 		}
 	}
-	return u
+	return u, each
 }

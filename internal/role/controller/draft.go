@@ -176,6 +176,10 @@ func (c *controller) agentBudget(measured int64) int64 {
 // draft makes a plan and lets the nodes veto it. It changes nothing.
 func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Intent) (draft, error) {
 	report, concession := g.plan(effective(intent))
+	if held, changed := g.holdToShares(c.catalogCopy.current(), intent, report); changed {
+		intent = held
+		report, concession = g.plan(effective(intent))
+	}
 	engines, notes := rules.Engines(g.catalog), g.notes
 	reused := slices.IndexFunc(g.reusable, func(in *rules.Installed) bool { return report.Adopt(in.Plan) })
 	switch {

@@ -52,6 +52,16 @@ func (c Client) Abort(ctx context.Context, r AbortRequest) (Aborted, error) {
 	return send[Aborted](ctx, c, "plan/abort", r)
 }
 
+// Shares returns the parts of the budgets that teams may take.
+func (c Client) Shares(ctx context.Context) (plan.TeamShares, error) {
+	return call[plan.TeamShares](ctx, c, http.MethodGet, "plan/shares", nil)
+}
+
+// SetShare sets one of them, and returns them all.
+func (c Client) SetShare(ctx context.Context, r ShareRequest) (plan.TeamShares, error) {
+	return send[plan.TeamShares](ctx, c, "plan/shares", r)
+}
+
 // Drain drains, undrains or removes a node.
 func (c Client) Drain(ctx context.Context, r DrainRequest) error {
 	_, err := send[wire.Empty](ctx, c, "nodes/drain", r)

@@ -60,6 +60,7 @@ func Register(mux *http.ServeMux, c *controlapi.Client) {
 	post(mux, c, "plan/install", InstallMethod, queries)
 	post(mux, c, "plan/rollback", RollbackMethod, func(r *RollbackRequest) error { return token(&r.Token) })
 	post(mux, c, "plan/abort", AbortMethod, func(r *AbortRequest) error { return token(&r.Token) })
+	post(mux, c, "plan/shares", SetShareMethod, func(*ShareRequest) error { return nil })
 	post(mux, c, "nodes/drain", DrainMethod, func(*DrainRequest) error { return nil })
 	mux.HandleFunc("GET "+Prefix+"status", func(w http.ResponseWriter, r *http.Request) {
 		status, err := statusOf(r.Context(), c)
@@ -70,6 +71,9 @@ func Register(mux *http.ServeMux, c *controlapi.Client) {
 	})
 	mux.HandleFunc("GET "+Prefix+"plan/export", func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, c, ExportMethod, r.URL.Query().Get("owner"))
+	})
+	mux.HandleFunc("GET "+Prefix+"plan/shares", func(w http.ResponseWriter, r *http.Request) {
+		forward(w, r, c, SharesMethod, wire.Empty{})
 	})
 	mux.HandleFunc("GET "+Prefix+"hosts", func(w http.ResponseWriter, r *http.Request) {
 		name := strings.TrimSpace(r.URL.Query().Get("name"))
@@ -95,6 +99,9 @@ func post[Request, Reply any](mux *http.ServeMux, c *controlapi.Client, route st
 	origins := http.NewCrossOriginProtection()
 	large := semaphore.NewWeighted(largeAtOnce)
 	callers := []wire.Role{wire.Admin}
+	if _, isOpen := any(new(Request)).(teamRequest); isOpen {
+		callers = append(callers, wire.Team)
+	}
 	if m.Name == CheckMethod.Name { // which changes nothing
 		callers = append(callers, wire.Stranger.Role)
 	}
@@ -140,6 +147,10 @@ func post[Request, Reply any](mux *http.ServeMux, c *controlapi.Client, route st
 		}
 		if err != nil {
 			refuse(w, http.StatusBadRequest, wire.Errorf(wire.Invalid, "cannot read the request: %v", err))
+			return
+		}
+		if err := confine(r.Context(), &request); err != nil {
+			refuse(w, http.StatusForbidden, wire.ErrorOf(err))
 			return
 		}
 		forward(w, r, c, m, request)

@@ -132,10 +132,8 @@ func (s *State) intentOf(needs []planner.Need) Intent {
 	for _, o := range s.Catalog().Owners {
 		w := s.Wanted(o.Install.ID)
 		queries := planner.Select(w.Queries, func(i int) bool { return contains(needs, w.Needs[i].Digest) })
-		if o.Name != plan.DefaultOwner {
-			for i := range queries {
-				queries[i].Name = o.Name + ": " + queries[i].Name
-			}
+		for i := range queries {
+			queries[i].Name = plannedName(o.Name, queries[i].Name)
 		}
 		lists = append(lists, queries)
 		scope.Installs[o.Name] = o.Install.ID
