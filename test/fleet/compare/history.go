@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,12 @@ const (
 	scaledHosts, scaledRateKiB = 12, 24 << 10 / 19
 	// liveTotal is the whole plan before a rollout. It is asked meanwhile, to show whether live panes keep up.
 	liveTotal = "sum(up)"
+	// In busyRollout the 50 panels are installed already, and are asked meanwhile. In killedRollout the farthest aggregator
+	// is killed killedAfter the day graphs are served, and starts again.
+	busyRollout, killedRollout = "busy", "killed"
+	killedAfter                = 10 * time.Second
+	// panelRate is how many of the panels are asked each second.
+	panelRate = 20
 )
 
 // far is the fleet's worst aggregator: one that is 70 ms from the store. Each of its four shards has one real host.
@@ -54,40 +61,56 @@ func (b *bench) timeHistory(ctx context.Context, shape shape) error {
 	if err != nil {
 		return err
 	}
-	askTotal := func(_ *rand.Rand, now time.Time) load.Request {
-		r := load.Instant(liveTotal, now)
-		r.Source = "summary"
-		return r
-	}
+	panels := dashboard(model, b.Day).Draw
 	for round := range b.Rounds {
-		// This drops the last round's plan.
-		err := s.install(ctx, fmt.Appendf(nil, "queries: [{name: up, expr: %q, history: 10m}]\n", liveTotal))
-		if err == nil {
-			err = s.wait(ctx)
-		}
-		if err == nil {
-			build := func(ctx context.Context) error { return b.buildHistory(ctx, s) }
-			err = b.timeInPlace(ctx, s.system, round, phase{name: "meanwhile", rate: 2, duration: time.Hour, draw: askTotal, during: build})
-		}
-		if err == nil {
-			err = b.timeInPlace(ctx, s.system, round, phase{name: "afterwards", rate: 10, duration: b.Phase, draw: dashboard(model, b.Day).Draw})
-		}
-		if err != nil {
-			return err
+		for _, name := range b.Rollouts {
+			meanwhile := phase{name: name + "_meanwhile", rate: 2, duration: time.Hour, draw: askLiveTotal}
+			meanwhile.during = func(ctx context.Context) error { return b.buildHistory(ctx, s, name) }
+			before := fmt.Appendf(nil, "queries: [{name: up, expr: %q, history: 10m}]\n", liveTotal)
+			if name == busyRollout {
+				before, meanwhile.rate, meanwhile.draw = fleet.Queries(), panelRate, panels
+			}
+			err := s.serve(ctx, before)
+			if err == nil {
+				err = b.timeInPlace(ctx, s.system, round, meanwhile)
+			}
+			if err == nil {
+				err = b.timeInPlace(ctx, s.system, round, phase{name: name + "_afterwards", rate: panelRate, duration: b.Phase, draw: panels})
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func askLiveTotal(_ *rand.Rand, now time.Time) load.Request {
+	r := load.Instant(liveTotal, now)
+	r.Source = "summary"
+	return r
+}
+
+// serve returns once some queries are the whole plan, and have their history.
+func (s *spreadSystem) serve(ctx context.Context, queries []byte) error {
+	if !bytes.Equal(queries, s.installed) {
+		if err := s.install(ctx, queries); err != nil {
+			return err
+		}
+	}
+	return s.wait(ctx)
 }
 
 func (s *spreadSystem) install(ctx context.Context, queries []byte) error {
 	if err := os.WriteFile(s.dir+".yaml", queries, 0o644); err != nil {
 		return err
 	}
+	s.installed = queries
 	return s.cluster.Rebuild(ctx, "--certs", s.certs("admin"), s.dir+".yaml")
 }
 
 // buildHistory installs the 50 panels. It records when their generation serves day graphs, when it serves every step, and what that took.
-func (b *bench) buildHistory(ctx context.Context, s *spreadSystem) error {
+func (b *bench) buildHistory(ctx context.Context, s *spreadSystem, name string) error {
 	old, err := s.newestGeneration(ctx)
 	if err != nil {
 		return err
@@ -99,7 +122,7 @@ func (b *bench) buildHistory(ctx context.Context, s *spreadSystem) error {
 	began := time.Now()
 	b.profileShape(ctx, s)
 	var day time.Duration
-	for isWhole := false; !isWhole; {
+	for isWhole, mustKill := false, name == killedRollout; !isWhole; {
 		if !await.Sleep(ctx, time.Second/2) {
 			return ctx.Err()
 		}
@@ -112,6 +135,14 @@ func (b *bench) buildHistory(ctx context.Context, s *spreadSystem) error {
 			day = time.Since(began)
 			log.Printf("day graphs after %.0fs", day.Seconds())
 		}
+		if mustKill && day != 0 && time.Since(began) > day+killedAfter {
+			mustKill = false
+			aggregator := s.clusters[1].Nodes().Of("aggregator")[0]
+			before.aggregators -= coreSecondsOf(s.clusters[1], "aggregator") // The next process counts from zero.
+			if err := aggregator.Kill(ctx); err != nil {
+				return err
+			}
+		}
 		isWhole = day != 0 && newest.ReadySummaries == newest.Summaries
 	}
 	whole := time.Since(began)
@@ -120,7 +151,7 @@ func (b *bench) buildHistory(ctx context.Context, s *spreadSystem) error {
 	for i := range after.pulled {
 		fullest = max(fullest, after.pulled[i]-before.pulled[i])
 	}
-	b.print(s.name+"/rollout", "day_s=%.0f whole_s=%.0f calls=%.0f fullest_mb=%.0f agent=%.1f aggregators=%.0f engines=%.0f raw=%.0f",
+	b.print(s.name+"/"+name, "day_s=%.0f whole_s=%.0f calls=%.0f fullest_mb=%.0f agent=%.1f aggregators=%.0f engines=%.0f raw=%.0f",
 		day.Seconds(), whole.Seconds(), after.calls-before.calls, fullest/1e6, (after.agents-before.agents)/float64(s.regions*s.hosts),
 		after.aggregators-before.aggregators, after.engines-before.engines, after.raw-before.raw)
 	return err
@@ -170,21 +201,21 @@ func (s *spreadSystem) effort(ctx context.Context) (now effort, err error) {
 	now = effort{agents: s.coreSeconds("agent"), aggregators: s.coreSeconds("aggregator"), engines: s.coreSeconds("engine"), raw: s.coreSeconds("raw")}
 	now.calls, err = s.historyCalls(ctx)
 	for _, engine := range s.cluster.Nodes().Of("engine") {
-		bytes, failure := pulledHistory(ctx, engine)
-		now.pulled, err = append(now.pulled, bytes), errors.Join(err, failure)
+		pulled, failure := pulledHistory(ctx, engine)
+		now.pulled, err = append(now.pulled, pulled), errors.Join(err, failure)
 	}
 	return now, err
 }
 
-func pulledHistory(ctx context.Context, engine *rig.Node) (bytes float64, _ error) {
+func pulledHistory(ctx context.Context, engine *rig.Node) (total float64, _ error) {
 	metrics, err := get(ctx, engine.URL+"/metrics")
 	for line := range strings.Lines(string(metrics)) {
 		for _, priority := range []schedule.Priority{schedule.Repair, schedule.History, schedule.Background} {
 			if text, found := strings.CutPrefix(line, fmt.Sprintf("terrace_engine_pulled_bytes_total{priority=%q} ", priority)); found {
 				n, failure := strconv.ParseFloat(strings.TrimSpace(text), 64)
-				bytes, err = bytes+n, errors.Join(err, failure)
+				total, err = total+n, errors.Join(err, failure)
 			}
 		}
 	}
-	return bytes, err
+	return total, err
 }

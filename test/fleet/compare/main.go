@@ -27,6 +27,8 @@ type options struct {
 	Rows        []string      `arg:"" optional:"" enum:"day,raw,store,logs,hosts,top,cost,scrape,incident,links,far,scaled" help:"Rows to run: day, raw, store, logs, hosts, top, cost, scrape, incident, links, far or scaled. The default is all but the last three, which need root."`
 	Hosts       int           `default:"250" help:"Hosts in the fleet."`
 	RegionHosts int           `default:"12" help:"Real hosts in each region of the scaled row."`
+	Rollouts    []string      `default:"rollout" enum:"rollout,busy,killed" help:"Rollouts of the far and scaled rows: a first one, one beside dashboards, or one in which an aggregator is killed."`
+	Bucket      bool          `help:"Keep the store of the far and scaled rows in a bucket. It needs minio on the PATH."`
 	Day         time.Duration `default:"24h" help:"Longest range and window of the day, far and scaled rows."`
 	History     time.Duration `default:"30m" help:"History of the cost row's hosts."`
 	Scraped     int           `default:"15000" help:"Series of the scrape row's target."`

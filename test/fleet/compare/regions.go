@@ -46,10 +46,14 @@ type spreadSystem struct {
 	*system
 	shape
 	binary, dir string
-	wan         *rig.WAN
+	// bucket is the location of the store, or empty for a folder.
+	bucket string
+	wan    *rig.WAN
 	// clusters has the centre's, and then each region's.
 	clusters   []*rig.Cluster
 	simulators []*rig.Child
+	// installed is the last query file.
+	installed []byte
 }
 
 // spread starts a shape as an operator would, with mutual TLS, and loads a day of history.
@@ -60,6 +64,12 @@ func (b *bench) spread(ctx context.Context, shape shape, hosts fleet.Model) (_ *
 		return nil, err
 	}
 	b.cleanups = append(b.cleanups, s.wan.Close)
+	if b.Bucket {
+		s.bucket, err = b.startBucket(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if err := s.startNodes(ctx); err != nil {
 		return nil, err // Those that started die with this process.
 	}
@@ -97,6 +107,9 @@ machines:
 `, s.engineFlags, rig.CentreAddress, centralEngines)
 	for i, m := range s.wan.Regions {
 		file = fmt.Appendf(file, "  - {name: %[1]s, region: %[1]s, address: %s, run: {aggregator: 1, agent: %d}}\n", fleet.Regions[i], m.Address, s.hosts)
+	}
+	if s.bucket != "" {
+		file = fmt.Appendf(file, "store: {bucket: %q, logs: 1}\n", s.bucket)
 	}
 	if err := os.WriteFile(description, file, 0o644); err != nil {
 		return err
@@ -207,8 +220,12 @@ func (s *spreadSystem) historyCalls(ctx context.Context) (float64, error) {
 // coreSeconds returns the processor time that all nodes of a role have used.
 func (s *spreadSystem) coreSeconds(role string) (seconds float64) {
 	for _, c := range s.clusters {
-		used, _ := usage(pidsOf(c, role)...)
-		seconds += used
+		seconds += coreSecondsOf(c, role)
 	}
+	return seconds
+}
+
+func coreSecondsOf(c *rig.Cluster, role string) float64 {
+	seconds, _ := usage(pidsOf(c, role)...)
 	return seconds
 }
