@@ -1,5 +1,10 @@
 package rulegroup
 
+import (
+	"slices"
+	"strings"
+)
+
 // The alerts that the engines send by themselves.
 const (
 	StoreDownAlert    = "TerraceRawStoreDown"
@@ -8,11 +13,13 @@ const (
 	RulesFailingAlert = "TerraceRulesFailing"
 )
 
-// IsBuiltIn reports whether a rule has the name of one of those alerts.
+// OwnPrefix begins the name of each metric in which the engines keep the state of rules.
+const OwnPrefix = "terrace:"
+
+// IsBuiltIn reports whether a rule has the name of one of those alerts or metrics.
 func (o Output) IsBuiltIn() bool {
-	switch o.Name {
-	case StoreDownAlert, StoreGapAlert, DataMissingAlert, RulesFailingAlert:
-		return o.IsAlert
+	if o.IsAlert {
+		return slices.Contains([]string{StoreDownAlert, StoreGapAlert, DataMissingAlert, RulesFailingAlert}, o.Name)
 	}
-	return false
+	return strings.HasPrefix(o.Name, OwnPrefix)
 }

@@ -3,6 +3,7 @@ package rulegroup
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -55,6 +56,38 @@ func (o Output) Overlaps(other Output) bool {
 	for name, values := range o.pins() {
 		isShared := func(value string) bool { return slices.Contains(theirs[name], value) }
 		if theirs[name] != nil && !slices.ContainsFunc(values, isShared) {
+			return false
+		}
+	}
+	return true
+}
+
+// Selector returns matchers that select every series which a recording rule could write.
+func (o Output) Selector() []*labels.Matcher {
+	p := o.pins()
+	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, o.Name)}
+	for _, name := range slices.Sorted(maps.Keys(p)) {
+		var patterns []string
+		for _, value := range p[name] {
+			patterns = append(patterns, regexp.QuoteMeta(value))
+		}
+		matcher, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(patterns, "|"))
+		if err == nil { // Without it the selector is only wider.
+			selector = append(selector, matcher)
+		}
+	}
+	return selector
+}
+
+// Covers reports whether another rule's Selector selects no more than that of o.
+func (o Output) Covers(other Output) bool {
+	if !o.SameName(other) {
+		return false
+	}
+	theirs := other.pins()
+	for name, values := range o.pins() {
+		isNew := func(value string) bool { return !slices.Contains(values, value) }
+		if theirs[name] == nil || slices.ContainsFunc(theirs[name], isNew) {
 			return false
 		}
 	}

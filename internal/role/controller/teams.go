@@ -5,14 +5,20 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // A team's share is judged by a plan of its queries alone, so that no other owner's install can put it over.
@@ -47,6 +53,9 @@ func (c *controller) setShare(ctx context.Context, r admin.ShareRequest) (shares
 // An install that needs nothing new always passes, so that a team which is over its share can shrink.
 func (c *controller) admitTeam(ctx context.Context, state *rules.State, team string, owned controlapi.Owned) (refusal *admin.Planned, _ error) {
 	err := cmp.Or(state.CheckStoredShare(team, owned), state.CheckOutputs(team, owned, now()))
+	if err == nil {
+		err = c.checkSenders(ctx, state.WiderRecords(team, owned.Groups, now()))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +83,31 @@ func (c *controller) admitTeam(ctx context.Context, state *rules.State, team str
 	report.Fits, report.Reason = false, overShare(team, excess, share)
 	outcome, err := admin.PlannedOf(report)
 	return &outcome, err
+}
+
+// sendersCountFor is how long a sender's series keeps a team's rules away, which is as long as it is active.
+const sendersCountFor = time.Hour
+
+// checkSenders refuses rules that could write a series which a sender writes, as a Prometheus does with those of its own rules.
+func (c *controller) checkSenders(ctx context.Context, records []rulegroup.Output) error {
+	querier, err := c.store.Querier(now()-sendersCountFor.Milliseconds(), math.MaxInt64)
+	if err != nil {
+		return storeError(err)
+	}
+	defer querier.Close()
+	for _, o := range records {
+		asking, cancel := c.store.WithTimeout(ctx, storeTimeout)
+		found, _, err := querier.LabelValues(asking, model.MetricNameLabel, nil, append(o.Selector(), replica.FromSenders())...)
+		cancel()
+		if err != nil {
+			return storeError(err)
+		}
+		if len(found) > 0 {
+			return wire.Errorf(wire.Denied, "the rule %.200q could write the same series as a sender has within the last hour; "+
+				"rename it, keep the two apart by a label, or have an admin install it once", o.Name)
+		}
+	}
+	return nil
 }
 
 func overShare(team, excess string, share float64) string {

@@ -9,12 +9,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // byTeam returns the request that an engine passes on for a team's install of one query on each metric.
@@ -57,6 +61,7 @@ func TestATeamCannotWriteAnothersSeries(t *testing.T) {
 			`{alert: Down, expr: vector(0)}`:                               `a rule of the owner "red"`,
 			`{record: up, expr: vector(0)}`:                                "with a colon",
 			`{record: ALERTS, expr: vector(1), labels: {alertname: Down}}`: "with a colon",
+			`{record: "terrace:rule:note", expr: vector(1)}`:               "by themselves",
 			`{alert: TerraceRawStoreDown, expr: vector(1)}`:                "by themselves",
 		} {
 			requireDenied(c, admin.InstallMethod, withRules(byTeam("blue", "b"), blues, rule), text)
@@ -84,6 +89,31 @@ func TestATeamCannotWriteAnothersSeries(t *testing.T) {
 		handover.ByTeam = false
 		c.admitted(handover)
 		requireDenied(c, admin.AbortMethod, admin.AbortRequest{Owner: "blue", ByTeam: true}, `a rule of the owner "red"`)
+	})
+}
+
+func TestATeamCannotWriteASendersSeries(t *testing.T) {
+	serving(t, func(c *cluster) {
+		stored := func(name labels.Labels) series.Series {
+			return series.Series{Labels: name, Samples: []series.Sample{{T: now(), F: 1}}}
+		}
+		recording := func(job string) admin.PlanRequest {
+			return withRules(byTeam("red", "r"), `{record: "job:x:sum", expr: 'sum by (job) (x{job=~"`+job+`"})'}`)
+		}
+		c.store.Write(stored(labels.FromStrings("__name__", "job:x:sum", "job", "sent")))
+		_, err := c.store.Client(wire.Engine, "e0").Append(c.Context(), storeapi.Write{
+			Series: []series.Series{stored(replica.Draft(labels.FromStrings("__name__", "job:x:sum", "job", "own"), "0123456789abcdef", 0))},
+		})
+		require.NoError(t, err)
+		c.admitted(recording("own"))
+		for _, wider := range []string{"sent", "own|sent", ".+"} {
+			requireDenied(c, admin.InstallMethod, recording(wider), "as a sender has")
+		}
+
+		handover := recording("own|sent")
+		handover.ByTeam = false
+		c.admitted(handover)
+		c.admitted(recording("sent"))
 	})
 }
 

@@ -48,8 +48,8 @@ func (s *State) CheckStoredShare(owner string, owned controlapi.Owned) error {
 	const copies = 3 // An owner also keeps the installs that an abort and a rollback return to.
 	most := int(s.Shares().Of(owner) * maxWantedBytes / copies)
 	if len(encoded) > most {
-		return wire.Errorf(wire.Denied, "the queries and rules of %q take %d KiB when compressed, and its share is %d KiB; install fewer, or have an admin run terrace plan share",
-			owner, len(encoded)>>10, most>>10)
+		return wire.Errorf(wire.Denied, "the queries and rules of %q take %d bytes when compressed, and its share is %d; install fewer, or have an admin run terrace plan share",
+			owner, len(encoded), most)
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (s *State) CheckOutputs(team string, owned controlapi.Owned, now int64) err
 			return wire.Errorf(wire.Denied, "a team may record only metrics with a colon in their names, since senders may write the others; "+
 				"rename %.200q, as in job:requests:rate5m, or have an admin install it once", o.Name)
 		case o.IsBuiltIn():
-			return wire.Errorf(wire.Denied, "the engines send the alert %q by themselves; choose another name", o.Name)
+			return wire.Errorf(wire.Denied, "the engines use the name %.200q by themselves; choose another", o.Name)
 		}
 	}
 	if len(changed) == 0 {
@@ -97,6 +97,17 @@ func (s *State) CheckOutputs(team string, owned controlapi.Owned, now int64) err
 		}
 	}
 	return nil
+}
+
+// WiderRecords returns those recording rules of some groups that could write a series which the owner's running rules could not.
+func (s *State) WiderRecords(owner string, groups []plan.RuleGroup, now int64) (wider []rulegroup.Output) {
+	running, _ := s.outputsOf(owner, now)
+	for _, group := range groups {
+		wider = append(wider, slices.DeleteFunc(rulegroup.Outputs(group), func(o rulegroup.Output) bool {
+			return o.IsAlert || slices.ContainsFunc(running[o.Name], func(had rulegroup.Output) bool { return had.Covers(o) })
+		})...)
+	}
+	return wider
 }
 
 // newlyRecorded returns the metrics that some queries say are recorded, and that the owner's present ones do not.
