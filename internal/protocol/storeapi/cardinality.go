@@ -19,6 +19,8 @@ var (
 type TeamsReply struct {
 	Limits cardinality.Limits
 	Series map[string]int64
+	// Others counts those that Series leaves out.
+	Others int64 `cbor:",omitempty"`
 	// Partial says that a new owner is still counting.
 	Partial bool `cbor:",omitempty"`
 }

@@ -21,6 +21,9 @@ func (c *controller) registerMetrics() {
 		plans: factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "plans_total", Help: "Plans that this controller tried to stage, by outcome."},
 			[]string{"outcome"}),
 	}
+	if c.node.Metrics != nil {
+		c.node.Metrics.MustRegister(costMetrics{c})
+	}
 	gauge := func(name, help string, value func(*rules.State) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return value(c.catalogCopy.current()) })
 	}

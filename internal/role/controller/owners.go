@@ -89,7 +89,11 @@ func describeOwners(status *admin.Status, state *rules.State) {
 	var losers []string
 	lost := 0
 	for _, o := range state.Catalog().Owners {
-		status.Owners = append(status.Owners, admin.Owner{Owner: o, Queries: len(state.Wanted(o.Install.ID).Queries)})
+		listed := admin.Owner{Owner: o, Queries: len(state.Wanted(o.Install.ID).Queries)}
+		if !o.Active {
+			listed.Generation = state.GenerationFor(o.Name)
+		}
+		status.Owners = append(status.Owners, listed)
 		if o.Rejected != "" {
 			problem(status, "install_rejected", "Its earlier queries and rules are installed again. Narrow the query or add room, then install again.",
 				"the last install of the owner %q was admitted on guessed sizes, and does not fit: %s", o.Name, o.Rejected)

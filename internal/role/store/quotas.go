@@ -88,7 +88,8 @@ func teams(ctx context.Context, log *samplelog.Log, _ wire.Empty) (storeapi.Team
 	}
 	limits := log.SeriesLimits()
 	partial := limits.HasQuotas() && !log.HasCountedTeams()
-	reply := storeapi.TeamsReply{Limits: limits, Series: log.Teams(), Partial: partial}
+	reply := storeapi.TeamsReply{Limits: limits, Partial: partial}
+	reply.Series, reply.Others = log.TeamsAndOthers()
 	bytes := 0
 	for team := range reply.Series {
 		bytes += metricBytes + len(team)

@@ -14,6 +14,8 @@ import (
 type Owner struct {
 	plan.Owner
 	Queries int `json:"queries"`
+	// Generation is the newest that its queries need, while they are not active. It is 0 if some wait for one.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
 // writeOwners says nothing of a cluster that has only the default one.

@@ -53,10 +53,22 @@ type headStats struct {
 
 var orders = map[string]cardinality.Order{"": cardinality.ByValue, "value": cardinality.ByValue, "growth": cardinality.ByGrowth}
 
+func listLength(r *http.Request, parameter string, byDefault int) (int, error) {
+	length, err := strconv.Atoi(cmp.Or(r.Form.Get(parameter), strconv.Itoa(byDefault)))
+	if err != nil || length < 1 || length > cardinality.MaxListed {
+		return 0, badParameter(parameter, fmt.Errorf("it must be from 1 to %d", cardinality.MaxListed))
+	}
+	return length, nil
+}
+
 func (f CardinalityFunc) serve(w http.ResponseWriter, r *http.Request) error {
-	limit, err := strconv.Atoi(cmp.Or(r.Form.Get("limit"), "10"))
-	if err != nil || limit < 1 || limit > cardinality.MaxListed {
-		return badParameter("limit", fmt.Errorf("it must be from 1 to %d", cardinality.MaxListed))
+	limit, err := listLength(r, "limit", 10)
+	if err != nil {
+		return err
+	}
+	teamLimit, err := listLength(r, "team_limit", limit)
+	if err != nil {
+		return err
 	}
 	order := orders[r.Form.Get("sort")]
 	if order == nil {
@@ -75,7 +87,7 @@ func (f CardinalityFunc) serve(w http.ResponseWriter, r *http.Request) error {
 	data, err := json.Marshal(tsdbStatus{
 		HeadStats: head, GrowthSince: report.Since,
 		ByMetric: report.Metrics.Top(limit, order), ByPair: report.Pairs.Top(limit, order),
-		BySource: report.Sources.Top(limit, order), ByTeam: report.Teams.Top(limit, order),
+		BySource: report.Sources.Top(limit, order), ByTeam: report.Teams.Top(teamLimit, order),
 		ValuesByLabel: values.Top(limit, order), BytesByLabel: bytes.Top(limit, order),
 	})
 	if err != nil {

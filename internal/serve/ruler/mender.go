@@ -124,7 +124,7 @@ func (r *Ruler) stopMenders() {
 }
 
 func (r *Ruler) startMender(ctx context.Context, l *lineage) *mender {
-	ctx, stop := context.WithCancel(schedule.For(ctx, schedule.Client{Origin: "mends", User: l.owner}))
+	ctx, stop := context.WithCancel(schedule.For(ctx, schedule.Client{Origin: mendsOrigin, User: l.owner}))
 	m := &mender{ruler: r, edited: await.NewSignal(), stop: stop}
 	m.lineage.Store(l)
 	r.jobs.Go(func() { m.run(ctx) })

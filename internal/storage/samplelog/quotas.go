@@ -38,10 +38,23 @@ func (l *Log) SeriesLimits() cardinality.Limits {
 
 // Teams counts the active series of this log by team. It leaves out the smallest of very many.
 func (l *Log) Teams() map[string]int64 {
+	teams, _ := l.TeamsAndOthers()
+	return teams
+}
+
+// TeamsAndOthers returns Teams, and how many active series that leaves out.
+func (l *Log) TeamsAndOthers() (teams map[string]int64, others int64) {
 	l.active.mu.Lock()
-	counts := l.active.teams.byName()
+	teams = l.active.teams.byName()
+	for _, metric := range l.active.metrics {
+		others += int64(metric.series)
+	}
 	l.active.mu.Unlock()
-	return cardinality.Largest(counts)
+	teams = cardinality.Largest(teams)
+	for _, series := range teams {
+		others -= series
+	}
+	return teams, others
 }
 
 // HasCountedTeams reports whether Teams has the series that were written only to earlier owners.

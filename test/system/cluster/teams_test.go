@@ -1,13 +1,18 @@
 package cluster
 
 import (
+	"bytes"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
@@ -65,10 +70,49 @@ func TestATeamInstallsWithItsOwnCertificate(t *testing.T) {
 	require.ErrorContains(t, err, "its share is")
 	require.Equal(t, installed, must("admin", "plan", "export", "--json"))
 
+	t.Log("Each has its costs, which add up to what the nodes say of themselves.")
+	require.NoError(t, Await("the costs", func() error { return checkCosts(t, c) }))
+
 	t.Log("It rolls back its own.")
 	require.Equal(t, "red: 25%\n", must("admin", "plan", "share", "--owner", "red", "default"))
 	must("team@red", "plan", "install", "--no-evaluate", queries)
 	c.Wait()
 	must("team@red", "plan", "rollback")
 	require.JSONEq(t, installed, must("admin", "plan", "export", "--json"))
+}
+
+// checkCosts fails until both teams' rules have run, and blue's request is charged.
+func checkCosts(t *testing.T, c *Cluster) error {
+	c.Value("sum(other)", time.Now().Add(-4*time.Minute).Truncate(time.Minute), "summary")
+	costs, err := admin.Client{URL: c.Endpoints.Query[0]}.Costs(c.Context())
+	if err != nil {
+		return err
+	}
+	stored := len(c.Stored(`{__name__=~".+"}`))
+	red, blue := costs.Owners["red"], costs.Owners["blue"]
+	if red.Series != 2 || blue.Series != 2 || costs.Total.Series != int64(stored) || min(red.Rules, blue.Rules, blue.Queries) == 0 || red.Queries > 0 || red.Memory == 0 {
+		return fmt.Errorf("they are %+v", costs)
+	}
+	sums := map[string]float64{}
+	for _, url := range publicURLs(t, c) {
+		page, err := Get(url + "/metrics")
+		if err != nil {
+			return err
+		}
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(bytes.NewReader(page))
+		if err != nil {
+			return err
+		}
+		for name, family := range families {
+			for _, m := range family.GetMetric() {
+				sums[name] += m.GetGauge().GetValue() + m.GetCounter().GetValue()
+			}
+		}
+	}
+	if sums["terrace_owner_series"] != float64(stored) || sums["terrace_owner_summary_disk_bytes"] != sums["terrace_summary_disk_bytes"] ||
+		sums["terrace_owner_query_seconds_total"] < blue.Queries || sums["terrace_owner_rule_seconds_total"] < red.Rules+blue.Rules {
+		return fmt.Errorf("the metrics add up to %v", sums)
+	}
+	return nil
 }
