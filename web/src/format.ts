@@ -18,6 +18,8 @@ export const percentUp = numbers({ style: "percent", maximumSignificantDigits: 3
 /** Rounds down, so that 100% means all. */
 export const percentDown = numbers({ style: "percent", roundingMode: "trunc" });
 
+export const percent = numbers({ style: "percent", minimumFractionDigits: 1, maximumFractionDigits: 1 });
+
 export const plural = (n: number, one: string, many = `${one}s`) => `${count(n)} ${n === 1 ? one : many}`;
 
 export function value(v: number): string {
@@ -45,6 +47,9 @@ export function duration(ms: number): string {
   if (s < 7200) return `${Math.round(s / 60)} min`;
   return s < 172_800 ? `${Math.round(s / 3600)} h` : `${Math.round(s / 86_400)} d`;
 }
+
+/** A sum of seconds, in one unit so that a column of them can be compared. */
+export const seconds = (s: number) => `${s >= 100 ? count(s) : threeDigits(Math.round(s * 1000) / 1000)} s`;
 
 /** How a time lies to the present. */
 export const ago = (at: number, now: number) => `${duration(Math.abs(now - at))} ${at > now ? "ahead" : "ago"}`;

@@ -14,6 +14,7 @@ export const pages = [
   { id: "fleet", name: "Fleet" },
   { id: "series", name: "Series" },
   { id: "rules", name: "Rules" },
+  { id: "costs", name: "Costs" },
 ] as const;
 
 const Vitals = ({ status: s }: { status: Status }) => (

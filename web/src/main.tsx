@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useEffect } from "preact/hooks";
 import { getPlans, getStatus, rolloutKey } from "./api/admin";
+import { CostsPage } from "./costs/page";
 import { FleetPage } from "./fleet/page";
 import { Header, pages } from "./header";
 import { useLoad } from "./load";
@@ -13,7 +14,7 @@ import { SeriesPage } from "./series/page";
 import { Live } from "./ui/parts";
 import { StoppedWrites } from "./ui/problems";
 
-/** 1 to 6 change the page, and / goes to its editor or its first filter. */
+/** 1 to 7 change the page, and / goes to its editor or its first filter. */
 function onKey(event: KeyboardEvent): void {
   const typing = event.target instanceof Element && event.target.closest("input, select, [contenteditable]");
   if (typing || event.ctrlKey || event.metaKey || event.altKey) return;
@@ -45,10 +46,11 @@ function App() {
         {page.id === "fleet" && <FleetPage params={route.params} status={status} />}
         {page.id === "series" && <SeriesPage />}
         {page.id === "rules" && <RulesPage />}
+        {page.id === "costs" && <CostsPage status={status.data} />}
       </main>
       <footer class="page">
         <span>
-          Times are UTC. <kbd>1</kbd>–<kbd>6</kbd> change the page, and <kbd>/</kbd> starts typing.
+          Times are UTC. <kbd>1</kbd>–<kbd>7</kbd> change the page, and <kbd>/</kbd> starts typing.
         </span>
         <a href="console/licenses.txt">Third-party licences</a>
       </footer>

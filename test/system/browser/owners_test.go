@@ -81,6 +81,14 @@ func TestOwnersAndTheirRules(t *testing.T) {
 	b.expect("[aria-pressed=true]", "Generation 2, active (small)")
 	b.expect(".placement", "payments: checkouts")
 
+	t.Log("No generation need be chosen to find an owner's queries, and the counts are of those.")
+	for _, link := range []string{"#/plan?filter=payments", "#/plan?owner=payments"} {
+		b.visit(link)
+		b.expect(section("Queries"), "all 2", "payments: checkouts", "payments: Broken")
+	}
+	b.expect(".notice", "only the queries of payments", "No generation lists 2 queries yet", "Quiet, Busy")
+	b.screenshot("plan-of-owner")
+
 	b.visit("#/rollout?owner=payments")
 	b.activate(section("Owners") + "tbody tr:only-child a")
 	b.expect(section("Groups")+"tbody tr:only-child", "payments", hostile, "engine-0")
@@ -90,6 +98,10 @@ func TestOwnersAndTheirRules(t *testing.T) {
 	b.expect(section("Rules, worst first"), "duplicate series")
 	b.requireTextStayedText()
 	b.screenshot("rules")
+	b.activate(section("Rules, worst first") + "[data-column=State] a")
+	b.expect(section("Table"), `alertname="Busy"`, `alertstate="firing"`)
+	b.visit("#/rules?owner=payments")
+	b.expect(section("Rules, worst first"), "Busy")
 	b.do(chromedp.EmulateViewport(360, 740))
 	b.requireNothingCutOff("rules")
 	b.visit("#/rules?owner=platform")

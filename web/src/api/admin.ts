@@ -31,6 +31,25 @@ export interface Owner {
   /** A later install that the raw store has lost. */
   lost?: { time: number };
   queries: number;
+  /** The one that it waits for, unless it is active or none is staged for it yet. */
+  generation?: number;
+}
+
+export interface Cost {
+  series: number;
+  memory: number;
+  disk: number;
+  rule_seconds: number;
+  query_seconds: number;
+}
+
+export interface Costs {
+  /** The empty name has what belongs to no owner. */
+  owners: Record<string, Cost> | null;
+  total: Cost;
+  /** Absent if the series could not be counted. */
+  team_label?: string;
+  missing?: string[];
 }
 
 export interface Gap {
@@ -89,6 +108,8 @@ export interface Generation {
   seconds_left?: number;
   /** No round can end, so progress counts none of the panes that engines keep. */
   stalled?: boolean;
+  /** It is active, and may lack older panes between its coarse steps. */
+  partial?: boolean;
   readiness?: Readiness[];
 }
 
@@ -170,6 +191,11 @@ export interface Plan extends Planned {
 /** The generations in use, those of the large plan first. */
 export type Plans = Plan[];
 
+export interface Installed {
+  name: string;
+  expr: string;
+}
+
 export interface Fallback {
   query: string;
   reason: string;
@@ -204,6 +230,17 @@ export const rolloutKey = (status?: Status) =>
     .filter(isInUse)
     .map((g) => `${g.number} ${g.state}`)
     .join();
+
+/** Returns the queries of an owner's last install. */
+export async function getInstalled(owner: string, signal: AbortSignal): Promise<Installed[]> {
+  const reply = await read<{ queries: Installed[] | null }[]>(`plan/export?${new URLSearchParams({ owner })}`, signal);
+  return reply[0]?.queries ?? [];
+}
+
+export const getSourceLabels = async (signal: AbortSignal) =>
+  (await read<{ source_labels: string[] | null }>("alerting", signal)).source_labels ?? [];
+
+export const getCosts = (signal: AbortSignal) => read<Costs>("costs", signal);
 
 export const getHosts = (name: string, signal: AbortSignal) =>
   read<Hosts>(`hosts?${new URLSearchParams({ name })}`, signal);

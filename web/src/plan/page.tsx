@@ -1,27 +1,28 @@
 import { useMemo } from "preact/hooks";
-import { rolloutKey, tiers, type Plans, type Status } from "../api/admin";
-import type { Report } from "../api/report";
-import { count } from "../format";
-import type { Loaded } from "../load";
-import { go, useChoice, type Params } from "../route";
+import { getInstalled, rolloutKey, tiers, type Plan, type Plans, type Status } from "../api/admin";
+import { count, plural } from "../format";
+import { useLoad, type Loaded } from "../load";
+import { go, href, useChoice, type Params } from "../route";
 import { useFilter } from "../ui/filter";
 import { usePage } from "../ui/pager";
-import { Choice, Live, NoPlan, Section } from "../ui/parts";
+import { Choice, Live, NoPlan, Notice, Section } from "../ui/parts";
 import { Budgets } from "./budgets";
 import { Fallbacks } from "./fallbacks";
 import { Placement } from "./placement";
+import { ownersRows, rowsOf, servingRows, type Row } from "./rows";
 
 const servings = ["all", "summary", "agents", "mixed", "raw"] as const;
 
-function Queries({ report }: { report: Report }) {
+function Queries({ rows, of }: { rows: Row[]; of: string }) {
   const [served, setServed] = useChoice("served", servings);
-  const having = (kind: string) => (report.queries ?? []).filter((q) => kind === "all" || q.served === kind);
-  const queries = useMemo(() => having(served), [report, served]);
-  const [matches, filter, typed] = useFilter(queries, (q) => `${q.name} ${q.expr} ${q.origin ?? ""}`, "Filter queries");
-  const [shown, pager] = usePage(matches, 10, `${served} ${typed}`);
+  const text = ({ query: q }: Row) => `${q.name} ${q.expr} ${q.origin ?? ""}`;
+  const [matches, filter, typed] = useFilter(rows, text, "Filter queries");
+  const having = (kind: string) => matches.filter((row) => kind === "all" || row.query.served === kind);
+  const [shown, pager] = usePage(having(served), 10, `${served} ${typed} ${of}`);
   const kinds = servings.map((kind) => [kind, `${kind} ${count(having(kind).length)}`] as const);
   const tools = (
     <>
+      <span class="muted">{of}</span>
       <Choice label="Served from" options={kinds} value={served} onChange={setServed} />
       {filter}
     </>
@@ -33,8 +34,8 @@ function Queries({ report }: { report: Report }) {
           <span>On each {tier}</span>
         ))}
       </div>
-      {shown.map((query) => (
-        <Placement query={query} summaries={report.summaries ?? []} />
+      {shown.map((row) => (
+        <Placement {...row} />
       ))}
       {shown.length === 0 && <p class="none">Nothing matches.</p>}
       {pager}
@@ -42,8 +43,38 @@ function Queries({ report }: { report: Report }) {
   );
 }
 
+function OwnersQueries({ owner, plans }: { owner: string; plans: Plans }) {
+  const installed = useLoad((signal) => getInstalled(owner, signal), [], 15_000);
+  const { rows, unlisted } = useMemo(() => ownersRows(owner, installed.data ?? [], plans), [installed.data, plans]);
+  return (
+    <Live of={installed}>
+      {() => (
+        <>
+          <Notice tone="info" title={`Below: only the queries of ${owner}.`}>
+            <a href={href("costs", { owner })}>Its costs</a> · <a href={href("plan")}>Show all owners</a>
+          </Notice>
+          {unlisted.length > 0 && (
+            <Notice tone="info" title={`No generation lists ${plural(unlisted.length, "query", "queries")} yet.`}>
+              Those are served by summaries that were planned for others, or wait for a rollout:{" "}
+              {unlisted.slice(0, 10).join(", ")}
+              {unlisted.length > 10 && ", …"}
+            </Notice>
+          )}
+          <Queries rows={rows} of="In any generation" />
+        </>
+      )}
+    </Live>
+  );
+}
+
+function AllQueries({ plans, chosen }: { plans: Plans; chosen?: Plan }) {
+  const rows = useMemo(() => (chosen ? rowsOf(chosen) : servingRows(plans)), [plans, chosen]);
+  return <Queries rows={rows} of={chosen ? `Only in generation ${chosen.generation}` : "In all active generations"} />;
+}
+
 function Generation({ plans, params, status }: { plans: Plans; params: Params; status?: Status }) {
-  const planned = plans.find((p) => [String(p.generation), p.state].includes(params.generation ?? "")) ?? plans[0];
+  const chosen = plans.find((p) => [String(p.generation), p.state].includes(params.generation ?? ""));
+  const planned = chosen ?? plans[0];
   if (!planned) return <NoPlan />;
   const options = plans.map(
     (p) => [String(p.generation), `Generation ${p.generation}, ${p.state}${p.track ? ` (${p.track})` : ""}`] as const,
@@ -61,7 +92,11 @@ function Generation({ plans, params, status }: { plans: Plans; params: Params; s
       <Section title="Memory on the fullest node" tools={picker}>
         <Budgets planned={planned.report.tiers ?? []} live={status?.tiers ?? []} />
       </Section>
-      <Queries key={planned.generation} report={planned.report} />
+      {params.owner ? (
+        <OwnersQueries key={params.owner} owner={params.owner} plans={plans} />
+      ) : (
+        <AllQueries plans={plans} chosen={chosen} />
+      )}
     </>
   );
 }

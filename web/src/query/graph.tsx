@@ -1,11 +1,14 @@
 import { useMemo, useState } from "preact/hooks";
+import { getSourceLabels } from "../api/admin";
 import type { Bound, RangeSeries, Steps } from "../api/query";
 import { count, plural, timestamp, value } from "../format";
-import { useChoice, useParam } from "../route";
+import { useLoad } from "../load";
+import { href, useChoice, useParam, type Params } from "../route";
 import { useFilter } from "../ui/filter";
 import { Choice, Notice, Section } from "../ui/parts";
 import { numberColumn, Table, type Column } from "../ui/table";
 import { interval, isExact } from "./bound";
+import { bySource, outlineOf } from "./drill";
 import { colourOf, linesOf, timesOf, type Line } from "./lines";
 import { Plot, type Cursor } from "./plot";
 
@@ -19,10 +22,14 @@ interface Props {
   /** The last step that was evaluated, which lag can put before the last that was asked for. */
   lastStep: number;
   bound: Bound;
+  /** Those that the series were asked with. */
+  settings: Params;
   onZoom: (start: number, end: number) => void;
 }
 
-export function Graph({ series, steps, lastStep, bound, onZoom }: Props) {
+export function Graph({ series, steps, lastStep, bound, settings, onZoom }: Props) {
+  const outline = useMemo(() => outlineOf(settings.expr ?? ""), [settings.expr]);
+  const sourceLabels = useLoad(getSourceLabels, []).data;
   const times = useMemo(() => timesOf(steps), [steps]);
   const lines = useMemo(() => linesOf(series, steps, lastStep), [series, steps, lastStep]);
   const histograms = useMemo(() => series.filter((s) => s.histograms).length, [series]);
@@ -61,6 +68,13 @@ export function Graph({ series, steps, lastStep, bound, onZoom }: Props) {
     },
   ];
   if (!isExact(bound)) columns.push({ name: "Bounds on last", kind: "number", cell: (l) => interval(l.last, bound) });
+  if (outline && sourceLabels?.length) {
+    const link = (line: Line) => {
+      const drilled = bySource(outline, line.labels, sourceLabels);
+      return drilled && <a href={href("query", { ...settings, expr: drilled })}>Its hosts</a>;
+    };
+    columns.push({ name: "More", cell: link });
+  }
   const pointedValue = cursor?.line?.values[cursor.step] ?? undefined;
 
   const tools = (

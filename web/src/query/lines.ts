@@ -1,9 +1,10 @@
-import type { RangeSeries, Steps } from "../api/query";
+import type { Labels, RangeSeries, Steps } from "../api/query";
 import { selector } from "../format";
 
 /** One series of a graph. */
 export interface Line {
   name: string;
+  labels: Labels;
   /** One for each step; null where the series is absent. */
   values: (number | null)[];
   min: number;
@@ -22,7 +23,7 @@ export function linesOf(all: RangeSeries[], steps: Steps, lastStep: number): Lin
   const lines = all.flatMap(({ metric, values: points }) => {
     if (!points) return [];
     const values = new Array<number | null>(length).fill(null);
-    const line: Line = { name: selector(metric), values, min: NaN, max: NaN, last: NaN };
+    const line: Line = { name: selector(metric), labels: metric, values, min: NaN, max: NaN, last: NaN };
     for (const [time, text] of points) {
       const v = parseValue(text);
       values[Math.round((time * 1000 - steps.start) / steps.step)] = line.last = v;

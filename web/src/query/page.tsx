@@ -120,6 +120,7 @@ function Result({ params, runs, outage, onChange, onCancel }: ResultProps) {
             steps={steps}
             lastStep={Math.round(terrace.evaluated_at * 1000)}
             bound={terrace.error}
+            settings={params}
             onZoom={zoom}
           />
         ) : (

@@ -1,6 +1,7 @@
 import type { Plans } from "../api/admin";
 import type { QueryReport } from "../api/report";
 import { sourceTone } from "../health";
+import { servingRows } from "../plan/rows";
 import { href, type Params } from "../route";
 import { useFilter } from "../ui/filter";
 import { Badge, NoPlan, Section } from "../ui/parts";
@@ -15,18 +16,11 @@ export const linkTo = (query: QueryReport, params: Params = {}) =>
 
 const rank = { summary: 0, agents: 1, mixed: 2, raw: 3 };
 
-/** An edit in the small plan takes the place of the large plan's query of that name. */
-function queriesOf(plans: Plans): QueryReport[] {
-  const active = plans.filter((p) => p.state === "active");
-  const edited = new Set(active.find((p) => p.track === "small")?.report.queries?.map((q) => q.name));
-  return (active.length > 0 ? active : plans).flatMap((p) =>
-    (p.report.queries ?? []).filter((q) => p.track || !edited.has(q.name)),
-  );
-}
-
 /** The installed queries, as starting points, with those that summaries serve first. Each link keeps the range in params. */
 export function PlannedQueries({ plans, params }: { plans: Plans; params: Params }) {
-  const queries = queriesOf(plans).sort((a, b) => rank[a.served] - rank[b.served]);
+  const queries = servingRows(plans)
+    .map((row) => row.query)
+    .sort((a, b) => rank[a.served] - rank[b.served]);
   const [matches, filter, typed] = useFilter(
     queries,
     (q) => `${q.name} ${q.expr}`,
@@ -37,7 +31,11 @@ export function PlannedQueries({ plans, params }: { plans: Plans; params: Params
     {
       name: "Name",
       key: (q) => q.name,
-      cell: (q) => <a href={linkTo(q, params)}>{q.name}</a>,
+      cell: (q) => (
+        <a class="name" href={linkTo(q, params)}>
+          {q.name}
+        </a>
+      ),
     },
     { name: "Expression", kind: "wide", cell: (q) => <code>{runnable(q)}</code> },
     { name: "Served", key: (q) => q.served, cell: (q) => <Badge tone={sourceTone[q.served]}>{q.served}</Badge> },

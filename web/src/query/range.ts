@@ -2,13 +2,13 @@
 import type { Steps } from "../api/query";
 import { timestamp } from "../format";
 
-const units = { d: 86_400_000, h: 3_600_000, m: 60_000, s: 1000 };
+const units = { w: 604_800_000, d: 86_400_000, h: 3_600_000, m: 60_000, s: 1000 };
 
 /** Reads a duration such as 90s or 1h30m. */
 export function parseDuration(text: string): number {
-  const match = /^(?:(\d+)d)?(?:(\d+)h)?(?:(\d+)m)?(?:(\d+)s)?$/.exec(text.trim());
+  const match = /^(?:(\d+)w)?(?:(\d+)d)?(?:(\d+)h)?(?:(\d+)m)?(?:(\d+)s)?$/.exec(text.trim());
   const ms = Object.values(units).reduce((sum, unit, i) => sum + unit * Number(match?.[i + 1] ?? 0), 0);
-  if (ms === 0) throw new Error(`“${text}” is not a duration. Write one such as 30s, 15m, 1h30m or 2d.`);
+  if (ms === 0) throw new Error(`“${text}” is not a duration. Write one such as 30s, 15m, 1h30m, 2d or 1w.`);
   return ms;
 }
 

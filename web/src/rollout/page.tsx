@@ -1,11 +1,11 @@
-import { isInUse, type Generation, type Plans, type Readiness, type Status } from "../api/admin";
+import { isInUse, type Generation, type Owner, type Plans, type Readiness, type Status } from "../api/admin";
 import { clock, count, duration, percentDown, plural, timestamp } from "../format";
 import { href } from "../route";
 import { Badge, Bar, Fact, NoPlan, Section, Toned } from "../ui/parts";
 import { Problems } from "../ui/problems";
 import { numberColumn, Table, type Column } from "../ui/table";
 import { Changes } from "./changes";
-import { Owners } from "./owners";
+import { Owners, timeLeft } from "./owners";
 
 const stateTone = { active: "good", staged: "info", retired: "plain", aborted: "warn", void: "warn" } as const;
 
@@ -26,7 +26,16 @@ function describe({ tier, ready, total, unknown }: Readiness): string {
   return unknown ? `${known}, ${count(unknown)} unknown` : known;
 }
 
-function InUse({ generation: g, time, plans }: { generation: Generation; time: number; plans?: Plans }) {
+function namesOf(owners: Owner[]): string {
+  const named = owners
+    .slice(0, 5)
+    .map((o) => o.name)
+    .join(", ");
+  return owners.length > 5 ? `${named} and ${count(owners.length - 5)} more` : named;
+}
+
+function InUse({ generation: g, status, plans }: { generation: Generation; status: Status; plans?: Plans }) {
+  const waiting = (status.owners ?? []).filter((o) => o.generation === g.number);
   const tone = (done: boolean) => (done ? "good" : g.state === "staged" ? "info" : "warn");
   const staged = plans?.find((p) => g.state === "staged" && p.generation === g.number);
   const active = plans?.find((p) => p.state === "active" && p.track === g.track);
@@ -35,6 +44,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
       <State of={g} />
       <span class="muted">
         {contents[g.track ?? "large"]} {g.state === "staged" && "It answers nothing until its history is built."}
+        {g.partial && "It answers already, and is still building older panes at steps under a minute."}
       </span>
       <a href={href("plan", { generation: String(g.number) })}>See its plan</a>
     </>
@@ -42,7 +52,7 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
   return (
     <Section title={`Generation ${g.number}`} tools={tools}>
       <dl class="facts">
-        <Fact name="Installed">{duration(time - g.installed)} ago</Fact>
+        <Fact name="Installed">{duration(status.time - g.installed)} ago</Fact>
         <Fact name="Queries">{count(g.queries)}</Fact>
         <Fact name="Summaries ready">
           {count(g.ready_summaries)} of {count(g.summaries)}
@@ -57,7 +67,8 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
             </span>
           )}
         </Fact>
-        {g.seconds_left ? <Fact name="Time left">about {duration(1000 * g.seconds_left)}</Fact> : null}
+        {(g.state === "staged" || g.partial) && <Fact name="Time left">{timeLeft(g)}</Fact>}
+        {waiting.length > 0 && <Fact name="Built for">{namesOf(waiting)}</Fact>}
         <Fact name="Cause">{cause(g)}</Fact>
       </dl>
       <div class="tiers gauges">
@@ -97,7 +108,7 @@ export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }
       <Problems status={status} />
       {inUse.length === 0 && <NoPlan />}
       {inUse.map((g) => (
-        <InUse key={g.number} generation={g} time={status.time} plans={plans} />
+        <InUse key={g.number} generation={g} status={status} plans={plans} />
       ))}
       <Owners status={status} />
       <Section title="Recent generations" tools={source}>

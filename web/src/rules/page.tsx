@@ -1,7 +1,7 @@
 import { useMemo } from "preact/hooks";
 import { now } from "../api/http";
 import { getGroups, type Group, type Rule } from "../api/rules";
-import { ago, count, duration } from "../format";
+import { ago, count, duration, selector } from "../format";
 import type { Tone } from "../health";
 import { useLoad } from "../load";
 import { href, useParam } from "../route";
@@ -51,8 +51,20 @@ const groupColumns: Column<Group>[] = [
 
 type Row = Rule & { group: Group };
 
+/** An alert that is firing or pending leads to the series that it is so for. Terrace's own alerts store none. */
+function State({ of: r }: { of: Row }) {
+  const badge = <Badge tone={stateTone[stateOf(r)]}>{stateOf(r)}</Badge>;
+  if (!r.group.owner || (r.state !== "firing" && r.state !== "pending")) return badge;
+  const expr = selector({ __name__: "ALERTS", alertname: r.name });
+  return (
+    <a href={href("query", { expr, view: "table" })} title="List its alerts">
+      {badge}
+    </a>
+  );
+}
+
 const ruleColumns: Column<Row>[] = [
-  { name: "State", key: stateOf, cell: (r) => <Badge tone={stateTone[stateOf(r)]}>{stateOf(r)}</Badge> },
+  { name: "State", key: stateOf, cell: (r) => <State of={r} /> },
   textColumn("Rule", (r) => r.name),
   textColumn("Owner", (r) => r.group.owner),
   textColumn("Group", (r) => r.group.name),

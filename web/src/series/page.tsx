@@ -2,6 +2,7 @@ import { call } from "../api/http";
 import { clock, count } from "../format";
 import { useLoad } from "../load";
 import { useChoice } from "../route";
+import { useFilter } from "../ui/filter";
 import { Choice, Fact, Live, Section } from "../ui/parts";
 import { numberColumn, Table, textColumn } from "../ui/table";
 
@@ -21,29 +22,53 @@ interface TSDBStatus {
 }
 
 const listed = 100;
+const teamsListed = 10_000;
 
 async function getSeries(order: string, signal: AbortSignal): Promise<TSDBStatus> {
-  const reply = await call<{ data: TSDBStatus }>(`api/v1/status/tsdb?limit=${listed}&sort=${order}`, { signal });
+  const reply = await call<{ data: TSDBStatus }>(
+    `api/v1/status/tsdb?limit=${listed}&team_limit=${teamsListed}&sort=${order}`,
+    { signal },
+  );
   return reply.data;
 }
 
 const signed = (n: number) => (n > 0 ? `+${count(n)}` : count(n));
 
-const Ranking = ({ of, unit = "Series", rows, order }: { of: string; unit?: string; order: string; rows: Count[] }) => (
-  <Section title={`${of}s`}>
-    <Table<Count>
-      columns={[
-        { ...textColumn(of, (row) => row.name), kind: "wide" },
-        numberColumn(unit, (row) => row.value, count),
-        numberColumn("Growth", (row) => row.growth, signed),
-      ]}
-      rows={rows}
-      chosenBy={order}
-      pageSize={10}
-      empty={`No ${of.toLowerCase()} has recent series.`}
-    />
-  </Section>
-);
+interface RankingProps {
+  of: string;
+  unit?: string;
+  order: string;
+  rows: Count[];
+  /** How many rows were asked for. */
+  most?: number;
+  empty?: string;
+}
+
+function Ranking({ of, unit = "Series", rows, order, most = listed, empty }: RankingProps) {
+  const noun = of.toLowerCase();
+  const [matches, filter, typed] = useFilter(rows, (row) => row.name, `Filter ${noun}s`, noun);
+  const tools = rows.length > 0 && (
+    <>
+      {rows.length >= most && <span class="muted">Only the first {count(most)} are listed.</span>}
+      {filter}
+    </>
+  );
+  return (
+    <Section title={`${of}s`} tools={tools}>
+      <Table<Count>
+        columns={[
+          { ...textColumn(of, (row) => row.name), kind: "wide" },
+          numberColumn(unit, (row) => row.value, count),
+          numberColumn("Growth", (row) => row.growth, signed),
+        ]}
+        rows={matches}
+        chosenBy={`${order} ${typed}`}
+        pageSize={10}
+        empty={rows.length > 0 ? undefined : (empty ?? `No ${noun} has recent series.`)}
+      />
+    </Section>
+  );
+}
 
 const orders = [
   ["value", "Largest"],
@@ -68,7 +93,13 @@ export function SeriesPage() {
           <Ranking of="Metric" order={order} rows={s.seriesCountByMetricName} />
           <Ranking of="Label" unit="Values" order={order} rows={s.labelValueCountByLabelName} />
           <Ranking of="Source" order={order} rows={s.seriesCountBySource} />
-          <Ranking of="Team" order={order} rows={s.seriesCountByTeam} />
+          <Ranking
+            of="Team"
+            order={order}
+            rows={s.seriesCountByTeam}
+            most={teamsListed}
+            empty="No recent series has a team. Have senders add the label team, or name another with terrace store limits."
+          />
         </>
       )}
     </Live>
