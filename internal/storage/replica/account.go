@@ -38,6 +38,8 @@ type account struct {
 	owed []debt
 	// holes has the times that some series have passed over, by their hashes, while samples may still come for those.
 	holes map[uint64]debt
+	// ups has the hashes of its `up` series.
+	ups map[uint64]bool
 	// scrapes is set once the replica has sent an `up` series.
 	scrapes bool
 	// awaited has the series that only other replicas have sent, and when they began.
@@ -52,7 +54,7 @@ func newAccount(beats labels.Labels) *account {
 	return &account{
 		beats: beats, series: map[uint64]entry{}, buckets: map[uint64]int{}, waiting: map[turn]int{}, next: map[turn]int64{},
 		holes: map[uint64]debt{}, awaited: map[uint64]int64{}, absences: map[turn]*absence{},
-		early: map[turn]int64{}, firstScrapes: map[turn]bool{},
+		early: map[turn]int64{}, firstScrapes: map[turn]bool{}, ups: map[uint64]bool{},
 		newest: math.MinInt64, knownFrom: math.MinInt64,
 	}
 }
@@ -145,6 +147,9 @@ func (a *account) takeIn(sent []arrival) {
 		if e.turn != (turn{}) {
 			e.histogram = sent[i].histogram
 			a.add(sent[i].series, e)
+			if sent[i].isUp {
+				a.ups[sent[i].series] = true
+			}
 		}
 	}
 }
@@ -157,6 +162,7 @@ func (a *account) add(hash uint64, e entry) {
 
 func (a *account) remove(hash uint64, e entry) {
 	delete(a.series, hash)
+	delete(a.ups, hash)
 	countDown(a.waiting, e.turn)
 	countDown(a.buckets, e.histogram)
 }

@@ -13,7 +13,7 @@ import (
 //
 // The rules that join two copies go by the series' own samples, of which one that begins or ends has too few. So near such an edge
 // the group's rounds are merged as if they were a series that never ends, and the series shows what it has in just those rounds.
-// What is shown at a time depends on no later sample of the series, so a Watch needs to know nothing of this.
+// What is shown at a time depends on no later sample of the series than a join does, so a Watch needs to know nothing of this.
 
 // edgeRounds is for how many intervals an edge is near. Another replica sees it within one, and a join can pass over two.
 const edgeRounds = 3
@@ -22,26 +22,25 @@ const edgeRounds = 3
 type edge struct {
 	span pane.Span
 	group
-	// shown are the group's rounds that a series with no edge would show.
-	shown  []pick
 	copies []*copyOf
 }
 
 // edgesOf returns those of a series at which its group is known, in order.
 func edgesOf(copies []*copyOf, picks []pick) (edges []edge) {
-	isOrdinary := func(c *copyOf) bool { return c.line == copies[0].line && len(c.hidden) == 0 }
-	if len(copies) == 0 || len(copies[0].line.witnesses) < 2 || countFunc(copies, isOrdinary) < len(copies) {
+	isOfOtherTarget := func(c *copyOf) bool { return c.line != copies[0].line }
+	if len(copies) == 0 || len(copies[0].line.witnesses) < 2 || slices.ContainsFunc(copies, isOfOtherTarget) {
 		return nil
 	}
 	add := func(c *copyOf, round, t int64) {
-		if e, found := edgeAt(c, round, t); found {
-			e.copies = copies
-			edges = append(edges, e)
+		if g, found := c.line.groupAt(c.replica, round); found && t < g.knownUntil {
+			span := pane.Span{From: t, To: min(t+edgeRounds*min(g.interval, lookback), g.knownUntil-1)}
+			edges = append(edges, edge{span: span, group: g, copies: copies})
 		}
 	}
 	for _, c := range copies {
 		for i, s := range c.samples {
-			if i == 0 || !isLive(s) || !isLive(c.samples[i-1]) || c.samples[i-1].T < s.T-lookback {
+			begins := i == 0 || !isLive(c.samples[i-1]) || c.samples[i-1].T < s.T-lookback
+			if begins || !isLive(s) || (pick{Sample: s, copy: c}).lacksHeir(copies) {
 				add(c, s.T, s.T)
 			}
 		}
@@ -55,19 +54,11 @@ func edgesOf(copies []*copyOf, picks []pick) (edges []edge) {
 	return edges
 }
 
-// edgeAt returns the edge at a time of a series that a copy has at some round.
-func edgeAt(c *copyOf, round, t int64) (edge, bool) {
-	needed := widen(pane.Span{From: t, To: t}, nearReach, edgeRounds*lookback+backdate)
-	if _, isRound := c.witness().beatAt(round); !isRound {
-		return edge{}, false
-	}
-	g, found := c.line.groupAt(c.replica, round, needed)
-	if !found {
-		return edge{}, false
-	}
-	shown := withoutRepeats(join(g.rounds, needed))
-	shown = slices.DeleteFunc(shown, func(p pick) bool { return !isLive(p.Sample) })
-	return edge{span: pane.Span{From: t, To: min(t+edgeRounds*g.interval, g.knownUntil-1)}, group: g, shown: shown}, true
+// lacksHeir reports whether a pick's round may give way to a new leader's first, which lacks the series. The series' edge is then that pick.
+func (p pick) lacksHeir(copies []*copyOf) bool {
+	return slices.ContainsFunc(p.copy.line.reachingInto(pane.Span{From: p.T, To: p.T}), func(next term) bool {
+		return next.replica != p.copy.replica && len(p.successorsIn(next, copyIn(copies, p.copy.line, next.replica))) == 0
+	})
 }
 
 // withEnds aligns a series' picks, and adds the markers that end it.
@@ -91,11 +82,14 @@ func (e edge) removeOthers(picks []pick) []pick {
 			return false
 		}
 		last, found := lastAt(e.shown, p.T)
-		if !found || last.T == p.T || p.T >= last.T+2*e.interval || p.copy != nil && !e.isRound(p) {
+		if found && last.T == p.T || p.copy != nil && !e.isRound(p) {
 			return false
 		}
 		if isLive(p.Sample) {
 			return true
+		}
+		if !found || p.T >= last.T+2*e.interval {
+			return false
 		}
 		own, hasSample := e.sampleOf(last.copy, last.T)
 		if !hasSample || !isLive(own.Sample) {
@@ -105,8 +99,8 @@ func (e edge) removeOthers(picks []pick) []pick {
 		return true
 	})
 	for _, t := range ends {
-		if shownAt(picks, t) {
-			picks = union(picks, []pick{e.nextAfter(t)})
+		if next := e.nextAfter(t); shownAt(picks, t) && (isLive(next.Sample) || shownAt(picks, next.T)) {
+			picks = union(picks, []pick{next})
 		}
 	}
 	return picks
@@ -122,8 +116,8 @@ func (e edge) isRound(p pick) bool {
 func (e edge) nextAfter(t int64) pick {
 	last, _ := lastAt(e.shown, t)
 	latest := min(last.T+2*e.interval, e.knownUntil)
-	i := slices.IndexFunc(e.shown, func(round pick) bool { return round.T > t })
-	if i < 0 || e.shown[i].T > latest {
+	i := picksThrough(e.shown, t)
+	if i == len(e.shown) || e.shown[i].T > latest {
 		return pick{Sample: marker(latest)}
 	}
 	if own, found := e.sampleOf(e.shown[i].copy, e.shown[i].T); found {
@@ -134,8 +128,8 @@ func (e edge) nextAfter(t int64) pick {
 
 // decisive returns the rounds that are shown in the edge's span, and that tell whether the series is there.
 func (e edge) decisive() (rounds []pick) {
-	for _, round := range e.shown {
-		if e.span.Has(round.T) && !round.copy.witness().isShortAt(round.T) && e.isAgreedAt(round.T) {
+	for _, round := range e.shown[picksThrough(e.shown, e.span.From-1):picksThrough(e.shown, e.span.To)] {
+		if !round.copy.witness().isShortAt(round.T) && e.isAgreedAt(round.T) {
 			rounds = append(rounds, round)
 		}
 	}
@@ -176,20 +170,23 @@ func (e edge) addMarker(picks []pick) []pick {
 func (e edge) sampleOf(rounds *copyOf, t int64) (pick, bool) {
 	c := copyIn(e.copies, rounds.line, rounds.replica)
 	s, found := c.newest(t, t)
-	return pick{Sample: s, copy: c}, found
+	return pick{Sample: s, copy: c, aligned: true}, found
 }
 
 // isAgreedAt reports whether the replicas' last rounds up to a time differ only in when they saw the edge, and no scrape has failed.
 // Otherwise the rules that fill in single series decide.
 func (e edge) isAgreedAt(t int64) bool {
-	recent := pane.Span{From: t - edgeRounds*e.interval, To: t}
+	recent := pane.Span{From: t - e.interval - (edgeRounds-1)*min(e.interval, lookback), To: t}
 	having := pane.Span{From: math.MaxInt64, To: math.MinInt64}
 	for _, c := range e.copies {
+		if c.hidesAny(recent.From, recent.To) {
+			return false // The other buckets of its histogram decide.
+		}
 		for _, s := range c.between(recent.From, recent.To) {
 			if !isLive(s) {
 				continue
 			}
-			if !e.isRound(pick{Sample: s, copy: c}) {
+			if !e.isRound(pick{Sample: s, copy: c}) && !c.witness().isShortAt(s.T) {
 				return false // The series is not of this group after all.
 			}
 			having = pane.Span{From: min(having.From, s.T), To: max(having.To, s.T)}
@@ -217,6 +214,8 @@ func (e edge) omits(rounds *copyOf, having pane.Span) bool {
 		switch {
 		case rounds.witness().isShortAt(round.T):
 			return false
+		case e.interval > lookback:
+			return !c.liveBetween(round.T, round.T)
 		case !found:
 			return round.T > having.From+lag
 		case !isLive(last) || last.T < b.since: // A replica that restarts writes no marker.

@@ -153,12 +153,26 @@ func (c *copyOf) omittedRound(follower *copyOf, last, interval int64) (t int64, 
 		isRegular := isNear(interval, cmp.Or(c.shortIntervalAt(last), followers, interval))
 		return t, found && isRegular && len(c.between(last+1, own.T+interval+jitter)) == 0
 	default:
-		t, found = w.roundAfter(last, interval)
+		t, found = c.roundAfter(follower, last, interval)
 		if !found && known && own.T >= last-2*interval && isNear(interval, c.shortIntervalAt(last)) {
 			t, found = w.beatNear(own.T + 2*interval) // It missed the round before, in a restart that was too short for a break.
 		}
 		return t, found && isNear(interval, followers) && len(c.between(last+1, t+jitter)) == 0
 	}
+}
+
+// roundAfter returns the replica's first round of a series' group within an interval after a follower's.
+// There is none if the replicas make their rounds at the same times.
+func (c *copyOf) roundAfter(follower *copyOf, last, interval int64) (t int64, found bool) {
+	g, isKnown := c.line.groupAt(follower.replica, last)
+	if _, isInPhase := c.witness().beatAt(last); isInPhase || !isKnown {
+		return c.witness().roundAfter(last, interval)
+	}
+	later := copyIn(g.rounds, c.line, c.replica).between(last+1, last+interval)
+	if len(later) == 0 {
+		return 0, false
+	}
+	return later[0].T, true
 }
 
 // isNear reports whether two intervals differ only by jitter. An unknown one is 0.

@@ -70,6 +70,7 @@ func (g *Grader) Grade(kept []series.Series) (grades []series.Series) {
 			if len(target.accounts) <= mostVoters {
 				a.announce(sent, target.accounts)
 				a.expectAwaited(sent, target.accounts)
+				grades = append(grades, a.timetablesOf(sent, target.accounts)...)
 				for _, other := range target.accounts {
 					if other != a {
 						other.noteAbsences(sent)

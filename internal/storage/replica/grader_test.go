@@ -17,7 +17,7 @@ import (
 type ownedStore struct {
 	*testStore
 	grader Grader
-	// given has each grade, as its replica, its kind and its second.
+	// given has each grade but the timetables, as its replica, its kind and its second.
 	given []string
 	// recalled is what the grader reads, or nil if it has seen every write.
 	recalled storage.Queryable
@@ -45,6 +45,9 @@ func (s *ownedStore) play(all sent) {
 		s.store(write...)
 		for _, grades := range s.grader.Grade(write) {
 			s.store(grades)
+			if _, v := subjectOf(grades.Labels); v == every || v == offset {
+				continue // These series have no `up`, so they pass for rules that are out of phase.
+			}
 			for _, sample := range grades.Samples {
 				s.given = append(s.given, fmt.Sprint(replicaOf(grades.Labels), " ", sample.T/1000))
 			}

@@ -12,7 +12,8 @@ import (
 
 // A grade is what a log's owner has found out about a replica's round, such as how much of it has come.
 // It is stored as a beat whose replica's name has a suffix,
-// so all that keeps, hides or fetches beats does the same for it. A healthy pair has none, unless it is slower than hourly.
+// so all that keeps, hides or fetches beats does the same for it. A healthy pair has none, unless it is slower than hourly
+// or has a timetable.
 //
 // A stored sample never changes. So a round that is found short, and then completed, gets a second grade.
 type grade string
@@ -30,9 +31,13 @@ const (
 	standby grade = " (standby)"
 	// serving says that a round is shown, whoever an election has in the lead.
 	serving grade = " (serving)"
+	// every has the interval of a round's group of rules, where the beats cannot show it or pair it. See timetables.go.
+	every grade = " (every)"
+	// offset has how long such a round is after another replica's round of the same group, unless that is 0.
+	offset grade = " (offset)"
 )
 
-var allGrades = []grade{short, owing, completed, missed, standby, serving}
+var allGrades = []grade{short, owing, completed, missed, standby, serving, every, offset}
 
 // IsGrade reports whether a stored series is one of grades. Unlike other beats, those cannot be made again from the samples.
 func IsGrade(stored labels.Labels) bool {

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
@@ -11,53 +13,124 @@ import (
 // This file finds the rounds of one scrape or group of rules among a target's beats, on every replica.
 // It looks at no series but `up`, so all the series of a group get the same result.
 
-// group is one scrape or group of rules of a target.
+// group is one scrape or group of rules of a target, as it is known at some round. The zero value is none.
 type group struct {
 	interval int64
-	// rounds has a copy for each replica, with a sample at each of its rounds.
-	rounds []*copyOf
 	// knownUntil is when a replica comes whose rounds of the group are not known.
 	knownUntil int64
+	*rota
 }
 
-// groupAt returns the group of a replica's round, with its rounds in a span. Only what was stored up to that round decides which
-// group it is. There is none if that is unclear, or if its interval is over a lookback.
-func (l *timeline) groupAt(replica string, t int64, span pane.Span) (g group, found bool) {
-	own := l.witness(replica)
-	if i := slices.IndexFunc(own.ups, func(up samples) bool { return up.liveBetween(t, t) }); i >= 0 {
-		g = l.scrapeGroup(own.upNames[i], t, span)
-	} else {
-		g = l.scheduledGroup(own, t, span)
-	}
-	return g, g.interval > 0 && g.interval <= lookback && len(g.rounds) > 1
+// rota is all the rounds of a group.
+type rota struct {
+	// rounds has a copy for each replica, with a sample at each of its rounds.
+	rounds []*copyOf
+	// shown are those that a series with no edge would show.
+	shown []pick
 }
+
+// groupCache lets a read merge each group's rounds once, however many of its series begin or end.
+type groupCache struct {
+	mu sync.Mutex
+	// byRound has the result of groupAt.
+	byRound map[roundKey]group
+	// rotas are by what defines their rounds.
+	rotas map[string]*rota
+}
+
+type roundKey struct {
+	replica string
+	t       int64
+}
+
+// groupAt returns the group of a replica's round. Only what was stored up to that round decides which group it is.
+// There is none if that is unclear, or if its interval is too long for an election.
+func (l *timeline) groupAt(replica string, t int64) (_ group, found bool) {
+	cache := &l.groups
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if cache.byRound == nil {
+		cache.byRound, cache.rotas = map[roundKey]group{}, map[string]*rota{}
+	}
+	g, isCached := cache.byRound[roundKey{replica, t}]
+	if !isCached {
+		g = l.findGroup(l.witness(replica), t)
+		cache.byRound[roundKey{replica, t}] = g
+	}
+	return g, g.rota != nil && len(g.rounds) > 1
+}
+
+func (l *timeline) findGroup(own *witness, t int64) group {
+	if _, isRound := own.beatAt(t); !isRound {
+		return group{}
+	}
+	if i := slices.IndexFunc(own.ups, func(up samples) bool { return up.liveBetween(t, t) }); i >= 0 {
+		return l.scrapeGroup(own.upNames[i], t)
+	}
+	return l.scheduledGroup(own, t)
+}
+
+// rotaOf returns the rota of some replicas' rounds, and merges those unless the cache has it by its key.
+// Like any other copy, a replica's lacks the rounds that are passed over.
+func (l *timeline) rotaOf(key string, members []*witness, isRound func(w *witness, t int64) bool) *rota {
+	if r := l.groups.rotas[key]; r != nil {
+		return r
+	}
+	r := new(rota)
+	for _, w := range members {
+		rounds := &copyOf{replica: w.replica, line: l}
+		for _, b := range w.beats {
+			if isRound(w, b.t) && !w.isPassedOverIn(pane.Span{From: b.t, To: b.t}) {
+				rounds.samples = append(rounds.samples, series.Sample{T: b.t})
+			}
+		}
+		r.rounds = append(r.rounds, rounds)
+	}
+	r.shown = withoutRepeats(join(r.rounds, pane.Span{From: -farFuture, To: farFuture}))
+	r.shown = slices.DeleteFunc(r.shown, func(p pick) bool { return !isLive(p.Sample) })
+	l.groups.rotas[key] = r
+	return r
+}
+
+// cadenceReach is for how long an `up` series or a timetable that has stopped still tells its group's rounds.
+const cadenceReach = 2 * longestRound
 
 // scrapeGroup returns the group of the scrapes that have some `up` series.
 // That series may be in a late queue, so a beat that keeps to its last sample's cadence is a round too.
-func (l *timeline) scrapeGroup(name uint64, t int64, span pane.Span) (g group) {
-	for _, w := range l.witnesses {
-		if interval := w.upNamed(name).shortIntervalAt(t); interval > 0 {
-			g.interval = min(cmp.Or(g.interval, interval), interval)
-		}
+func (l *timeline) scrapeGroup(name uint64, t int64) group {
+	isUnknown := func(w *witness) bool {
+		return len(w.upNamed(name).between(t-cadenceReach, t)) == 0 && !w.isAwayAt(t) && (w.failingAtLastBeat(t) == 0 || l.at(t).replica == w.replica)
 	}
-	if g.interval == 0 {
+	interval := l.scrapeInterval(name, t)
+	if interval == 0 || slices.ContainsFunc(l.witnesses, isUnknown) {
 		return group{}
 	}
-	g.interval, g.knownUntil = inSeconds(g.interval), farFuture
+	rota := l.rotaOf(fmt.Sprint(name), l.witnesses, func(w *witness, t int64) bool {
+		up := w.upNamed(name)
+		if near := up.between(t-jitter, t+jitter); len(near) > 0 {
+			return near.liveBetween(t, t) // Another group's beat may be just as near.
+		}
+		last, found := up.newest(t-cadenceReach, t)
+		if !found || !isLive(last) || !isNear(t-last.T, inSeconds(t-last.T)) {
+			return false
+		}
+		interval := l.scrapeInterval(name, last.T)
+		return interval > 0 && cadence{round: last.T, interval: interval}.has(t)
+	})
+	return group{interval: interval, knownUntil: farFuture, rota: rota}
+}
+
+// scrapeInterval returns the shortest interval that any replica's `up` series has lately shown, or 0.
+func (l *timeline) scrapeInterval(name uint64, t int64) (shortest int64) {
 	for _, w := range l.witnesses {
 		up := w.upNamed(name)
-		if up.last(t) < 0 && !w.isAwayAt(t) {
-			return group{}
+		last, found := up.newest(t-longestRound, t)
+		interval := up.intervalAt(last.T)
+		if found && interval > 0 && t-last.T <= nearReach+interval {
+			shortest = min(cmp.Or(shortest, farFuture), inSeconds(interval))
 		}
-		g.rounds = append(g.rounds, l.roundsOf(w, span, func(t int64) bool {
-			if near := up.between(t-jitter, t+jitter); len(near) > 0 {
-				return near.liveBetween(t, t) // Another group's beat may be just as near.
-			}
-			i := up.last(t)
-			return i >= 0 && isLive(up[i]) && cadence{round: up[i].T, interval: g.interval}.has(t)
-		}))
 	}
-	return g
+	return shortest
 }
 
 // upNamed returns the `up` series whose labels have some hash, or nil.
@@ -74,28 +147,39 @@ func (w *witness) isAwayAt(t int64) bool {
 	return n == 0 || w.beats[n-1].until() < t
 }
 
-// scheduledGroup returns the group of a round that has no `up`. Replicas evaluate a rule at the same times.
-// Failing that, two schedules are of one group if each is its replica's only one with that interval.
+// scheduledGroup returns the group of a round that has no `up`. A timetable says when the other replicas run it.
+// With none, they do so at the same times, if they keep those.
+//
+// Pairs of version 1 have no timetables. There two schedules are of one group if each is its replica's only one with that interval.
 // That holds only up to a lag, since a slower schedule is proved too seldom for all of a group's edges to pair it alike.
-func (l *timeline) scheduledGroup(own *witness, t int64, span pane.Span) (g group) {
+func (l *timeline) scheduledGroup(own *witness, t int64) (g group) {
 	all := make([][]cadence, len(l.witnesses))
 	for r, w := range l.witnesses {
 		all[r] = w.cadencesAt(t)
 	}
-	known := slices.Concat(all...)
-	first := slices.IndexFunc(known, func(s cadence) bool { return s.has(t) })
-	if first < 0 {
-		return group{}
+	recorded := l.recordedCadences(own, t)
+	ours, isKnown := recorded[own]
+	if !isKnown {
+		proved := slices.Concat(all...)
+		first := slices.IndexFunc(proved, func(s cadence) bool { return s.has(t) && own.mayKeep(s, t) })
+		if first < 0 {
+			return group{}
+		}
+		ours = proved[first]
 	}
-	ours := known[first]
+	ours.round = t
 	hasInterval := func(s cadence) bool { return s.interval == ours.interval }
 	isOnlyOne := countFunc(all[slices.Index(l.witnesses, own)], hasInterval) == 1
 
 	g.interval, g.knownUntil = ours.interval, farFuture
+	var members []*witness
+	cadences, key := map[*witness]cadence{}, ""
 	for r, w := range l.witnesses {
-		theirs := ours
+		theirs, isRecorded := recorded[w]
 		switch {
+		case w != own && isRecorded && (w.hasRoundOf(theirs, t) || !w.keeps(ours, t)): // Otherwise it has come into phase since.
 		case w == own || w.keeps(ours, t):
+			theirs = ours
 		case isOnlyOne && ours.interval <= lag && countFunc(all[r], hasInterval) == 1:
 			theirs = all[r][slices.IndexFunc(all[r], hasInterval)]
 		case w.beatsThrough(t) == w.beatsThrough(t-nearReach):
@@ -106,32 +190,37 @@ func (l *timeline) scheduledGroup(own *witness, t int64, span pane.Span) (g grou
 		default:
 			return group{}
 		}
-		g.rounds = append(g.rounds, l.roundsOf(w, span, func(t int64) bool {
-			// The cadence may be that of a scrape whose `up` was lost for a while, or a scrape may be just as near as the round.
-			isAlone := w.beatsThrough(t+jitter)-w.beatsThrough(t-jitter-1) == 1
-			return theirs.has(t) && (isAlone || w.scrapeAt(t) == nil)
-		}))
+		members, cadences[w] = append(members, w), theirs
+		key += fmt.Sprintln(r, theirs.round%theirs.interval, theirs.interval)
 	}
+	g.rota = l.rotaOf(key, members, func(w *witness, t int64) bool { return w.isRoundOf(cadences[w], t) })
 	return g
 }
 
-// roundsOf makes a copy of those of a replica's beats in a span that are a group's rounds. Like any other, it lacks those that are passed over.
-func (l *timeline) roundsOf(w *witness, span pane.Span, isRound func(t int64) bool) *copyOf {
-	rounds := &copyOf{replica: w.replica, line: l}
-	for _, b := range w.beats[w.beatsThrough(span.From-1):w.beatsThrough(span.To)] {
-		if isRound(b.t) && !w.isPassedOverIn(pane.Span{From: b.t, To: b.t}) {
-			rounds.samples = append(rounds.samples, series.Sample{T: b.t})
-		}
+// isRoundOf reports whether a beat is a round of a cadence. Another group's beat may be within the jitter too, and then the nearer one
+// with no `up` is. A beat that is alone may have one, since the cadence may be that of a scrape whose `up` was lost for a while.
+func (w *witness) isRoundOf(s cadence, t int64) bool {
+	if !s.has(t) {
+		return false
 	}
-	return rounds
+	near := w.beats[w.beatsThrough(t-jitter-1):w.beatsThrough(t+jitter)]
+	isNearer := func(b beat) bool { return s.distance(b.t) < s.distance(t) && w.scrapeAt(b.t) == nil }
+	return len(near) == 1 || w.scrapeAt(t) == nil && !slices.ContainsFunc(near, isNearer)
 }
 
 // cadence is the times that are a whole number of intervals from a round.
 type cadence struct{ round, interval int64 }
 
-func (s cadence) has(t int64) bool {
-	offset := max(t-s.round, s.round-t) % s.interval
-	return min(offset, s.interval-offset) <= jitter
+func (s cadence) has(t int64) bool { return s.distance(t) <= jitter }
+
+// distance returns how far a time is from the nearest round.
+func (s cadence) distance(t int64) int64 { return min(s.sinceRound(t), s.interval-s.sinceRound(t)) }
+
+// sinceRound returns how long a time is after the last of the cadence's rounds up to it.
+func (s cadence) sinceRound(t int64) int64 { return ((t-s.round)%s.interval + s.interval) % s.interval }
+
+func (s cadence) equals(other cadence) bool {
+	return s.interval == other.interval && s.has(other.round)
 }
 
 // keeps reports whether the replica has lately made two rounds of a cadence in a row, with no `up`.
@@ -143,6 +232,13 @@ func (w *witness) keeps(s cadence, t int64) bool {
 		_, follows := w.beatNear(b.t - s.interval)
 		return follows
 	})
+}
+
+// mayKeep reports whether the replica keeps a cadence at one of its beats, or has not been back for long enough to show that.
+// Otherwise that beat is near another replica's round by chance.
+func (w *witness) mayKeep(s cadence, t int64) bool {
+	b, _ := w.beatAt(t)
+	return b.since > t-s.interval || w.keeps(s, t)
 }
 
 // cadencesAt returns the cadences that the replica's beats with no `up` have lately kept to. An exporter's own stamps are of none.

@@ -97,7 +97,7 @@ func withoutRepeats(picks []pick) []pick {
 
 // repeats reports whether a pick follows one of another copy within half an interval.
 func (p pick) repeats(before pick) bool {
-	if p.copy == before.copy || !isLive(p.Sample) || !isLive(before.Sample) {
+	if p.aligned && before.aligned || p.copy == before.copy || !isLive(p.Sample) || !isLive(before.Sample) {
 		return false
 	}
 	former, own := before.copy.intervalAt(before.T), p.copy.intervalAt(p.T)

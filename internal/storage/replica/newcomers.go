@@ -1,7 +1,5 @@
 package replica
 
-import "slices"
-
 // This file has the scraped series that a replica has never sent, and another has. They may be in a queue that is late,
 // with no series that it sent before. Or the replicas' settings differ, and then the other's scrapes are the fuller ones.
 //
@@ -77,9 +75,8 @@ func (a *account) findElsewhere(hash, up uint64, all map[string]*account) (isLiv
 		if other == a || !isKnown || e.isAwaited {
 			continue
 		}
-		scrape := other.series[up] // Its request may be a round ahead of the series', or behind it.
 		isLive = true
-		isOfScrape = isOfScrape || slices.Contains([]int64{scrape.last, scrape.last - scrape.gap}, e.last) || e.last-e.gap == scrape.last
+		isOfScrape = isOfScrape || e.isBeside(other.series[up])
 	}
 	return isLive, isOfScrape
 }

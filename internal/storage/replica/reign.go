@@ -93,7 +93,11 @@ func (r *reign) continues(rival string, t int64) bool {
 func (r *reign) extend(votes []series.Series) bool {
 	firstNew := len(r.beats)
 	for _, s := range votes {
-		if IsGrade(s.Labels) {
+		switch _, v := subjectOf(s.Labels); v {
+		case "":
+		case every, offset:
+			continue // A timetable changes no term, and nothing before its round.
+		default:
 			return false
 		}
 		leads := replicaOf(s.Labels) == r.leader

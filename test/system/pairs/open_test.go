@@ -26,8 +26,3 @@ func TestACounterThatIsRecordedFromASlowScrapeDoesNotFall(t *testing.T) {
 	xfail.Always(t, "the replicas' values are further apart than a counter is held for")
 	assertLack(t, fall, 1768, 3219, 4113)
 }
-
-func TestALabelOfASlowPairIsOfTheRoundsThatAreShown(t *testing.T) {
-	xfail.Always(t, "at intervals of minutes, a label that changes at a join can show a round early or late")
-	assertLack(t, strayLabel, 43, 2991)
-}

@@ -4,6 +4,7 @@ package header
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -44,13 +45,29 @@ type Receipt struct {
 type Grades struct {
 	Labels map[string]string
 	Times  []int64
+	// Values has one for each time, or none if all are 1.
+	Values []float64
+}
+
+// GradesOf is the inverse of Series.
+func GradesOf(s series.Series) Grades {
+	v := Grades{Labels: s.Labels.Map(), Times: series.Times(s.Samples)}
+	if slices.ContainsFunc(s.Samples, func(one series.Sample) bool { return one.F != 1 }) {
+		for _, one := range s.Samples {
+			v.Values = append(v.Values, one.F)
+		}
+	}
+	return v
 }
 
 // Series returns the grades as they are stored.
 func (v Grades) Series() series.Series {
 	s := series.Series{Labels: labels.FromMap(v.Labels)}
-	for _, t := range v.Times {
+	for i, t := range v.Times {
 		s.Samples = append(s.Samples, series.Sample{T: t, F: 1})
+		if i < len(v.Values) {
+			s.Samples[i].F = v.Values[i]
+		}
 	}
 	return s
 }
