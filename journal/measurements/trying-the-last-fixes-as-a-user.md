@@ -11,7 +11,7 @@ The scripts are in `test/faults/open/testdata/witnessed/by-hand`, and need `test
 | 29.2 | After a raw node's pause of 80 s, its own answers stated an `as_of` that was 79 s old, past `max_lag` and with no warning. It took an engine's delayed call for a slow clock. The values were right. | Fixed. The script passes on 062a127e. |
 | 29.3 | A label that changed just at a pair's change of leader was absent from one scrape, or came from the other replica's. Also in 0.4.1. The seeded test had left that series out of its check of whole rounds. | Fixed in 97582253 for intervals of up to a minute |
 | 29.4 | An emptied agent was named after a restore, but second values took its lost samples' places before it was given up. | Fixed. The script passes on 062a127e. |
-| 29.5 | An engine that starts on an empty disk does not name a cut-off region in raw answers until its first round. That took 2 s with other aggregators up, and had not come after 10 s with none. The values were right. | Open: `restores/emptied-engine-names-no-region.py`, whose control passes |
+| 29.5 | An engine that starts on an empty disk does not name a cut-off region in raw answers until its first round. That took 2 s with other aggregators up, and had not come after 10 s with none. The values were right. | [Fixed](../bugs/answers/an-engine-without-rounds-named-no-region.md) |
 | 27.1, the rest | After its first fix, a quantile of `increase` that was served from a summary of `rate` differed from Prometheus, and now from raw too, at 196 of 2,370 points. | Fixed. On 2894c95a, 8 queries equal Prometheus by each of 4 routes. |
 
 ## Dated answers, and a cut-off region

@@ -2,24 +2,18 @@ package engine
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
-	"github.com/pellucid-freight/terrace/internal/role/engine/clock"
 	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 )
 
 const (
-	// rawCensusLife is how long a census from the raw store serves the same selectors, as a round's would.
-	rawCensusLife  = 15 * time.Second
-	rawCensusBytes = 16 << 20
 	// holderCountTimeout is for an engine that has answered a read a moment ago.
 	holderCountTimeout = time.Second
 	// drawnRecheckTimeout is how long a panel's answer waits for all its questions to the store. A store that is not busy takes a few milliseconds.
@@ -98,7 +92,7 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 		return count
 	}
 	if newest := e.collector.CensusAt(math.MaxInt64); newest.Outdated(selectors, at, asOf) {
-		return newest.Recount(e.rawCensus(ctx, selectors, newest).Census, census.Findings{}, at, selectors...)
+		return recount(newest, e.rawCensus(ctx, selectors, newest), census.Findings{}, selectors, at)
 	}
 	return e.countSince(ctx, e.collector.CensusAt(asOf), selectors, at, draw)
 }
@@ -117,33 +111,14 @@ func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector,
 	}
 	found := e.recheckSuspects(ctx, round, last, selectors, at)
 	found.Lacking = e.lackingSeries(ctx, last, selectors, at)
-	return round.Recount(last.Census, found, at, selectors...)
+	return recount(round, last, found, selectors, at)
 }
 
-// rawCensus finds in the raw store which sources are behind for some selectors, or returns last if it cannot in time.
-// A read that failed is not soon repeated, since the store has all the queries while there are no rounds.
-func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last collector.DatedCensus) collector.DatedCensus {
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
-	defer cancel()
-	key, now := fmt.Sprint(selectors), e.clock.Now()
-	taken, ok := e.rawCensuses.Get(key)
-	if ok && taken.AsOf > last.AsOf && taken.AsOf <= now.Add(clock.Slack).UnixMilli() {
-		last = taken
+// recount counts by a round's census, and by a later one from the raw store if last is that. Only the later knows who has stopped since.
+func recount(round, last collector.DatedCensus, found census.Findings, selectors []pane.Selector, at int64) census.Count {
+	count := round.Recount(last.Census, found, at, selectors...)
+	if last.Census != round.Census {
+		count = count.Max(last.Recount(last.Census, found, at, selectors...))
 	}
-	if now.UnixMilli()-last.AsOf < rawCensusLife.Milliseconds() || e.rechecks.Enter(ctx) != nil {
-		return last
-	}
-	defer e.rechecks.Leave()
-	// Queries that come during the read go on with what there is.
-	last.AsOf = now.UnixMilli()
-	e.rawCensuses.Put(key, last, len(key)+int(last.Bytes()))
-	progress, err := evaluate.ProgressOfAll(ctx, e.reader(), e.follower.Catalog().SourceLabels, last.AsOf, selectors...)
-	if err == nil {
-		progress = pane.KeepBacklogs(last.Behind(last.Through, selectors...), progress, last.AsOf)
-		last.Through = now.Add(-collector.SealDelay).UnixMilli()
-		report := census.Report{Overdue: census.NewOverdue(pane.Through(progress, last.Through))}
-		last.Census = census.New(census.Shard{Report: report.Within(e.collector.CensusBytes())})
-		e.rawCensuses.Put(key, last, len(key)+int(last.Bytes()))
-	}
-	return last
+	return count
 }

@@ -159,6 +159,32 @@ func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 	})
 }
 
+// No round can end while the aggregators are down, so the engines know only what the store tells them.
+func TestAnEngineWithoutRoundsNamesACutOffRegion(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), time.Minute)
+		s.pause(true, s.all("aggregator")...)
+		s.cutWest(true)
+		requireFromStore := func(want absent) {
+			s.t.Helper()
+			s.wipe(s.all("engine")[0])
+			time.Sleep(time.Second)
+			for _, m := range s.all("engine") {
+				s.requireAnswer(m, query.Request{Query: "sum(up)", End: time.Now().UnixMilli(), Origin: query.FromStore}, want)
+			}
+		}
+		s.run(s.east, time.Minute)
+		requireFromStore(westIsOverdue)
+		s.run(s.east, 5*time.Minute)
+		requireFromStore(westIsSilent)
+
+		s.cutWest(false)
+		s.run(s.all("agent"), time.Minute)
+		requireFromStore(absent{})
+		s.pause(false, s.all("aggregator")...)
+	})
+}
+
 func TestHostsWithImportedHistoryCountInTheirAgentsRegion(t *testing.T) {
 	longtest.Skip(t)
 	inTwoRegions(t, func(s twoRegions) {
