@@ -48,5 +48,4 @@ coming back, and only runs on real processes show a collapse.
 ## Not done
 
 - An engine goes by its own panes. One that holds no late summary sends its unplanned queries as usual.
-- An agent's refill still has the priority of a repair, and so counts as live work.
 - A summary that is being built again, after the loss of both its holders, is not late. Its queries go to the raw nodes in their usual order.

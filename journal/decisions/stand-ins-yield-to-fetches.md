@@ -64,7 +64,17 @@ for 30 s fails, and the agent then stops saying so. A store that answers "busy" 
 ## Hosts that are gone
 
 A stand-in for a silent host looks 2 minutes ahead. All hosts of a lost region used to run out at the same pane, which made long windows 39 s late every 2 minutes.
-Each now has its own phase, and the most was 22 s. Reads end once no window reaches the host's samples, so a day's window costs reads for a day.
+Each now has its own phase, and the most was 22 s. A day's window still cost reads for a day.
 
-Ending them sooner means keeping the host's panes for that day. By estimate that is 35 MB for each host, where an aggregator has 320 MB for such panes of all its hosts.
-Merging the gone hosts of a shard would save little, since they have few services in common. It would need the archive to take future panes, and was not built.
+[Forecasts](forecasts-of-gone-hosts.md) have since ended nearly all of those reads.
+
+## The order of refills
+
+Two things were still missing. Both were found by reading.
+
+- **A priority is only a head start.** A repair's turn goes first once it has waited 5 s longer than an urgent one. With hundreds of agents on one raw node every urgent turn waits
+  that long, so days would be read beside the last minutes. Now a fetch of older samples does not begin while urgent fetches have every core, except for one at a time.
+- **A refill that no pane needs counted as live work,** and made queries yield to it. That is the second day of a copy, or the history of a rollout. It now has the spare cores, and the agent
+  breaks it off when a served pane needs other samples.
+
+Giving all older samples the spare cores was rejected. The stand-ins for long windows are live work, so they would have starved the very reads that end them.

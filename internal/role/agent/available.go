@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -35,6 +36,8 @@ type requirement struct {
 	cut     objectlog.Position
 	sources []pull.Needed
 	needs   []need
+	// unhurried means that no pane which serves queries depends on it, so its backfill can wait.
+	unhurried bool
 }
 
 // availability is what the copy had for a requirement at one moment.
@@ -65,6 +68,7 @@ var (
 
 // ensureAvailable brings the copy up to a requirement, as far as that is quick, and starts a backfill of the rest.
 func (a *Agent) ensureAvailable(ctx context.Context, q requirement) (availability, error) {
+	q.unhurried = schedule.PriorityOf(ctx).Unhurried()
 	g, short, err := a.checkAvailable(q)
 	if err != nil || len(short.behind)+len(short.lacking) == 0 {
 		return g, err
@@ -89,7 +93,7 @@ func (a *Agent) ensureAvailable(ctx context.Context, q requirement) (availabilit
 	defer a.mu.Unlock()
 	for _, sources := range short.lacking {
 		for _, source := range sources {
-			a.requestBackfill(a.holdings.Sources[source], short.times)
+			a.requestBackfill(a.holdings.Sources[source], short.times, q.unhurried)
 		}
 	}
 	return g, nil
@@ -168,7 +172,7 @@ func (a *Agent) checkAvailable(q requirement) (availability, shortfall, error) {
 			continue
 		case lacks.Length() > inlineFetchLength || len(lacks.Intersect(held.wanted)) > 0:
 			// Later times go first, since the newest panes need them.
-			a.requestBackfill(held, pane.Spans{{From: lacks[0].From, To: endOfTime}})
+			a.requestBackfill(held, pane.Spans{{From: lacks[0].From, To: endOfTime}}, q.unhurried)
 		case len(lacks) > 0:
 			short.lacking[held.log] = append(short.lacking[held.log], asked.Source)
 			short.times = short.times.Union(lacks)
@@ -194,11 +198,16 @@ func (g availability) noteUnmet(needs []need, held *holding, lacks pane.Spans) {
 }
 
 // requestBackfill queues times of a holding for runBackfills. The caller holds mu.
-func (a *Agent) requestBackfill(held *holding, times pane.Spans) {
-	if held != nil {
-		held.wanted = held.wanted.Union(times).Subtract(held.Have)
-		a.backfiller.Send()
+func (a *Agent) requestBackfill(held *holding, times pane.Spans, unhurried bool) {
+	if held == nil {
+		return
 	}
+	held.wanted = held.wanted.Union(times).Subtract(held.Have)
+	if lacks := times.Subtract(held.Have); !unhurried && len(lacks) > 0 {
+		held.needed = held.needed.Union(lacks)
+		a.interruptBackfill()
+	}
+	a.backfiller.Send()
 }
 
 // validateRead completes an availability once the copy has been read, or fails if the read cannot be trusted.

@@ -337,6 +337,36 @@ func TestAnEmptiedAgentFetchesItsLastMinutesUrgentlyAndItsDaysNot(t *testing.T) 
 	})
 }
 
+func TestARefillGivesWayUntilAPaneNeedsIt(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(20*time.Hour), ago(time.Minute)))
+		m.reboot(memdisk.New())
+		m.mu.Lock()
+		m.hasNoSpareCores = true
+		m.mu.Unlock()
+		m.write(point("c", "one", now(), 1))
+		pass(2 * time.Minute)
+		require.Less(t, m.metric("samples_refilled_total"), float64(len(w.stored("one")))/20, "only the last minutes are fetched")
+
+		history := m.request("one", ago(10*time.Hour))
+		require.NoError(t, m.prepare(sums(1, 24*time.Hour, 100<<10)))
+		_, err := m.agent.Panes(schedule.With(t.Context(), schedule.History), history)
+		require.NoError(t, err)
+		pass(time.Second)
+		require.Less(t, m.metric("samples_refilled_total"), float64(len(w.stored("one")))/20, "a rollout can wait too")
+
+		m.requireGives("one", ago(10*time.Hour))
+		require.Less(t, m.metric("samples_refilled_total"), float64(len(w.stored("one")))*3/4)
+
+		m.mu.Lock()
+		m.hasNoSpareCores = false
+		m.mu.Unlock()
+		pass(time.Minute)
+		require.GreaterOrEqual(t, m.metric("samples_refilled_total"), float64(len(w.stored("one"))-1))
+	})
+}
+
 func TestAnAgentSaysThatItIsFetchingUntilAFetchFails(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")

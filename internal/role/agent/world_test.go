@@ -97,6 +97,8 @@ type machine struct {
 	intercept func(method string, call func() error) error
 	// readPriorities has that of each read of the store.
 	readPriorities []schedule.Priority
+	// hasNoSpareCores keeps the store from ever beginning a Background read.
+	hasNoSpareCores bool
 
 	agent    *agent.Agent
 	registry *prometheus.Registry
@@ -148,7 +150,12 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 	if strings.HasSuffix(r.URL.Path, storeapi.ReadMethod) {
 		i.machine.readPriorities = append(i.machine.readPriorities, schedule.PriorityOf(r.Context()))
 	}
+	waits := i.machine.hasNoSpareCores && schedule.PriorityOf(r.Context()) == schedule.Background
 	i.machine.mu.Unlock()
+	if waits {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
 	if limit := i.machine.maxCallBytes.Load(); limit > 0 && r.ContentLength > limit {
 		return refusalWith(wire.Errorf(wire.TooLarge, "the call is too large"))
 	}

@@ -27,6 +27,7 @@ const readBacklog = 4096
 //   - Heads, headers and confirmations take no turn.
 //   - Writes may decode and judge on every core. They give up their place while they wait for the bucket.
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
+//   - While agents' fetches of their last minutes have every core, agents' older samples are sent to one at a time.
 //   - Queries that are evaluated here keep to half of the cores while a round or a live pane is being read.
 //   - Those of late summaries get no core at all while samples are being read for panes, or writes are queueing.
 //   - Background reads, and queries that defer, together have the cores that those reads and writes leave, or else a fifth of one.
@@ -36,6 +37,7 @@ type admission struct {
 	reads                    *schedule.Queue
 	queries                  *pushdown.Node
 	server                   *remoteread.Server
+	fetches                  fetchOrder
 }
 
 func newAdmission(cores int, folder bool, logger *slog.Logger) *admission {
@@ -60,6 +62,7 @@ func newAdmission(cores int, folder bool, logger *slog.Logger) *admission {
 		reports: await.NewGate(max(1, cores/2)),
 		reads:   reads,
 		queries: queries,
+		fetches: fetchOrder{cores: int64(cores), overtaking: await.NewGate(1)},
 		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
 	}
 }

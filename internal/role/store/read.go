@@ -124,6 +124,13 @@ func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if scope.MayWithhold { // Only an agent's fetch says so.
+		leave, err := n.admission.fetches.enter(ctx)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	defer n.admission.noteRead(ctx, scope)()
 	room, err := n.admission.queries.MakeRoom(ctx)
 	if err != nil {
