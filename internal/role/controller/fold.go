@@ -147,21 +147,13 @@ func (c *controller) stageSmallPlan(ctx context.Context, state *rules.State, wan
 
 // servesMoreInWholeRoom reports whether a draft leaves a query to raw only for want of the room that other plans have.
 func (g *planInputs) servesMoreInWholeRoom(d draft) bool {
-	served := func(r *planner.Report) (count int) {
-		for _, q := range r.Queries {
-			if q.Served == planner.FromSummary || q.Served == planner.FromAgents {
-				count++
-			}
-		}
-		return count
-	}
-	if served(d.report) == len(d.report.Queries) {
+	if countPlanned(d.report.Queries) == len(d.report.Queries) {
 		return false
 	}
 	whole := *g
 	whole.topology.Taken = planner.Shares{}
 	report, _ := whole.plan(effective(d.record.Intent))
-	return served(report) > served(d.report)
+	return countPlanned(report.Queries) > countPlanned(d.report.Queries)
 }
 
 // foldWhenDue is the duty that takes the edits into the large plan.

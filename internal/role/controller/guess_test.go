@@ -112,3 +112,35 @@ func TestARejectionKeepsAnEarlierInstallThatFits(t *testing.T) {
 		}
 	}
 }
+
+// installBeforeItsData installs a query of a metric that no agent has, and then gives that so many groups.
+func (c *cluster) installBeforeItsData(wait time.Duration, groups int) (generation uint64) {
+	c.script(func() { c.absent = []string{"later"} })
+	generation = c.installAs("red", "later").Generation
+	time.Sleep(wait)
+	require.Contains(c, c.served(plan.Large), "later")
+	c.script(func() { c.absent, c.groups["later"] = nil, groups })
+	time.Sleep(wait + 15*time.Second)
+	return generation
+}
+
+func TestAPlanThatIsAdmittedBeforeItsDataIsMeasuredOnceThatComes(t *testing.T) {
+	servingOnDisks(t, 1<<30, func(c *cluster) {
+		c.installBeforeItsData(time.Minute, 100_000)
+		require.Equal(c, []string{"a", "b"}, c.served(plan.Large), "the summary would fill the disks, though no engine has said so yet")
+		require.Equal(c, []string{"later"}, c.owned("red"))
+		problems := c.status().Problems
+		require.Len(c, problems, 1)
+		require.Contains(c, problems[0].Message, "later")
+		require.Contains(c, problems[0].Message, "disk")
+	})
+}
+
+func TestAGuessThatIsTooLowCostsNoRolloutWhileThereIsRoom(t *testing.T) {
+	servingOnDisks(t, 1<<30, func(c *cluster) {
+		generation := c.installBeforeItsData(10*time.Second, 300)
+		require.Equal(c, generation+1, c.state().Next())
+		require.Contains(c, c.served(plan.Large), "later")
+		require.Empty(c, c.status().Problems)
+	})
+}

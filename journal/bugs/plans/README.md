@@ -4,6 +4,7 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 
 - [Abort and rollback dropped an active install, or another owner's (5.4)](abort-drops-an-active-install.md)
 - [An install on guessed sizes became active though it did not fit (5.9)](guessed-install-became-active.md)
+- [A plan that came before its data was never measured (5.9)](guessed-plan-was-never-measured.md)
 - [An install that could not fit was admitted (5.9, partly fixed)](install-admitted-that-cannot-fit.md)
 - [A repeated token got another generation's number (5.16)](repeated-token-names-another-generation.md)
 - [After the upgrade, a repeated install made a rollback undo nothing (21.18)](rollback-after-a-repeated-install.md)

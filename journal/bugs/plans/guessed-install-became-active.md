@@ -24,5 +24,4 @@ And installing the earlier files again left the notice in status. `TestARejectio
 **Agents' disks.** The manual said that `plan check` does not test them. It does, in 0.4.0 too: ten days of 5,000 series were refused for an agent with 16 MiB.
 
 **Still open.** An agent that still cannot be measured leaves only the build as a test, which does not foresee how a young metric fills the disk: `TestAYoungMetricThatWillNotFitIsRejectedThoughItIsNeverMeasured`.
-A plan that is installed before its data stays a guess: `TestAPlanThatIsAdmittedBeforeItsDataStillFits`.
-No planner can pass that test and admit any such plan, since it gets the same input whatever data comes later. Holding the generation until there is data would hang `terrace wait` on a new cluster.
+A plan that is installed before its data is [measured once that comes](guessed-plan-was-never-measured.md).
