@@ -63,6 +63,8 @@ type Leaf struct {
 	Sums dialect.Sums
 	// site is that part.
 	site parser.Expr
+	// need is what the leaf was found for. It is nil if the summary is of no plan.
+	need *Fragment
 	// Ranks is set if the leaf only chooses, at one time, which series a graph shows.
 	Ranks bool
 }
@@ -166,7 +168,16 @@ func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
 }
 
 func (x *Index) bind(expr parser.Expr, steps Steps) Binding {
-	b := binder{index: x, steps: steps}
+	b := x.bindWithin(expr, steps, nil)
+	if b.Together() {
+		return b
+	}
+	return x.bindTogether(expr, steps, b)
+}
+
+// bindWithin binds each operand to the cheapest summary of one unit, or of any if that is nil.
+func (x *Index) bindWithin(expr parser.Expr, steps Steps, within *unit) Binding {
+	b := binder{index: x, steps: steps, within: within}
 	if err := screen(expr); err != nil {
 		return Binding{Expr: expr, Raw: true, Reason: err.Error(), Target: DefaultTarget}
 	}
@@ -195,6 +206,8 @@ type binder struct {
 	index  *Index
 	steps  Steps
 	leaves []Leaf
+	// within, unless it is nil, has the only summaries that may be read.
+	within *unit
 	// timing is that of the operand being bound, and under is the ranking directly above it.
 	timing Timing
 	under  ranking
@@ -358,6 +371,9 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	entries := b.index.shapes[need.Input.Shape]
 	for i := range entries {
 		s := entries[i].summary
+		if b.within != nil && unitOf(s) != *b.within {
+			continue
+		}
 		if b.target >= 0 && Approximate(s.Kind) && cmp.Or(s.Target, DefaultTarget) > b.target {
 			continue
 		}
@@ -373,6 +389,7 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 			Read:   plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window},
 			Offset: need.Offset,
 			Timing: timing,
+			need:   need,
 		}
 		if s.History >= back && !b.tooCoarse(leaf) {
 			return leaf, nil

@@ -73,9 +73,6 @@ func Join(lists ...[]plan.Query) []plan.Query {
 	return all
 }
 
-// maxRolledUp is the most groups of another query's summary that a query may merge, and still count as served by it.
-const maxRolledUp = 1000
-
 // Serves reports whether a plan that was made for other queries serves all that one more declares, as a plan for it would.
 func Serves(index *fragment.Index, q plan.Query) bool {
 	q = together(q)
@@ -103,11 +100,8 @@ func Serves(index *fragment.Index, q plan.Query) bool {
 
 // readsWell reports whether the summaries of a binding are evaluated together, keep some labels, and are cheap to read.
 func readsWell(b fragment.Binding, filters []string) bool {
-	first := b.Leaves[0].Summary
-	return !slices.ContainsFunc(b.Leaves, func(l fragment.Leaf) bool {
+	return b.Together() && !slices.ContainsFunc(b.Leaves, func(l fragment.Leaf) bool {
 		s := l.Summary
-		apart := s != first && (s.Bundle.Number == 0 || s.Bundle.Number != first.Bundle.Number)
-		dear := len(l.Matchers) == 0 && !l.Equal(s.Grouping) && s.Reserved[plan.Engine].Groups > maxRolledUp
-		return apart || dear || s.Kind.AcrossTime() || slices.ContainsFunc(filters, func(label string) bool { return !s.Keeps(label) })
+		return l.RollsUpMany() || s.Kind.AcrossTime() || slices.ContainsFunc(filters, func(label string) bool { return !s.Keeps(label) })
 	})
 }

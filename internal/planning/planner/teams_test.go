@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/fragment"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
@@ -146,6 +148,25 @@ func TestAnAgentIsChargedOnlyForItsOwnMetrics(t *testing.T) {
 		profiles[i].Agents[0] = 0
 	}
 	require.False(t, Plan(queries, topology, measured.WithProfiles(profiles), nil).Fits)
+}
+
+func TestEveryTeamsRatioIsReadFromOneBundle(t *testing.T) {
+	company := teams.Company(1)
+	company.Teams = longtest.Size(20, 100)
+	all := company.Generate()
+	queries := queriesOf(t, all)
+	index, ratios := fragment.NewIndex(Plan(queries, DefaultTopology(), measureTeams(all, queries), nil).Plan), 0
+	for _, team := range all {
+		for _, text := range team.Exprs {
+			expr, err := dialect.Parse(strings.NewReplacer("$region", "eu", "$__rate_interval", "1m").Replace(text))
+			require.NoError(t, err)
+			b := index.Bind(expr, fragment.Steps{Start: day, End: day + hour, Step: 15 * second})
+			require.False(t, b.Raw, b.Reason)
+			require.True(t, b.Together(), "%s", expr)
+			ratios += len(b.Leaves) - 1
+		}
+	}
+	require.Greater(t, ratios, 50)
 }
 
 func TestAPlanHasNoMoreThanSoManySummaries(t *testing.T) {

@@ -3,6 +3,7 @@
 Whatever an entry's title says, only the bugs in [the known issues](../../../docs/known-issues.md) are still open.
 
 - [Abort and rollback dropped an active install, or another owner's (5.4)](abort-drops-an-active-install.md)
+- [A planned ratio was read from two bundles, and drawn old](a-ratio-read-two-bundles.md)
 - [An install on guessed sizes became active though it did not fit (5.9)](guessed-install-became-active.md)
 - [A plan that came before its data was never measured (5.9)](guessed-plan-was-never-measured.md)
 - [An install that could not fit was admitted (5.9, partly fixed)](install-admitted-that-cannot-fit.md)
