@@ -25,6 +25,8 @@ type cli struct {
 	Start     startCommand     `cmd:"" help:"Run one machine's nodes of a fleet description."`
 	Endpoints endpointsCommand `cmd:"" help:"Print the addresses of a fleet description's nodes."`
 	Certs     certsCommand     `cmd:"" help:"Make the certificates of a cluster, and add to them."`
+	Token     tokenCommand     `cmd:"" help:"Make a join token, with which agents get their own certificates."`
+	Revoke    revokeCommand    `cmd:"" help:"Shut out a stolen certificate or join token."`
 	Plan      planCommands     `cmd:"" help:"Check, install and undo plans."`
 	Wait      waitCommand      `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
 	Status    statusCommand    `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`

@@ -6,3 +6,5 @@ raw-url: http://127.0.0.1:8500
 # certs: /etc/terrace/certs
 # peer-listen: :12201
 # region: eu
+# To have the agent get and renew its own certificate, give this in place of certs:
+# join-token: /etc/terrace/join.token

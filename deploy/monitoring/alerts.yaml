@@ -25,7 +25,8 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No controller leads. Plans cannot change. Writes and queries go on."}
       - alert: TerraceCertificateExpiring
-        expr: min by (job) (terrace_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        # An enrolled agent's certificate lasts only 30 days, and counts once its renewal is overdue.
+        expr: min by (job) (terrace_certificate_expiry_timestamp_seconds unless terrace_certificate_ending == 0) - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "A node's certificate ends in {{ $value | humanizeDuration }}."}
 

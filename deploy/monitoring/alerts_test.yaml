@@ -12,6 +12,8 @@ tests:
       - {series: 'terrace_controller_leader{job="terrace", instance="c"}', values: 1x20 0x1 1x97}
       - {series: 'terrace_controller_building_generation{job="terrace", instance="c"}', values: 0x10 2x20 0x88}
       - {series: 'terrace_certificate_expiry_timestamp_seconds{job="terrace", instance="e"}', values: 31536000x120}
+      - {series: 'terrace_certificate_expiry_timestamp_seconds{job="terrace", instance="a"}', values: 1728000x120}
+      - {series: 'terrace_certificate_ending{job="terrace", instance="a"}', values: 0x120}
       - {series: 'terrace_write_requests_total{job="terrace", instance="a", code="204"}', values: 0+100x120}
       - {series: 'terrace_write_requests_total{job="terrace", instance="a", code="503"}', values: 0x20 10x99}
       - {series: 'terrace_write_requests_total{job="terrace", instance="a", code="400"}', values: 0x20 1x99}

@@ -24,6 +24,6 @@ The descriptions that come with a refused series are dropped. The older rules fo
 **Old keys** go on working, or an upgrade would refuse every write. Raw nodes see their callers' certificates, so status lists the unconfined ones, as a problem unless an admin chose that.
 `terrace up --tls` gives `any`: its series may go to any agent, and its keys lie beside the authority's.
 
-**Left.** A key can still give its own series any other labels, describe any metric, and return any pane, so it can falsify a sum over the fleet. Nodes are trusted not to lie. There is no revocation.
+**Left.** A key can still give its own series any other labels, describe any metric, and return any pane, so it can falsify a sum over the fleet. Nodes are trusted not to lie. [Revocation](hosts-enrol-themselves.md) came later.
 
 **Tests.** `TestANewAgentGetsNoCertificateWithoutItsSources`, and `TestAnAgentsKeyWritesNoOtherHost` on real processes.

@@ -14,7 +14,7 @@ And one agent cannot scrape a large cluster's kube-state-metrics: at 0.4.1, 15,0
 | The port for writes | Loopback, unless `expose` is set | It has no password, and every pod can reach its node. |
 | Disk | A folder of the node | An `emptyDir` goes at each upgrade, with the scrapes that wait and the samples that mend a restored store. |
 | User | Root, with no capabilities | The kubelet makes that folder for root. An init container to change its owner would need a shell in the image. |
-| Certificates | One Secret, or a folder on each node | A DaemonSet cannot name a Secret for each node. `subPathExpr` would hide the other keys from the container, though not from the node, and would stop renewals. Enrolment is the real answer, and is not built. |
+| Certificates | One Secret, or a folder on each node | A DaemonSet cannot name a Secret for each node. `subPathExpr` would hide the other keys from the container, though not from the node, and would stop renewals. [Enrolment](hosts-enrol-themselves.md) has since replaced the Secret. |
 | kube-state-metrics | The agent of the node on which a shard runs scrapes it | A StatefulSet with an agent in each pod needs more certificates, a second kind of address, and a copy of that project's role. |
 | Its labels | The target gets no `namespace` or `pod` | With `honor_labels`, an Ingress's `host` would become the source, which the node's certificate does not allow. |
 | The image | 50 lines of shell write an OCI layout | A library would add a module for one layer and three small JSON files. skopeo checks the result. |

@@ -10,12 +10,12 @@ rawURLs: []
 region: ""
 
 certs:
-  # A Secret with ca.pem, and NODE.agent.pem for each node.
-  secret: terrace-agent-certs
-  # A folder on each node with only that node's two files. If it is set, the Secret is not used.
+  # A Secret whose key "token" has a join token from terrace token. Each agent enrols with that and its pod's service account.
+  joinSecret: terrace-join
+  # A folder on each node with ca.pem and NODE.agent.pem, from terrace certs. If it is set, agents do not enrol.
   hostPath: ""
 
-# The agent's folder on each node. It must outlive the pod, since it has the scrapes that wait and the samples that mend a restored store.
+# The agent's folder on each node. It must outlive the pod, since it has the certificate, the scrapes that wait and the samples that mend a restored store.
 dataPath: /var/lib/terrace/agent
 
 # Agents use the node's network, since aggregators outside the cluster connect to the peer port.

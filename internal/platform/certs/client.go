@@ -23,15 +23,15 @@ func (v *version) clientConfig(callee wire.Identity, address string) *tls.Config
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{v.pair}, RootCAs: v.roots, ServerName: HostName(callee.Role),
 		ClientSessionCache: sessionAt{v.sessions, address},
-		VerifyConnection:   func(state tls.ConnectionState) error { return checkCallee(callee, &state) },
+		VerifyConnection:   func(state tls.ConnectionState) error { return v.checkCallee(callee, &state) },
 	}
 }
 
-func checkCallee(callee wire.Identity, state *tls.ConnectionState) error {
+func (v *version) checkCallee(callee wire.Identity, state *tls.ConnectionState) error {
 	if peer := PeerOf(state); peer == wire.Stranger || !callee.Covers(peer) {
 		return fmt.Errorf("the node at this address is %s, not %s", peer, callee)
 	}
-	return checkEnd(state.VerifiedChains[0])
+	return v.admit(state.VerifiedChains[0])
 }
 
 // sessionAt keys sessions by address. The library would use the host name, which all nodes of a role share.
@@ -113,12 +113,13 @@ func (s *secured) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Scheme != "https" {
 		return nil, errors.New("a node with a certificate calls only https addresses; give the peer port's")
 	}
-	resp, err := s.currentPool().RoundTrip(onlyToCallee(r))
+	v := s.credential.current()
+	resp, err := s.currentPool().RoundTrip(v.onlyToCallee(r))
 	if err != nil {
 		return nil, err
 	}
 	// A request without a body has been sent, but the wrong node's reply is not taken.
-	if err := checkCallee(wire.Callee(r.Context()), resp.TLS); err != nil {
+	if err := v.checkCallee(wire.Callee(r.Context()), resp.TLS); err != nil {
 		_ = resp.Body.Close() // unread
 		return nil, err
 	}
@@ -128,12 +129,12 @@ func (s *secured) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // onlyToCallee returns r with a body that cannot be sent to another node than its callee.
 // Connections are kept by address, so the one that it gets may have been made for another.
-func onlyToCallee(r *http.Request) *http.Request {
+func (v *version) onlyToCallee(r *http.Request) *http.Request {
 	var refusal atomic.Pointer[error]
 	callee := wire.Callee(r.Context())
 	r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if conn, ok := info.Conn.(*tls.Conn); ok {
-			refusal.Store(new(checkCallee(callee, new(conn.ConnectionState()))))
+			refusal.Store(new(v.checkCallee(callee, new(conn.ConnectionState()))))
 		}
 	}}))
 	if r.Body == nil || r.Body == http.NoBody || callee.Role == wire.Raw { // the store's clients call nobody else

@@ -78,7 +78,7 @@ func (e *endings) note(chain []*x509.Certificate) {
 	holder, end := holderOf(chain[0]), endOf(chain)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if time.Until(end) > min(warnAhead, end.Sub(chain[0].NotBefore)/4) {
+	if !isEnding(chain) {
 		delete(e.byHolder, holder)
 		return
 	}
@@ -89,6 +89,14 @@ func (e *endings) note(chain []*x509.Certificate) {
 		e.byHolder[holder] = sighting{time.Now(), end}
 	}
 }
+
+func isEnding(chain []*x509.Certificate) bool {
+	end := endOf(chain)
+	return time.Until(end) <= min(warnAhead, end.Sub(chain[0].NotBefore)/4)
+}
+
+// IsEnding reports whether this holder's certificate should have been renewed by now.
+func (c *Credential) IsEnding() bool { return isEnding(c.current().chain) }
 
 // endOf returns when a certificate or its authority ends, whichever is first.
 func endOf(chain []*x509.Certificate) time.Time {

@@ -3,6 +3,7 @@ package certs
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 )
@@ -25,10 +26,20 @@ func (v *version) serverConfig() *tls.Config {
 	return config
 }
 
-type versionKey struct{}
+type (
+	versionKey struct{}
+	chainKey   struct{}
+)
+
+// callerChain returns the certificate that a request came with, followed by its issuer's. It is nil on a port without TLS.
+func callerChain(ctx context.Context) []*x509.Certificate {
+	chain, _ := ctx.Value(chainKey{}).([]*x509.Certificate)
+	return chain
+}
 
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
 // TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
+// It refuses a revoked caller here, and not in the handshake, so that the caller learns why.
 // It also notes callers' certificates for Endings and Unconfined. The server must have its Handler and its ConnContext.
 func (c *Credential) RetireConnections(s *http.Server) {
 	handler, connContext := s.Handler, s.ConnContext
@@ -36,14 +47,19 @@ func (c *Credential) RetireConnections(s *http.Server) {
 		return connContext(context.WithValue(ctx, versionKey{}, c.current()), conn)
 	}
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if now := c.current(); r.Context().Value(versionKey{}) != now || checkEnd(r.TLS.VerifiedChains[0]) != nil {
+		now, chain := c.current(), r.TLS.VerifiedChains[0]
+		refusal := now.admit(chain)
+		if refusal != nil || r.Context().Value(versionKey{}) != now {
 			w.Header().Set("Connection", "close") // in HTTP/2, the calls under way finish first
-			if _, err := now.verify(r.TLS.PeerCertificates[0]); err != nil {
-				http.Error(w, "the caller's certificate is no longer accepted: "+err.Error(), http.StatusForbidden)
-				return
+			if refusal == nil {
+				_, refusal = now.verify(chain[0])
 			}
 		}
-		c.noteCaller(r.TLS.VerifiedChains[0])
-		handler.ServeHTTP(w, r)
+		if refusal != nil {
+			http.Error(w, "the caller's certificate is no longer accepted: "+refusal.Error(), http.StatusForbidden)
+			return
+		}
+		c.noteCaller(chain)
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), chainKey{}, chain)))
 	})
 }

@@ -83,7 +83,7 @@ func (c *controller) describeCertificates(status *admin.Status, reports rules.Re
 		list = append(list, "and perhaps more")
 	}
 	if len(list) > 0 {
-		problem(status, "certificate_ending", "Run terrace certs again, and copy each folder to its machine. Nodes need no restart.",
+		problem(status, "certificate_ending", "Run terrace certs again, and copy each folder to its machine. Nodes need no restart. An agent that enrolled says in its log why it cannot renew.",
 			"certificates are near their end, after which other nodes refuse their holders: %s", strings.Join(list, ", "))
 	}
 }

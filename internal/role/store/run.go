@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/enrolment"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -21,6 +22,7 @@ const Folder = "store"
 
 // Run is the role: it serves a Node in a process until ctx ends.
 func Run(ctx context.Context, process *node.Node, config Config) error {
+	enrolment.Serve(process.Peers, process.Credential, process.Log)
 	objects, err := location.Open(ctx, cmp.Or(config.Bucket, filepath.Join(process.Dir, Folder)))
 	if err != nil {
 		return fmt.Errorf("opening the store's bucket: %w", err)

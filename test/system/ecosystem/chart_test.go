@@ -1,7 +1,6 @@
 package ecosystem
 
 import (
-	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -66,18 +65,12 @@ func (k *kube) servePod(node, name, metadata, path, page string) {
 	k.call(http.MethodPatch, "/api/v1/namespaces/default/pods/"+name+"/status", `{"status": {"phase": "Running", "podIP": "127.0.0.1", "podIPs": [{"ip": "127.0.0.1"}]}}`)
 }
 
-// storeCertificates makes the chart's Secret for some nodes.
-func (k *kube) storeCertificates(c *cluster.Cluster, nodes ...string) {
-	dir, files := filepath.Join(c.Config.Dir, "data", "certs"), map[string][]byte{}
-	for _, name := range nodes {
-		mustOutput(k.t, nil, c.Config.Binary, "certs", "--dir", dir, "--sources", "host={id}", "agent:"+name)
-		for _, file := range []string{"ca.pem", name + ".agent.pem"} {
-			files[file] = []byte(fileText(k.t, filepath.Join(dir, name, file)))
-		}
-	}
-	encoded, err := json.Marshal(files)
-	require.NoError(k.t, err)
-	k.call(http.MethodPost, "/api/v1/namespaces/terrace/secrets", fmt.Sprintf(`{"metadata": {"name": "terrace-agent-certs"}, "data": %s}`, encoded))
+// joinToken makes a join token for the pods of the chart's service account, and returns its file.
+func (k *kube) joinToken(c *cluster.Cluster) string {
+	dir := filepath.Join(c.Config.Dir, "data", "certs")
+	mustOutput(k.t, nil, c.Config.Binary, "token", "--dir", dir, "--ids", "node-*", "--sources", "host={id}",
+		"--kube-server", "https://"+k.address, "--kube-ca", k.caFile, "--kube-account", "terrace:agents", "pods")
+	return filepath.Join(dir, "pods.token")
 }
 
 // agentPod returns the pod of the installed chart, and the annotations that make Kubernetes replace it.
@@ -104,7 +97,9 @@ func TestTheChartsAgentsScrapeTheirNodesPods(t *testing.T) {
 	k, released := startKube(t), releasedImage(t)
 	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, shops)}, Args: []string{"--tls"}})
 	k.call(http.MethodPost, "/api/v1/namespaces", `{"metadata": {"name": "terrace"}}`)
-	k.storeCertificates(c, "node-1", "node-2")
+	joinToken := k.joinToken(c)
+	k.call(http.MethodPost, "/api/v1/namespaces/terrace/secrets",
+		fmt.Sprintf(`{"metadata": {"name": "terrace-join"}, "stringData": {"token": %q}}`, fileText(t, joinToken)))
 	for n := 1; n <= 2; n++ {
 		name := fmt.Sprint("node-", n)
 		k.servePod(name, fmt.Sprint("shop-", n), `"annotations": {"prometheus.io/scrape": "true", "prometheus.io/port": "PORT", "prometheus.io/path": "/shop"}`,
@@ -155,13 +150,52 @@ func TestTheChartsAgentsScrapeTheirNodesPods(t *testing.T) {
 	requireAnswer("sum(terrace_agent_scrapes_rejected_total)", "raw", "map[] 0")
 	stop()
 
-	_, err := k.tryAs(config.Secret(k.token("terrace", first.ServiceAccountName)), http.MethodGet, "/api/v1/namespaces/terrace/secrets", "")
+	k.requireOnlyItsOwnPodEnrols(c, joinToken)
+
+	_, err := k.tryAs(config.Secret(k.token("terrace", first.ServiceAccountName, "")), http.MethodGet, "/api/v1/namespaces/terrace/secrets", "")
 	require.ErrorContains(t, err, "Forbidden")
 	k.helm("upgrade", "agents", chart, "--reuse-values", "--set", "expose=true,certs.hostPath=/etc/terrace/certs")
 	third, _ := k.agentPod()
 	require.Contains(t, third.Containers[0].Args, "--listen=:"+third.Containers[0].ReadinessProbe.HTTPGet.Port.String())
+	require.Contains(t, third.Containers[0].Args, "--certs=/etc/terrace/certs")
 	require.Contains(t, third.Volumes, volume{Name: "certs", HostPath: &struct{ Path string }{"/etc/terrace/certs"}})
 	k.helm("uninstall", "agents")
+}
+
+// requireOnlyItsOwnPodEnrols tries to become node-3 with the join token and every other kind of token that the API server gives.
+func (k *kube) requireOnlyItsOwnPodEnrols(c *cluster.Cluster, joinToken string) {
+	t := k.t
+	k.call(http.MethodPost, "/api/v1/namespaces/terrace/serviceaccounts", `{"metadata": {"name": "other"}}`)
+	tokenOn := func(account, node, more string) (pod, token string) {
+		pod, binding := k.bindPod("terrace", account, node)
+		return pod, k.token("terrace", account, binding+more)
+	}
+	_, neighbour := tokenOn("agents", "node-2", "")
+	_, otherAccount := tokenOn("other", "node-3", "")
+	_, otherAudience := tokenOn("agents", "node-3", `, "audiences": ["another-service"]`)
+	pod, deleted := tokenOn("agents", "node-3", "")
+	k.call(http.MethodDelete, "/api/v1/namespaces/terrace/pods/"+pod+"?gracePeriodSeconds=0", "")
+	// The API server learns of the deletion by a watch, and remembers for some seconds that a token was good.
+	require.Eventually(t, func() bool {
+		_, err := k.tryAs(config.Secret(deleted), http.MethodGet, "/api", "")
+		return err != nil && strings.Contains(err.Error(), "Unauthorized")
+	}, cluster.Patience, 100*time.Millisecond)
+	for podToken, says := range map[string]string{
+		"":                               "needs the token of the pod's service account",
+		"made-up":                        "does not accept the pod's token",
+		kubeToken:                        `that of "admin"`,
+		k.token("terrace", "agents", ""): "not bound to a pod",
+		neighbour:                        `runs on the node "node-2"`,
+		otherAccount:                     "system:serviceaccount:terrace:other",
+		otherAudience:                    "does not accept the pod's token",
+		deleted:                          "does not accept the pod's token",
+	} {
+		data := filepath.Join(t.TempDir(), "agent")
+		out, err := rig.Command(c.Context(), c.Config.Binary, "agent", "--id=node-3", "--data", data, "--raw-url", fetch(t, c.RawQuery+node.PeerPath),
+			"--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--join-token", joinToken, "--pod-token", cluster.File(t, "token", podToken))
+		require.ErrorContains(t, err, says, "%s", out)
+		require.NoDirExists(t, data)
+	}
 }
 
 func TestTheChartNamesAMissingOrMistypedValue(t *testing.T) {
@@ -174,7 +208,7 @@ func TestTheChartNamesAMissingOrMistypedValue(t *testing.T) {
 		"image=terrace:1,rawURLs={http://core1:8510}": "rawURLs",
 		complete + ",rawUrls={https://core2:8510}":    "rawUrls",
 		complete + ",scrapeInterval=30":               "scrapeInterval",
-		complete + ",certs.secret=":                   "set certs.secret",
+		complete + ",certs.joinSecret=":               "set certs.joinSecret",
 	} {
 		out, err := output(t, helmEnv(t, ""), "helm", "template", "agents", chart, "--set", values)
 		require.Error(t, err, values)

@@ -2,6 +2,7 @@ package ecosystem
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -91,8 +92,19 @@ type podSpec struct {
 type volume struct {
 	Name      string
 	HostPath  *struct{ Path string }
-	Secret    *struct{ SecretName string }
 	ConfigMap *struct{ Name string }
+	Projected *struct{ Sources []projection }
+}
+
+type projection struct {
+	Secret *struct {
+		Name  string
+		Items []struct{ Key, Path string }
+	}
+	ServiceAccountToken *struct {
+		Path              string
+		ExpirationSeconds int
+	}
 }
 
 // kubelet is one node. Its disk stands for the root of the node's file system.
@@ -102,16 +114,41 @@ type kubelet struct {
 	name, ip, disk string
 }
 
-// token returns a new one of a service account.
-func (k *kube) token(namespace, account string) string {
-	return object[struct{ Status struct{ Token string } }](k, http.MethodPost, "/api/v1/namespaces/"+namespace+"/serviceaccounts/"+account+"/token", "{}").Status.Token
+// token returns a new one of a service account. The spec is the fields of a TokenRequest's.
+func (k *kube) token(namespace, account, spec string) string {
+	path := "/api/v1/namespaces/" + namespace + "/serviceaccounts/" + account + "/token"
+	return object[struct{ Status struct{ Token string } }](k, http.MethodPost, path, `{"spec": {`+spec+`}}`).Status.Token
+}
+
+// bindPod makes a pod on a node, as a DaemonSet's controller would. It returns the field of a TokenRequest that binds a token to it.
+func (k *kube) bindPod(namespace, account, node string) (name, binding string) {
+	name = object[struct{ Metadata struct{ Name string } }](k, http.MethodPost, "/api/v1/namespaces/"+namespace+"/pods", fmt.Sprintf(
+		`{"metadata": {"generateName": "agent-"}, "spec": {"nodeName": %q, "serviceAccountName": %q, "containers": [{"name": "main", "image": "a"}]}}`, node, account)).Metadata.Name
+	return name, fmt.Sprintf(`"boundObjectRef": {"apiVersion": "v1", "kind": "Pod", "name": %q}`, name)
+}
+
+// project returns the files of a projected volume.
+func (k *kubelet) project(namespace, account string, sources []projection) map[string][]byte {
+	files := map[string][]byte{}
+	for _, source := range sources {
+		if token := source.ServiceAccountToken; token != nil {
+			_, binding := k.bindPod(namespace, account, k.name)
+			files[token.Path] = []byte(k.token(namespace, account, fmt.Sprintf(`%s, "expirationSeconds": %d`, binding, token.ExpirationSeconds)))
+			continue
+		}
+		secret := object[struct{ Data map[string][]byte }](k.kube, http.MethodGet, "/api/v1/namespaces/"+namespace+"/secrets/"+source.Secret.Name, "")
+		for _, item := range source.Secret.Items {
+			files[item.Path] = secret.Data[item.Key]
+		}
+	}
+	return files
 }
 
 // folderOf returns a folder with the files of a volume.
-func (k *kubelet) folderOf(namespace string, v volume) string {
+func (k *kubelet) folderOf(namespace, account string, v volume) string {
 	switch objects := "/api/v1/namespaces/" + namespace; {
-	case v.Secret != nil:
-		return folderWith(k.t, object[struct{ Data map[string][]byte }](k.kube, http.MethodGet, objects+"/secrets/"+v.Secret.SecretName, "").Data)
+	case v.Projected != nil:
+		return folderWith(k.t, k.project(namespace, account, v.Projected.Sources))
 	case v.ConfigMap != nil:
 		return folderWith(k.t, object[struct{ Data map[string]string }](k.kube, http.MethodGet, objects+"/configmaps/"+v.ConfigMap.Name, "").Data)
 	}
@@ -147,9 +184,9 @@ func (k *kubelet) run(namespace string, pod podSpec) (stop func()) {
 		args = append(args, folder, place)
 	}
 	mount("/proc", "/proc")
-	mount(folderWith(t, map[string]string{"token": k.token(namespace, pod.ServiceAccountName), "ca.crt": fileText(t, k.caFile)}), "/var/run/secrets/kubernetes.io/serviceaccount")
+	mount(folderWith(t, map[string]string{"token": k.token(namespace, pod.ServiceAccountName, ""), "ca.crt": fileText(t, k.caFile)}), "/var/run/secrets/kubernetes.io/serviceaccount")
 	for _, m := range container.VolumeMounts {
-		mount(k.folderOf(namespace, pod.Volumes[slices.IndexFunc(pod.Volumes, func(v volume) bool { return v.Name == m.Name })]), m.MountPath)
+		mount(k.folderOf(namespace, pod.ServiceAccountName, pod.Volumes[slices.IndexFunc(pod.Volumes, func(v volume) bool { return v.Name == m.Name })]), m.MountPath)
 	}
 	args = append(append(args, "--"), k.image.entrypoint...)
 	fields := map[string]string{"spec.nodeName": k.name, "status.hostIP": k.ip}

@@ -78,7 +78,7 @@ func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 	c := cluster.Start(t, rig.Config{Queries: []string{alertsFile, dashboardFile}})
 	c.Write(0, cluster.Steady(time.Now(), time.Now(), "__name__", "c", "host", "a"))
 	// These exist only on an agent that scrapes, and on a node with a certificate.
-	series := []model.Metric{{"__name__": "terrace_certificate_expiry_timestamp_seconds"}}
+	series := []model.Metric{{"__name__": "terrace_certificate_expiry_timestamp_seconds"}, {"__name__": "terrace_certificate_ending"}}
 	scraper := freeAddress(t)
 	start(t, c.Config.Binary, "agent", "--id=scraper", "--data", t.TempDir(), "--listen", scraper, "--raw-url", c.RawQuery,
 		"--controllers", nodeURLs(t, c)["controller"][0], "--scrape-config", cluster.File(t, "scrape.yml", "scrape_configs: [{job_name: none}]"))

@@ -31,7 +31,12 @@ spec:
             - agent
             - --id=$(NODE_NAME)
             - --data=/var/lib/terrace
+            {{- if .Values.certs.hostPath }}
             - --certs=/etc/terrace/certs
+            {{- else }}
+            - --join-token=/etc/terrace/certs/token
+            - --pod-token=/etc/terrace/certs/pod-token
+            {{- end }}
             - --scrape-config=/etc/terrace/config/scrape.yaml
             - {{ join "," .Values.rawURLs | required "set rawURLs to the raw nodes' peer ports, such as {https://core1:8510}" | print "--raw-url=" | quote }}
             - "--listen={{ ternary "" "127.0.0.1" .Values.expose }}:{{ int .Values.port }}"
@@ -71,7 +76,15 @@ spec:
         {{- if .Values.certs.hostPath }}
         - {name: certs, hostPath: {path: {{ quote .Values.certs.hostPath }}, type: Directory}}
         {{- else }}
-        - {name: certs, secret: {secretName: {{ required "set certs.secret or certs.hostPath" .Values.certs.secret | quote }}, defaultMode: 256}}
+        - name: certs
+          projected:
+            defaultMode: 256
+            sources:
+              - secret:
+                  name: {{ required "set certs.joinSecret or certs.hostPath" .Values.certs.joinSecret | quote }}
+                  items: [{key: token, path: token}]
+              # A raw node sees this token, so it has the shortest life that Kubernetes allows.
+              - serviceAccountToken: {path: pod-token, expirationSeconds: 600}
         {{- end }}
         - {name: config, configMap: {name: {{ .Release.Name | quote }}}}
         {{- range .Values.extraVolumes }}
