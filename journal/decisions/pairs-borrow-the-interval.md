@@ -7,7 +7,7 @@ from two replicas (the rest of 3.5). Six of the first 19,800 worlds of `drawAgre
 |---|---|---|
 | 18046, 19110 | A series' interval is the shorter of its last two gaps. After missed rounds both are multiples, and the other replica had to show the same. | It takes the other's interval, if its own is a multiple of that and its siblings' next round keeps to it. |
 | 1107, 2479, 3165 | The replica had been away for over the two hours that a grader remembers, so its series had one sample and no interval. | A bucket, or a series of a first scrape, takes the other's interval too. A histogram's first round owes the buckets that it lacks. |
-| 13460 | Both replicas are graded. One has a late queue, and the other has lost a request of a slower group. An election ranks them alike. | **Open**, with a marked test. It is a matter of the election, and the mixed group's interval is 15 s. |
+| 13460 | Both replicas are graded. One has a late queue, and the other has lost a request of a slower group. An election ranks them alike. | It is a matter of the election, and [a later entry](pairs-crossed-and-slow-faults.md) ends it. |
 
 ## Options
 
@@ -38,4 +38,4 @@ from two replicas (the rest of 3.5). Six of the first 19,800 worlds of `drawAgre
 | A counter falls | 4 | 4 |
 
 No world gained a flaw. In 200 mixes of the oracle from seed 990,000, the grades of 22 changed, and none of their counts of wrong points did.
-The other 178 have the same grades at the same times. The three holes were not traced, and the grader's cost was not measured again.
+The other 178 have the same grades at the same times. The three holes were [traced later](pairs-crossed-and-slow-faults.md), and the grader's cost was not measured again.

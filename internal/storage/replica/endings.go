@@ -11,11 +11,12 @@ import (
 
 // continuesIn reports whether a new leader has the series as its term begins. One that has only just started has
 // some time in which to show it. A bucket whose rounds are left out goes on, with another replica's.
+// So does any series if the leader owes some, since this may be one of those.
 func (c *copyOf) continuesIn(t term) bool {
 	start := max(t.since, t.from-lookback)
 	known := c.between(start, t.from)
 	if len(known) == 0 {
-		return len(c.between(t.from, t.since+lag)) > 0 || c.hidesAny(start, t.from+lag)
+		return len(c.between(t.from, t.since+lag)) > 0 || c.hidesAny(start, t.from+lag) || c.witness().owesAt(t.from)
 	}
 	newest := known[len(known)-1]
 	return newest.T == t.from || isLive(newest)

@@ -75,10 +75,15 @@ func gradeAt(t int64) series.Sample { return series.Sample{T: t, F: 1} }
 // The lead passes only at a beat of the new leader, which on a slow target comes too late for its term to reach back to the first
 // short round. So a short round is left out if another replica was sound at its last beat, and could not yet take the lead then.
 // So is a round that stands by.
+//
+// If each replica lacks series of a different group, no leader suits both groups. Each one's short rounds then give way to the other's.
 func markPassedOver(witnesses []*witness) {
 	for _, w := range witnesses {
 		for _, round := range w.short {
-			if w.isShortAt(round.T) && slices.ContainsFunc(witnesses, func(heir *witness) bool { return heir != w && heir.succeeds(w, round.T) }) {
+			replaces := func(heir *witness) bool {
+				return heir != w && (heir.succeeds(w, round.T) || heir.owesAtLastBeat(round.T) && heir.hasWholeGroupOf(w, round.T))
+			}
+			if w.isShortAt(round.T) && slices.ContainsFunc(witnesses, replaces) {
 				w.passedOver = append(w.passedOver, round.T)
 			}
 		}
@@ -95,6 +100,33 @@ func (w *witness) succeeds(lacking *witness, t int64) bool {
 	}
 	last := w.beats[n-1]
 	return last.until() >= t && w.failing(last.t) == 0 && lacking.failing(last.t) == 0
+}
+
+// passOverShort leaves out a new leader's short rounds in a span, where the former one has their group whole.
+// A term can reach back to before that replica was first graded, and markPassedOver leaves those rounds in.
+func (w *witness) passOverShort(span pane.Span, former *witness) {
+	for _, round := range w.short.between(span.From, span.To) {
+		at, known := slices.BinarySearch(w.passedOver, round.T)
+		if !known && w.isShortAt(round.T) && former.hasWholeGroupOf(w, round.T) {
+			w.passedOver = slices.Insert(w.passedOver, at, round.T)
+		}
+	}
+}
+
+// hasWholeGroupOf reports whether the replica's last round is whole, of the group that another's round at a time is of.
+// Only their intervals tell groups apart, here as in the grades.
+func (w *witness) hasWholeGroupOf(lacking *witness, t int64) (found bool) {
+	round, _ := lacking.beatAt(t)
+	for _, b := range w.beats[w.beatsThrough(t-round.interval):w.beatsThrough(t)] {
+		if !isNear(b.interval, round.interval) {
+			continue
+		}
+		if w.isShortAt(b.t) || w.failedAt(b.t) {
+			return false
+		}
+		found = true
+	}
+	return found
 }
 
 // isPassedOverIn reports whether any of the replica's rounds in a span is left out.

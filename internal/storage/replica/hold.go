@@ -48,8 +48,14 @@ func (p pick) awaitsScrape(before pick) bool {
 	if !isRecorded || p.T >= before.T+lookback || c.between(before.T+1, p.T).everRise() {
 		return false
 	}
-	history := c.between(p.T-longestRound, p.T)
-	return history.everRise() && history.onlyRise()
+	history := c.historyAt(p.T)
+	return history.onlyRise() && (history.everRise() || before.copy != nil && before.copy.historyAt(before.T).everRise())
+}
+
+// historyAt returns the copy's live samples in the longest round up to a time. A marker is no reset: a rule has no result
+// once its scrape is a lookback old, as happens in each round of a slow scrape and after an outage.
+func (c *copyOf) historyAt(t int64) samples {
+	return slices.DeleteFunc(slices.Clone(c.between(t-longestRound, t)), series.Sample.Stale)
 }
 
 // wasSpike reports whether a pick's own copy has come back down towards a later pick. A counter's reset would go below that.

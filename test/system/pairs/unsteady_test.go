@@ -44,3 +44,11 @@ func TestAQueueThatIsLateJustAfterMissedRoundsMixesNoRound(t *testing.T) {
 		assert.Empty(t, w.judge(t)[mixed], "seed %d: %v", *first+i, w)
 	}
 }
+
+func TestASlowLeaderThatIsShortOrAwayJustAfterItsReturnLosesNoRound(t *testing.T) {
+	t.Parallel()
+	// In each, the leader's first round repeats the other replica's. Its second is short, or in 1572 is missed.
+	for _, seed := range []uint64{73, 1572, 1930} {
+		assert.Empty(t, drawUnsteady(seed).judge(t)[hole], seed)
+	}
+}
