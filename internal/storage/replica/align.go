@@ -86,7 +86,7 @@ func (e edge) removeOthers(picks []pick) []pick {
 			return false
 		}
 		if isLive(p.Sample) {
-			return true
+			return !p.fillsInAmongShort()
 		}
 		if !found || p.T >= last.T+2*e.interval {
 			return false
@@ -104,6 +104,14 @@ func (e edge) removeOthers(picks []pick) []pick {
 		}
 	}
 	return picks
+}
+
+// fillsInAmongShort reports whether a pick fills in for a leader that owes series, from a round that is short too.
+// No replica has the group whole then, so the round that is shown may lack the series.
+func (p pick) fillsInAmongShort() bool {
+	line := p.copy.line
+	leader := line.witness(line.at(p.T).replica)
+	return leader != p.copy.witness() && leader.owesAtLastBeat(p.T) && p.copy.witness().isShortAt(p.T)
 }
 
 // isRound reports whether a pick is of one of the group's rounds. The marker of a target that was removed is not.
