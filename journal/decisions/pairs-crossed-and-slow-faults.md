@@ -46,6 +46,13 @@ The marked test blamed the time for which a counter is held. That was a wrong gu
 and a staleness marker counted against that. A rule writes one whenever its scrape is 5 minutes old: in each round of a slow scrape, and after any outage.
 Markers are now passed over. A replica that is just back may have shown no rise yet, so a rise of the old copy counts too.
 
+## Two more, from fresh seeds
+
+| Seed | Cause | Now |
+|---|---|---|
+| 100732, a mixed round | A replica came back after 90 minutes, and a rule of its own had no result for 20 more. That whole hole was graded short, though the other's copy had stopped before the return. | A hole is short only for as long as the other's copy speaks for the series, as a late queue is. |
+| 100224 of `withRulesApart`, a round twice | A join put a marker between two rounds of a slow group, so the second was not taken for a repeat. | A group's markers are dropped first. |
+
 ## Measured
 
 These are 6,000 worlds of `drawAgreeing` and 2,000 of `drawUnsteady`, each from seed 0, and 1,000 with no grades. They include the seeds that were traced, but for 13460.

@@ -86,8 +86,9 @@ func (l *timeline) rotaOf(key string, members []*witness, isRound func(w *witnes
 		}
 		r.rounds = append(r.rounds, rounds)
 	}
-	r.shown = withoutRepeats(join(r.rounds, pane.Span{From: -farFuture, To: farFuture}))
-	r.shown = slices.DeleteFunc(r.shown, func(p pick) bool { return !isLive(p.Sample) })
+	// A group never ends, and a marker between two picks would hide that they are of one round.
+	r.shown = join(r.rounds, pane.Span{From: -farFuture, To: farFuture})
+	r.shown = withoutRepeats(slices.DeleteFunc(r.shown, func(p pick) bool { return !isLive(p.Sample) }))
 	l.groups.rotas[key] = r
 	return r
 }

@@ -16,8 +16,9 @@ func (a *account) findHoles(sent []arrival, all map[string]*account) {
 		for _, s := range one.samples {
 			if e, due, isDue := a.reckon(one.series, at, all); isDue && due < s.T-jitter {
 				hole := debt{Span: pane.Span{From: due, To: s.T - 1}, interval: e.interval}
-				if _, othersHaveIt := a.othersGoOn(one.series, e, e.provenFrom(due), all); othersHaveIt && isLive(s) {
-					a.findLacking(hole)
+				if until, othersHaveIt := a.othersGoOn(one.series, e, e.provenFrom(due), all); othersHaveIt && isLive(s) {
+					// The series may have ended for a while after the other replica's copy stopped.
+					a.findLacking(debt{Span: pane.Span{From: due, To: min(hole.To, until)}, interval: hole.interval})
 				}
 				if older, found := a.holes[one.series]; found {
 					a.giveUp(older.Span)

@@ -59,3 +59,8 @@ func TestReplicasThatAreShortInDifferentGroupsShowWholeRounds(t *testing.T) {
 		}
 	}
 }
+
+// The series is a rule's, which has no result for most of the hole, and the other replica's copy is in a late queue.
+func TestAHoleMakesNoRoundShortAfterTheOtherReplicasCopyHasStopped(t *testing.T) {
+	assertLack(t, mixed, 100732)
+}

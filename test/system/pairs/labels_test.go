@@ -64,3 +64,7 @@ func requireLabelsInPieces(t *testing.T, w *agreeing) {
 	}
 	require.Equal(t, read(t, st, pane.Span{To: w.length}, "state"), pieces, "%v", w)
 }
+
+func TestASlowGroupThatIsOutOfPhaseShowsNoRoundTwiceAtAJoin(t *testing.T) {
+	require.Empty(t, withRulesApart(100224).judge(t)[twice])
+}
