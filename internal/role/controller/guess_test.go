@@ -144,3 +144,15 @@ func TestAGuessThatIsTooLowCostsNoRolloutWhileThereIsRoom(t *testing.T) {
 		require.Empty(c, c.status().Problems)
 	})
 }
+
+func TestAGuessedPlanThatAgentsCannotKeepUpWithGoesToRaw(t *testing.T) {
+	servingOnDisks(t, 1<<30, func(c *cluster) {
+		c.script(func() { c.agentSeries = 50_000_000 })
+		c.installBeforeItsData(10*time.Second, 1)
+		require.Equal(c, []string{"a", "b"}, c.served(plan.Large))
+		problems := c.status().Problems
+		require.Len(c, problems, 1)
+		require.Contains(c, problems[0].Message, "later")
+		require.Contains(c, problems[0].Message, "cores")
+	})
+}

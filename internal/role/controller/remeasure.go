@@ -24,11 +24,12 @@ const firstRemeasurement = 5 * time.Second
 // guesses times the measurements of one generation's summaries whose sizes were not measured.
 type guesses struct {
 	generation uint64
-	summaries  []*plan.Summary
-	last       time.Time
-	pause      time.Duration
-	// held has the size of each summary at which the plan was last found to hold it.
-	held []summary.Size
+	// open are those that have no series yet, or are still growing. The others are as well known as any that an install has measured.
+	open  []*plan.Summary
+	last  time.Time
+	pause time.Duration
+	// sizes has the size of each summary at which the plan was last found to hold it.
+	sizes map[*plan.Summary]summary.Size
 	// unfit are the summaries that have turned out too large for the plan.
 	unfit []overrun
 }
@@ -39,47 +40,58 @@ type guesses struct {
 // No engine can tell, since that shows only when a window is read.
 func (c *controller) remeasure(ctx context.Context, r *guesses, track plan.Track, g *rules.Installed, catalog *plan.Catalog) (slow []*plan.Summary) {
 	if r.generation != g.Plan.Generation {
-		guessed := outlineOf(g).guessed(g.Plan)
-		*r = guesses{generation: g.Plan.Generation, summaries: guessed, last: time.Now(), pause: firstRemeasurement, held: make([]summary.Size, len(guessed))}
+		*r = guesses{
+			generation: g.Plan.Generation, open: outlineOf(g).guessed(g.Plan), last: time.Now(), pause: firstRemeasurement,
+			sizes: map[*plan.Summary]summary.Size{},
+		}
 	}
 	if len(catalog.Shards) == 0 {
 		r.last = time.Now()
 	}
-	if len(r.summaries) == 0 || time.Since(r.last) < r.pause {
+	if len(r.open) == 0 || time.Since(r.last) < r.pause {
 		return nil
 	}
-	measured, _ := measure(ctx, c.node.Transport, catalog, r.summaries) // A part of the fleet gives a lower bound, which is enough.
-	larger, isNews := map[*plan.Summary]summary.Size{}, false
+	measured, notes := measure(ctx, c.node.Transport, catalog, r.open) // A part of the fleet gives a lower bound, which can show that it is too much.
+	sizes, isNews := maps.Clone(r.sizes), false
+	var open []*plan.Summary
 	for i, size := range measured.Sizes {
-		s := r.summaries[i]
-		if planner.DependsOnRate(s) && planner.IsSlow(size) {
+		s := r.open[i]
+		isSlow, grows := planner.DependsOnRate(s) && planner.IsSlow(size), planner.HasGrown(r.sizes[s], size)
+		if isSlow {
 			slow = append(slow, s)
 		}
-		if planner.ExceedsGuess(s, size) {
-			larger[s] = size
-			isNews = isNews || planner.HasGrown(r.held[i], size)
+		if grows {
+			sizes[s], isNews = size, isNews || planner.ExceedsGuess(s, size)
+		}
+		if isSlow || grows || size.Series == 0 || len(notes) > 0 {
+			open = append(open, s)
 		}
 	}
+	var err error
 	if isNews {
-		holds, err := c.holds(ctx, track, g, larger)
+		r.unfit, err = c.findOverruns(ctx, track, g, sizes)
 		c.warn(ctx, "Cannot check a plan that was admitted on guessed sizes", err)
-		switch {
-		case err != nil:
-		case holds:
-			r.held, r.unfit = measured.Sizes, nil
-		default:
-			r.unfit = overrunsOf(larger)
-		}
+	}
+	if err == nil && len(r.unfit) == 0 {
+		r.open, r.sizes = open, sizes
 	}
 	r.last, r.pause = time.Now(), min(2*r.pause, lastRetry)
 	return slow
 }
 
-func overrunsOf(sizes map[*plan.Summary]summary.Size) (all []overrun) {
-	for _, s := range slices.SortedFunc(maps.Keys(sizes), func(a, b *plan.Summary) int { return a.Key.Summary - b.Key.Summary }) {
+// findOverruns returns the summaries that are larger than was guessed, unless the generation holds them.
+func (c *controller) findOverruns(ctx context.Context, track plan.Track, g *rules.Installed, sizes map[*plan.Summary]summary.Size) (all []overrun, _ error) {
+	larger := maps.Clone(sizes)
+	maps.DeleteFunc(larger, func(s *plan.Summary, size summary.Size) bool { return !planner.ExceedsGuess(s, size) })
+	holds, err := c.holds(ctx, track, g, larger)
+	if err != nil || holds {
+		return nil, err
+	}
+	for s := range larger {
 		all = append(all, overrun{Summary: s})
 	}
-	return all
+	slices.SortFunc(all, func(a, b overrun) int { return a.Key.Summary - b.Key.Summary })
+	return all, nil
 }
 
 // holds reports whether a generation may stay, now that some summaries are larger than was guessed. It may if its engines have room

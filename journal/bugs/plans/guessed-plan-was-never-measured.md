@@ -14,7 +14,10 @@ The plan is wrong if its engines have no room for the measured groups, or if the
 That takes a whole plan, so it is tried only when a summary is over its guess and has grown by a quarter since the last try.
 A query that fits nowhere goes to raw, as one that has grown does. It is not taken back: it is active, and its owner's rules may be running.
 
-**Tests.** `TestAPlanThatIsAdmittedBeforeItsDataIsMeasuredOnceThatComes` and `TestAGuessThatIsTooLowCostsNoRolloutWhileThereIsRoom`.
+The first version measured such a summary every hour for good. That read the samples of silent hosts, and failed `TestASilentHostCostsNoReadsOfSamplesUntilItWrites`.
+A summary is now left alone once it has series and has stopped growing, and a host that lacks all the metrics is not read.
+
+**Tests.** `TestAGuessedPlanThatAgentsCannotKeepUpWithGoesToRaw`, `TestAPlanThatIsAdmittedBeforeItsDataIsMeasuredOnceThatComes` and `TestAGuessThatIsTooLowCostsNoRolloutWhileThereIsRoom`.
 They replace the marked `TestAPlanThatIsAdmittedBeforeItsDataStillFits`. That asked the planner for one verdict with and without a measurement,
 which none can give: without one, its input is the same for 10 groups and for 100,000.
 
