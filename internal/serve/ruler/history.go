@@ -76,6 +76,16 @@ func (h *history) unstoredEnd(key uint64, way *path, moments []moment) []move {
 	return []move{{earlier(stored.at, ended), stored.alert}, {ended, &alert{Alert: rules.Alert{State: rules.StateInactive}}}}
 }
 
+// leaveEndsToHistory keeps the evaluation for a time from ending the stored state of the alerts that ended before it.
+// An engine that took the group over before the history was stored would take that time for the end, and never judge those between.
+func (r *rule) leaveEndsToHistory(at time.Time) {
+	for _, moves := range r.alerting.history.moves {
+		if last := moves[len(moves)-1]; last.State == rules.StateInactive && last.at.Before(at) {
+			delete(r.written, string(r.alerting.stateSeries(moves[0].Labels).Bytes(nil)))
+		}
+	}
+}
+
 // noteStored takes in the outcome of an evaluation's own write.
 func (h *history) noteStored(at time.Time, err error) {
 	h.hasHoles = h.hasHoles || err != nil

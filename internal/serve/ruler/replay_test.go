@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 )
 
@@ -135,5 +136,28 @@ func TestTheIncidentsThatAnotherEngineHasFoundAreAllSent(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(5 * time.Minute)
 		w.requireIncidents("A", starts...)
+	})
+}
+
+// The first engine ends an incident late, and stops before it has stored when. The next one must still judge the times since that end.
+func TestAnIncidentAfterAnEndThatWasNotStoredPages(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		first := time.Now().Add(91 * time.Second)
+		w.scrape(1, "errors", incidents(first))
+		w.install(2*time.Minute, groupOf("g", `{alert: A, expr: sum(errors) > 0}`))
+		w.failStore(6 * time.Minute)
+		w.set(faults{refusesPast: true})
+		time.Sleep(75 * time.Second)
+		require.Len(w.t, w.turnsOf("A"), 2)
+		w.stop("0")
+
+		w.set(faults{})
+		second := first.Add(3 * time.Minute)
+		late := labels.FromStrings("__name__", "errors", "host", "late")
+		w.put(late, second.UnixMilli(), 1)
+		w.put(late, second.Add(time.Minute).UnixMilli(), marker(0).F)
+		w.start("0")
+		time.Sleep(5 * time.Minute)
+		require.Len(w.t, w.turnsOf("A"), 4)
 	})
 }
