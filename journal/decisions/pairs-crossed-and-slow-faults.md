@@ -28,7 +28,13 @@ and each series comes from whichever has it. To go further, the owner would have
 | A gap of over one and a half | 51 | 19 |
 
 Two of the three holes have both groups at 5 minutes. In the third, two groups of one replica share the very millisecond, so leaving out one's round takes the other's too.
-That hole is new, and so are seven of the 19 long gaps.
+That hole was new, and so were seven of the 19 long gaps.
+
+A reviewer ruled the mixed rounds outside the promises, since no replica has the whole target, but the holes wrong answers.
+Showing a round that was left out, if its replacement is short too, ended two. But 1,200 worlds then had five more, each from another rule of the join that expects a sound replica.
+So one last step of the merge, in `rescue.go`, gives a series any graded round's sample where it would have none for an interval. It comes last because it looks 4 minutes ahead.
+A round that two groups share is no longer left out. Those 1,200 worlds, on which this was tuned, now have no hole, 24 long gaps and 195 mixed rounds.
+Above 8 minutes the short replacement can come too late to revise the first round. No world was drawn for that.
 
 ## Holes at intervals of 10 to 30 minutes
 

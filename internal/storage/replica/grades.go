@@ -126,7 +126,14 @@ func (w *witness) hasWholeGroupOf(lacking *witness, t int64) (found bool) {
 		}
 		found = true
 	}
-	return found
+	return found && !lacking.isOfTwoGroups(round)
+}
+
+// isOfTwoGroups reports whether a round is also the next of a schedule with another interval. To leave it out would take that group's too.
+func (w *witness) isOfTwoGroups(round beat) bool {
+	return slices.ContainsFunc(w.beats[w.beatsThrough(round.t-longestPeriod):w.beatsThrough(round.t-1)], func(b beat) bool {
+		return b.t+b.interval == round.t && !isNear(b.interval, round.interval)
+	})
 }
 
 // isPassedOverIn reports whether any of the replica's rounds in a span is left out.
@@ -141,7 +148,12 @@ func anyIn(times []int64, span pane.Span) bool {
 func (l *timeline) passedOverFrom(t int64) (times []int64) {
 	for _, w := range l.witnesses {
 		first, _ := slices.BinarySearch(w.passedOver, t)
-		times = append(times, w.passedOver[first:]...)
+		for _, round := range w.passedOver[first:] {
+			times = append(times, round)
+			if l.isReplacedByShort(w, round) {
+				times = append(times, round) // It is listed twice, so that a Watch sees it come back.
+			}
+		}
 	}
 	return times
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
@@ -44,6 +45,41 @@ func (w *agreeing) gradesTellGroupsApart() bool {
 
 func TestALateQueueMixesNoRoundWhileTheOtherReplicaOwesASlowerGroup(t *testing.T) {
 	assertLack(t, mixed, 13460)
+}
+
+func TestASeriesLosesNoRoundThatEitherOfTwoShortReplicasHas(t *testing.T) {
+	// In 292 two groups of one replica have rounds at the very same times.
+	for _, seed := range []uint64{266, 292, 350, 396, 596, 707, 763, 858} {
+		assert.Empty(t, drawCrossed(seed).judge(t)[hole], seed)
+	}
+}
+
+func TestTheSpanChangesNothingOfReplicasThatAreBothShort(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{101, 266, 292, 350, 396, 596, 707, 763, 858} {
+		w := drawCrossed(seed)
+		st := w.store()
+		for _, metric := range []string{"ticks", "bucket"} {
+			pieces := shown{}
+			for from := int64(0); from <= w.length; from += minute {
+				for name, part := range read(t, st, pane.Span{From: from, To: min(from+minute-1, w.length)}, metric) {
+					pieces[name] = append(pieces[name], part...)
+				}
+			}
+			assert.Equal(t, read(t, st, pane.Span{To: w.length}, metric), pieces, seed)
+		}
+	}
+}
+
+func TestAWriteThatBringsBackAShortRoundSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{266, 350, 763} {
+		eachWrite(t, drawCrossed(seed).trace(), cutTail, func(before, after *store, past pane.Span, revises bool) {
+			if !revises {
+				assert.Equal(t, readEither(t, before, past, "ticks"), readEither(t, after, past, "ticks"), "seed %d at %d", seed, after.now)
+			}
+		})
+	}
 }
 
 func TestReplicasThatAreShortInDifferentGroupsShowWholeRounds(t *testing.T) {
