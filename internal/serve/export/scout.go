@@ -193,9 +193,12 @@ func (s *scout) anyUnsent(ctx context.Context, f *feed, times pane.Spans) (chose
 		return chosen, err
 	}
 	defer querier.Close()
-	set := querier.Select(ctx, false, &storage.SelectHints{Start: times.Hull().From, End: times.Hull().To}, eachReplica)
+	set := querier.Select(ctx, false, &storage.SelectHints{Start: times.Hull().From, End: times.Hull().To}, f.match.toRead()...)
 	for seen := 0; set.Next(); {
 		name := set.At().Labels()
+		if !f.match.has(name) {
+			continue
+		}
 		ofSenders, _ := replica.Unmerge(set.At())
 		samples, err := blocks.AppendSamples(nil, ofSenders.Iterator(nil))
 		if err != nil {

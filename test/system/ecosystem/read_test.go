@@ -2,6 +2,7 @@ package ecosystem
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,4 +37,33 @@ func TestExportToPrometheus(t *testing.T) {
 		return present(t, prometheus, fmt.Sprint("count_over_time(c[1h]) == ", len(c.Stored("c")[0].Values)))
 	})
 	require.JSONEq(t, result(t, c.Query[0], "c[1h]", at), result(t, prometheus, "c[1h]", at))
+}
+
+func TestASecondTerraceIsFedOnlyTheRecordedSeries(t *testing.T) {
+	long(t)
+	first, second := cluster.Start(t, rig.Config{}), cluster.Start(t, rig.Config{Args: []string{"--retention", "400d"}})
+	rules := cluster.File(t, "rules.yml", `groups: [{name: slo, interval: 1s, rules: [{record: "slo:level", expr: sum(level)}]}]`)
+	_, err := first.Terrace("plan", "install", "--evaluate", rules)
+	require.NoError(t, err)
+	args := []string{"export", "--url", first.RawQuery, "--to", second.Agents[0].Write, "--cursors", t.TempDir(), "--match", `{__name__=~"slo:.+"}`}
+	export, _ := startProcess(t, cluster.Binary(t, "terrace"), args...)
+	write := func() {
+		now := time.Now()
+		first.Write(0, cluster.Steady(now, now, "__name__", "level", "host", "h"))
+	}
+	await(t, "the export to begin", func() bool { write(); return present(t, second.Query[0], "slo:level") })
+
+	require.NoError(t, export.Process.Kill())
+	killed := time.Now()
+	await(t, "points that it has missed", func() bool {
+		write()
+		return present(t, first.Query[0], fmt.Sprint("timestamp(slo:level) > ", killed.Unix()+5))
+	})
+	start(t, cluster.Binary(t, "terrace"), args...)
+	missed := killed.Add(4 * time.Second)
+	await(t, "the same points in both", func() bool {
+		want := result(t, first.Query[0], "slo:level[4s]", missed)
+		return strings.Contains(want, "values") && want == result(t, second.Query[0], "slo:level[4s]", missed)
+	})
+	require.Empty(t, second.Stored("level"))
 }
