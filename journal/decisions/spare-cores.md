@@ -41,11 +41,33 @@ It took three tries to get the costs right.
 3. With reads charged by their span and probes free, 4 of 100 seeds missed a limit of 90 s from the end of the faults. All four had two faults in a row. In the seeds whose senders were then timed, backlogs took up to 131 s.
    The limit became the one that is promised: a minute from the end of the backlog.
 
-**The test passes without yielding and without the spare cores,** in 20 seeds of 20. They only shorten the backlog: in the 13 seeds that have one, from 62 to 53 s on average.
-The lanes alone keep queries to two or three turns, and eight hosts bring too few stand-ins to feed a collapse. So it guards against work that never ends or keeps
-coming back, and only runs on real processes show a collapse.
+In that form the test also passed without yielding and without the spare cores, in 20 seeds of 20.
+
+## The backlog of writes
+
+The cause was in the model. A write's cost was charged before it reached the node, so eight senders shared the cores with three queries, where a real node admits only as many writes as it has cores.
+No write ever queued there, so none made a query yield. The cost is now charged inside that gate. The test then failed on the unchanged product, in 2 seeds of 34.
+
+| Step | Seeds of 34 that fail | Backlog of seeds 9, 17, 23 and 33 |
+|---|---|---|
+| Writes are charged inside their gate | 12 and 17 | 229 s, over 300, 221 and 251 |
+| A node defers wide queries by itself after writes have queued | 12 | 83, 220, 179 and 161 |
+| An engine's second look at suspects has only the spare cores | 12 | 120, 240, 157 and 171 |
+| The test keeps to the product's routes for queries that give way | None | 73, 240, 157 and 112 |
+
+Each cell is one run, and runs of one seed differ by up to half. The last step changes only every third seed, so the others were not run again for its row.
+
+- **Fresh panes ended the yielding too soon.** Panes reflect only acknowledged writes, so they are fresh within seconds, while senders still have minutes to send. Queries then had three shares in five.
+- **Each raw answer read the samples of every suspect,** to see which had caught up. After an outage that is every host. A suspect that is not cleared in time just counts as behind.
+  That change shows no gain by itself above. It was a wrong guess at the cause of seed 12, where those reads were two fifths of the queries' reads, and was kept because it removes that load.
+- **The cause of seed 12 was the test.** Every third seed sends all wide queries to the agents, to cover that route, and did so even for those that an engine keeps off them. Their stand-ins took a whole core.
+
+A direct limit on the queries' share of the cores was tried as the check. It was too noisy: 0 to 4 core-seconds in five with yielding, and 2 to 6 without. Dearer writes were tried too, and only overloaded both.
+The added check is that a backlog is sent in less time than it took to form. **The product passes 60 seeds of 60, in at most 0.74 of that time. Without yielding, 19 of them fail.** That is now a planted bug.
+The newest panes are fresh in time either way, so eight hosts still show no collapse.
 
 ## Not done
 
-- An engine goes by its own panes. One that holds no late summary sends its unplanned queries as usual.
+- An engine goes by its own panes. One that holds no late summary sends its unplanned queries as usual, and only queued writes make a raw node defer those.
+- Reads for the Prometheus engine, and the stand-ins of a query on agents, do not defer to queued writes.
 - A summary that is being built again, after the loss of both its holders, is not late. Its queries go to the raw nodes in their usual order.

@@ -65,7 +65,7 @@ func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources 
 	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, yields: request.Yields, sources: sources, arrived: time.Now(), idleSince: time.Now()}
 	p.deadline, _ = ctx.Deadline()
 	p.priority = schedule.Query
-	if request.Defers {
+	if request.Defers || request.CanWait && isRecent(n.backlogged.Load()) {
 		p.priority = schedule.Background
 	}
 	n.mu.Lock()

@@ -44,8 +44,8 @@ type Node struct {
 	// mu guards admitted, which is in order of arrival, and the progress of each.
 	mu       sync.Mutex
 	admitted []*progress
-	// needed is when live panes last needed the node, or nil.
-	needed atomic.Pointer[time.Time]
+	// needed is when live panes last needed the node, and backlogged when writes last queued. Each is nil until then.
+	needed, backlogged atomic.Pointer[time.Time]
 }
 
 // NewNode returns the Node of a process with so many cores. Long queries leave a quarter of them to writes and short queries.
@@ -74,11 +74,20 @@ func (n *Node) MakeRoom(ctx context.Context) (*schedule.Turn, error) {
 // NoteNeeded says that live panes need the node's cores. Requests that yield get none for a while, and those under way end.
 func (n *Node) NoteNeeded() { n.needed.Store(new(time.Now())) }
 
+// NoteBacklog is NoteNeeded for writes that are queueing. Requests that can wait then defer too, for a while.
+// No engine could tell them to: its panes are fresh, since they only reflect the writes that have been acknowledged.
+func (n *Node) NoteBacklog() {
+	n.NoteNeeded()
+	n.backlogged.Store(new(time.Now()))
+}
+
+func isRecent(at *time.Time) bool { return at != nil && time.Since(*at) < pull.YieldFor }
+
 var errNeeded = wire.Errorf(wire.Throttled, "summaries are catching up, and need the raw store for that. Try again shortly, or ask for a few hosts")
 
 // mustYield returns the refusal of a request that yields, or nil.
 func (n *Node) mustYield(yields bool) error {
-	if at := n.needed.Load(); yields && at != nil && time.Since(*at) < pull.YieldFor {
+	if yields && isRecent(n.needed.Load()) {
 		return errNeeded
 	}
 	return nil

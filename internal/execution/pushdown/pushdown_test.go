@@ -353,6 +353,27 @@ func TestARequestThatDefersHasOnlyWhatLiveWorkLeavesAndEnds(t *testing.T) {
 	})
 }
 
+func TestARequestThatCanWaitDefersOnlyAfterWritesHaveQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, l, patient := NewNode(4), newLog(100, host{10, time.Millisecond}), sumOf(1)
+		patient.CanWait = true
+		timeOf := func(request pull.LogPanesRequest) time.Duration {
+			_, took, err := ask(t.Context(), n, l, request)
+			require.NoError(t, err)
+			return took
+		}
+		for range 4 {
+			defer n.Spare.Hold()()
+		}
+		usual := timeOf(patient)
+		n.NoteBacklog()
+		require.Less(t, timeOf(sumOf(1)), 2*usual, "a rule's is not slowed")
+		require.Greater(t, timeOf(patient), 10*usual)
+		time.Sleep(pull.YieldFor)
+		require.Less(t, timeOf(patient), 2*usual)
+	})
+}
+
 // coldLog is one whose blocks are not cached. Every read waits until they have been loaded, which the first one begins.
 // Some of the next reads wait for a page too.
 type coldLog struct {

@@ -81,9 +81,7 @@ func (q *Queue) Enter(ctx context.Context, w Work) (*Turn, error) {
 		return nil, err
 	}
 	t.spare = spare
-	if spend, ok := ctx.Value(costKey{}).(func(context.Context, string)); ok {
-		spend(ctx, q.name)
-	}
+	Spend(ctx, q.name)
 	return t, nil
 }
 
@@ -93,6 +91,13 @@ type costKey struct{}
 // Work takes no time under a simulated clock, and this is how a simulation gives it some.
 func WithCost(ctx context.Context, spend func(ctx context.Context, queue string)) context.Context {
 	return context.WithValue(ctx, costKey{}, spend)
+}
+
+// Spend calls what WithCost was given, if anything. It is for work that takes its place at something other than a Queue.
+func Spend(ctx context.Context, resource string) {
+	if spend, ok := ctx.Value(costKey{}).(func(context.Context, string)); ok {
+		spend(ctx, resource)
+	}
 }
 
 // enterLane is Enter for work that the node's Spare has admitted, or that needs no such thing.

@@ -37,6 +37,8 @@ type LogPanesRequest struct {
 	Yields bool `cbor:",omitempty"`
 	// Defers has it evaluated on the cores that live work leaves, as schedule.Background work is.
 	Defers bool `cbor:",omitempty"`
+	// CanWait has the node defer the request by itself, if writes have queued there in the last YieldFor.
+	CanWait bool `cbor:",omitempty"`
 	// Calls is how many requests like this one the query has yet to finish, with this one. 0 means 1.
 	Calls float64 `cbor:",omitempty"`
 	// Within, unless it is 0, asks for an estimate in place of the panes if those calls would take longer.

@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/engine/clock"
 	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
@@ -192,6 +193,8 @@ func (e *Engine) recheckSuspects(ctx context.Context, round, last collector.Date
 		behind = slices.DeleteFunc(behind, func(p pane.Progress) bool { return !p.Unconfirmed && isIdle(p.Source, last.AsOf) })
 		maps.DeleteFunc(silent, func(source string, _ pane.Metrics) bool { return isIdle(source, round.AsOf) })
 
+		// After an outage every source is a suspect that is writing, and each raw answer would read them all beside their backlogs.
+		ctx = schedule.With(ctx, schedule.Background)
 		returned, err := e.returned(ctx, silent, selectors, at)
 		if err != nil {
 			return err

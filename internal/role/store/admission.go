@@ -31,6 +31,7 @@ const readBacklog = 4096
 //   - Queries that are evaluated here keep to half of the cores while a round or a live pane is being read.
 //   - Those of late summaries get no core at all while samples are being read for panes, or writes are queueing.
 //   - Background reads, and queries that defer, together have the cores that those reads and writes leave, or else a fifth of one.
+//     After writes have queued, every query that can wait defers.
 //   - Cuts and merges each have a quarter of the cores, and imports and reports of cardinality half.
 type admission struct {
 	writes, imports, reports await.Gate
@@ -72,7 +73,7 @@ const writesQueueAfter = 100 * time.Millisecond
 
 // enterWrite waits for a write's place. No pane can be fresh while a backlog of writes is waiting.
 func (a *admission) enterWrite(ctx context.Context) error {
-	defer time.AfterFunc(writesQueueAfter, a.queries.NoteNeeded).Stop()
+	defer time.AfterFunc(writesQueueAfter, a.queries.NoteBacklog).Stop()
 	defer a.queries.Spare.Hold()()
 	return a.writes.Enter(ctx)
 }

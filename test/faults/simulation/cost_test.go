@@ -65,7 +65,7 @@ func (p *processor) charge(ctx context.Context, callee wire.Role, method string,
 	working := "processor"
 	switch {
 	case strings.HasSuffix(method, storeapi.Append.Name):
-		p.spend(ctx, appendCost)
+		eachTurn, working = appendCost, "writes"
 	case strings.HasSuffix(method, storeapi.ReadMethod):
 		eachTurn, working = forMinutes(readCost, spanRead(body)), "store" // Its turn at the processor only keeps queries off the cores.
 	case strings.HasSuffix(method, pull.LogPanes.Name):

@@ -70,6 +70,7 @@ func overload(t *testing.T, seed uint64) {
 	require.NoError(t, w.lagging(5*time.Minute), "before any fault")
 	require.Zero(t, refused.Load(), "before any fault")
 
+	began := time.Now()
 	var undos []func()
 	for range 1 + rng.IntN(2) {
 		what, undo := w.largeFault(rng)
@@ -85,6 +86,8 @@ func overload(t *testing.T, seed uint64) {
 	for ; time.Since(over) < wholeWithin+time.Minute; time.Sleep(5 * time.Second) {
 		backlogLasted = max(0, time.UnixMilli(backlogSeen.Load()).Sub(over))
 		require.Less(t, backlogLasted, wholeWithin, "senders still have backlogs")
+		// The servers are less than half busy at rest, so only queries that do not give way can make a backlog outlast its cause.
+		require.Less(t, backlogLasted, over.Sub(began), "the backlogs take longer to send than they took to form")
 		if err := w.lagging(0); err != nil {
 			lastLate = time.Since(over)
 			require.Less(t, lastLate, backlogLasted+freshWithin, "the newest panes are late: %v", err)
@@ -94,7 +97,8 @@ func overload(t *testing.T, seed uint64) {
 			require.Less(t, lastHoled, wholeWithin, "a graph has a hole: %v", err)
 		}
 	}
-	t.Logf("RECOVERY: sent after %.0f s, fresh after %.0f s, and whole after %.0f s", backlogLasted.Seconds(), lastLate.Seconds(), lastHoled.Seconds())
+	t.Logf("RECOVERY from %.0f s of faults: sent after %.0f s, fresh after %.0f s, and whole after %.0f s",
+		over.Sub(began).Seconds(), backlogLasted.Seconds(), lastLate.Seconds(), lastHoled.Seconds())
 }
 
 // largeFault starts a fault that leaves a backlog. It returns its description, and how to end it.

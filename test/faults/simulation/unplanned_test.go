@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -28,6 +30,15 @@ var unplanned = []shape{
 
 // asksAllAgents is the engines' setting. Most worlds have the default, which leaves unplanned queries to the store.
 func (w *world) asksAllAgents() bool { return w.allAgents || w.net.seed%3 == 0 }
+
+// agentsFirst is the routes of a world that asks all agents. Where work takes time, it keeps off them the queries that an engine always does,
+// since that is part of how those give way.
+func (w *world) agentsFirst(q raw.Query) []raw.Route {
+	if usual := raw.Routes(q); w.workTakesTime && !slices.Contains(usual, raw.AllAgents) {
+		return usual
+	}
+	return querytest.AgentsFirst(q)
+}
 
 // askAllAgents has the engines send unplanned queries to all agents from now on. No query may be running.
 func (w *world) askAllAgents() {

@@ -178,6 +178,7 @@ func (f *fleetEvaluation) askRawNodes(ctx context.Context, request pull.LogPanes
 	request.Narrow, request.Within = f.narrow, f.within
 	request.Yields = f.query.Yields && !f.narrow
 	request.Defers = f.query.Defers && !f.narrow
+	request.CanWait = f.query.CanWait && !f.narrow
 	results, stats, err := f.fleet.RawNodes.Evaluate(ctx, request)
 	switch {
 	case err == nil && request.Yields:

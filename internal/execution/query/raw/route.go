@@ -44,6 +44,8 @@ type Query struct {
 	Yields bool
 	// Defers keeps the query to the cores of the raw nodes that live work leaves, and off the agents, unless it is of a few hosts.
 	Defers bool
+	// CanWait lets a raw node treat the query so while it has a backlog of writes.
+	CanWait bool
 	// Few is nil unless the plan's summaries have named all the sources that have the query's series.
 	Few *Few
 	// CountAbsent, unless nil, counts the sources that are behind or silent at a time. It is called before the samples

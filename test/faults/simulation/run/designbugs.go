@@ -46,6 +46,11 @@ var designBugs = []bug{
 	// A replica's write touches only its own metrics.
 	{"TestALateBatchOfAReplicaRepairsOtherMetrics", inSamples("header/header.go", "h.Written.Merge(pane.Change{Spans: h.Revised})", "h.Written")},
 
+	// Queries on raw samples do not give way to live panes, or to the writes behind them.
+	{"TestLagReturnsToNormalUnderSteadyQueries", append(
+		in("execution/query")("late.go", "return !r.Punctual && r.readsLateSummary()", "return false"),
+		in("execution/query")("late.go", "return !r.Punctual || r.Deferrable", "return false")...)},
+
 	// A shard has no aggregator until the catalog places it.
 	{"TestHostsOfEveryLogAndANewRegionNeedNoController", in("protocol/pull")("router.go", "	return slices.Concat(r.catalog().Aggregators(shard, region), r.dealt(shard, anywhere))",
 		"	placed, _ := r.catalog().Shard(shard)\n	return append(placed.Aggregators, \"nobody\")")},
