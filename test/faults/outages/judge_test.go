@@ -32,31 +32,45 @@ const (
 )
 
 // judge checks all that the clients saw, and prints it beside the targets.
-func (w *world) judge(s scenario, seen *observed) {
+func (w *world) judge(all []*observed) {
 	w.senders.stop()
-	w.moveClients(w.cores)
+	w.moveClients(w.allCores)
 	record := w.senders.writer.Record()
 	audit, err := check.Survey(w.t.Context(), record, w.Nodes.Of("raw")[0].URL)
 	w.must(err)
 	assert.True(w.t, audit.AllRight(), "%s", audit)
 	w.kill(w.Nodes...) // The check needs their memory and their cores.
-	w.logf("checking the answers")
 
-	options := check.DefaultOptions()
-	options.Within, options.Memory = *checkFor, 6
-	report, err := check.Check(w.t.Context(), record, []*load.Log{seen.answers}, options)
+	// The figures come first, since they need no values and take no time.
+	var logs []*load.Log
+	for _, seen := range all {
+		logs = append(logs, seen.answers)
+		report, err := check.Claims(w.t.Context(), []*load.Log{seen.answers}, check.DefaultOptions())
+		w.must(err)
+		w.logf("the fault %q:", seen.name)
+		w.printTimeline(report, seen.began)
+		w.printSlow(report, seen.began)
+		w.printTargets(report, seen, backlogEnd(record, seen.recovered))
+		w.judgePages(seen)
+	}
+	w.logf("checking the values of every answer")
+	report, err := check.Check(w.t.Context(), record, logs, check.DefaultOptions())
 	w.must(err)
-	w.printTimeline(report, seen.began)
-	w.printSlow(report, seen.began)
-	w.printTargets(report, seen, backlogEnd(record))
-	w.judgeAnswers(report)
-	w.judgePages(s, seen)
+	w.judgeAnswers(report, all)
 }
 
 // isDated reports whether an answer was right, and warned that it is old, too wide or lacks steps.
 func isDated(r *check.Result) bool { return r.Status == http.StatusOK && r.Verdict == check.Refused }
 
 func isRefused(r *check.Result) bool { return r.Status != http.StatusOK }
+
+// isOutlasted reports whether a request is a graph that was refused because its whole range lies within an outage of the store.
+// The contract gives it no dated answer, since no step of it has a pane.
+func (seen *observed) isOutlasted(r *check.Result) bool {
+	const lastPaneBefore = 30 * time.Second
+	return seen.stopsPanes && r.Status == http.StatusServiceUnavailable && r.Step > 0 &&
+		r.Start > seen.began.Add(-lastPaneBefore).UnixMilli() && r.Intended < seen.ended.Add(maxLag).UnixMicro()
+}
 
 func isOld(r *check.Result) bool { return isRefused(r) || r.Lag > maxLag }
 
@@ -140,43 +154,47 @@ func (w *world) printTargets(report *check.Report, seen *observed, backlogEnd ti
 		fmt.Fprintf(table, "%s\t%s\t%s\n", name, target, fmt.Sprintf(format, args...))
 	}
 	row("", "Target", "Measured")
-	row("Refused requests", "0", "%d of %d", len(where(all, isRefused)), len(all))
+	row("Refused requests", "0", "%d of %d, of which %d had no step from before the outage", len(where(all, isRefused)), len(all), len(where(all, seen.isOutlasted)))
 	row("Their p99", "under "+latencyTarget.String(), "%v", p99(all))
 	row("Dated answers", "", "%d, the last %v after the backlog", len(where(all, isDated)), lastAfter(backlogEnd, where(all, isDated)))
 	row("The backlog ends", "", "%v after the fault", backlogEnd.Sub(seen.ended).Round(time.Second))
 	row("Windows of up to 5 minutes are fresh", "within 1m0s", "%v after the backlog", lastAfter(backlogEnd, where(all, hasShortWindows, isOld)))
 	row("All windows are fresh", "", "%v after the backlog", lastAfter(backlogEnd, where(all, isOld)))
-	row("Answers whose values were compared", "", "%d of %d", report.Checked, len(report.Results))
 	w.must(table.Flush())
 }
 
-// judgeAnswers fails the test unless every request got a right answer, which may be dated.
-func (w *world) judgeAnswers(report *check.Report) {
-	bad := where(report.Results, func(r *check.Result) bool { return r.Verdict != check.Right && !isDated(r) })
+// judgeAnswers fails the test unless every request got a right answer, which may be dated, or is a graph that an outage has outlasted.
+func (w *world) judgeAnswers(report *check.Report, all []*observed) {
+	due := where(report.Results, func(r *check.Result) bool {
+		return !slices.ContainsFunc(all, func(seen *observed) bool { return seen.isOutlasted(r) })
+	})
+	bad := where(due, func(r *check.Result) bool { return r.Verdict != check.Right && !isDated(r) })
 	var lines strings.Builder
 	for _, r := range some(bad) {
 		fmt.Fprintf(&lines, "\n%s %s: %s from %d to %d: %s", time.UnixMicro(r.Intended).Format(time.TimeOnly), r.Verdict, r.Expr, r.Start, r.End, r.Detail)
 	}
 	assert.Zero(w.t, len(bad), "requests without a right answer, of which %d were wrong:%s", report.Verdicts[check.Wrong], &lines)
+	w.logf("the values of %d of %d answers were compared, and %d were wrong", report.Checked, len(due), report.Verdicts[check.Wrong])
+	assert.Equal(w.t, len(due), report.Checked, "answers whose values were compared")
 	assert.Zero(w.t, report.Unsupported)
 	assert.Positive(w.t, report.Points.Exact)
 }
 
-func (w *world) judgePages(s scenario, seen *observed) {
+func (w *world) judgePages(seen *observed) {
 	for _, name := range slices.Sorted(maps.Keys(seen.paged)) {
-		after, allowed := seen.paged[name].Sub(seen.began).Round(time.Second), s.pages[name]
+		after, allowed := seen.paged[name].Sub(seen.began).Round(time.Second), seen.pages[name]
 		switch {
 		case name == alwaysFiring:
 		case allowed > 0:
 			w.logf("%s paged %v after the fault began, and may take %v", name, after, allowed)
 			assert.LessOrEqual(w.t, after, allowed, "%s paged late", name)
-		case name == s.mayPage:
+		case name == seen.mayPage:
 			w.logf("%s paged %v after the fault began", name, after)
 		default:
 			w.t.Errorf("%s paged falsely, %v after the fault began", name, after)
 		}
 	}
-	for name := range s.pages {
+	for name := range seen.pages {
 		assert.Contains(w.t, seen.paged, name, "it did not page")
 	}
 	assert.Contains(w.t, seen.paged, alwaysFiring)

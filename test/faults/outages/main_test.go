@@ -20,7 +20,7 @@ var (
 	outage   = flag.Duration("outage", 3*time.Minute, "How long an outage of a full scenario lasts.")
 	rate     = flag.Float64("rate", 50, "Queries a second in a full scenario.")
 	rollout  = flag.Bool("rollout", false, "Begin a rollout with each fault.")
-	checkFor = flag.Duration("check", 0, "Compare only as many answers' values as this time allows. The default compares all.")
+	combined = flag.Int("combined", 0, "Play the combined run with so many hosts. Its full size is 1000.")
 )
 
 func TestMain(m *testing.M) { cluster.MainInNamespaces(m) }
@@ -31,15 +31,26 @@ func TestLargeFailures(t *testing.T) {
 	}
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
-			play(t, size{agents: *agents, history: *history, outage: *outage, rate: *rate, rest: 30 * time.Second}, s)
+			play(t, size{agents: *agents, history: *history, outage: *outage, rate: *rate, rest: 30 * time.Second, cores: leastCores, rollout: *rollout}, s)
 		})
 	}
+}
+
+// One cluster with a day of history meets two long outages, each during a rollout. Queries and cores are in proportion to the hosts.
+func TestCombined(t *testing.T) {
+	if *combined == 0 {
+		t.Skip("takes most of an hour; pass -combined to run it")
+	}
+	play(t, size{
+		agents: *combined, thinned: true, history: 24 * time.Hour, outage: 10 * time.Minute, rollout: true,
+		rate: float64(*combined) / 2, rest: 30 * time.Second, cores: max(leastCores, *combined/250*leastCores),
+	}, bucketDown, regionCutOff)
 }
 
 // This is the small form, for CI. Its faults come together, so that one short run has them all.
 func TestASmallFleetIsEmptiedAndLosesAThirdOfItsServers(t *testing.T) {
 	longtest.Skip(t)
-	play(t, size{agents: 16, history: 30 * time.Minute, rate: 20, rest: 2 * time.Second}, scenario{fault: func(w *world) {
+	play(t, size{agents: 16, history: 30 * time.Minute, rate: 20, rest: 2 * time.Second, cores: leastCores}, scenario{name: "small", fault: func(w *world) {
 		w.emptyAgents()
 		w.loseAThird()
 	}})

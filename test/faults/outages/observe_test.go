@@ -35,19 +35,20 @@ const (
 
 // observed is what clients saw of a scenario.
 type observed struct {
-	// began and ended are the fault's.
-	began, ended time.Time
-	answers      *load.Log
+	scenario
+	// began and ended are the fault's, and recovered is when the cluster was seen to be fresh again.
+	began, ended, recovered time.Time
+	answers                 *load.Log
 	// paged has when Alertmanager first had each alert, and resolved when it first lacked it again.
 	paged, resolved map[string]time.Time
 }
 
 // observe sends the dashboards' queries and watches Alertmanager, while some events happen.
-func (w *world) observe(events func(*observed)) *observed {
+func (w *world) observe(s scenario, events func(*observed)) *observed {
 	answers, err := load.CreateLog(filepath.Join(w.t.TempDir(), "answers"))
 	w.must(err)
 	w.t.Cleanup(func() { w.must(answers.Close()) })
-	seen := &observed{answers: answers, paged: map[string]time.Time{}, resolved: map[string]time.Time{}}
+	seen := &observed{scenario: s, answers: answers, paged: map[string]time.Time{}, resolved: map[string]time.Time{}}
 	urls := w.Nodes.Of("engine").URLs()
 	client := load.NewClient().Balanced(urls, balancerSilence)
 	defer client.Close()
@@ -69,19 +70,13 @@ func (w *world) observe(events func(*observed)) *observed {
 
 func (seen *observed) watchPages(ctx context.Context, alertmanager string) error {
 	for await.Sleep(ctx, time.Second) {
-		body, err := cluster.Get(alertmanager + "/api/v2/alerts")
+		firing, err := firingIn(alertmanager)
 		if err != nil {
 			return err
 		}
-		var alerts []struct{ Labels struct{ Alertname string } }
-		if err := json.Unmarshal(body, &alerts); err != nil {
-			return err
-		}
-		firing := map[string]bool{}
-		for _, alert := range alerts {
-			firing[alert.Labels.Alertname] = true
-			if seen.paged[alert.Labels.Alertname].IsZero() {
-				seen.paged[alert.Labels.Alertname] = time.Now()
+		for name := range firing {
+			if seen.paged[name].IsZero() {
+				seen.paged[name] = time.Now()
 			}
 		}
 		for name := range seen.paged {
@@ -91,6 +86,33 @@ func (seen *observed) watchPages(ctx context.Context, alertmanager string) error
 		}
 	}
 	return nil
+}
+
+// firingIn returns the names of an Alertmanager's alerts.
+func firingIn(alertmanager string) (map[string]bool, error) {
+	body, err := cluster.Get(alertmanager + "/api/v2/alerts")
+	if err != nil {
+		return nil, err
+	}
+	var alerts []struct{ Labels struct{ Alertname string } }
+	err = json.Unmarshal(body, &alerts)
+	firing := map[string]bool{}
+	for _, alert := range alerts {
+		firing[alert.Labels.Alertname] = true
+	}
+	return firing, err
+}
+
+// awaitOnlyRealAlerts waits until the pages of an earlier fault have ended.
+func (w *world) awaitOnlyRealAlerts() {
+	w.must(cluster.AwaitUntil(time.Now().Add(freshWithin), "the last fault's pages have ended", func() error {
+		firing, err := firingIn(w.alertmanager)
+		delete(firing, alwaysFiring)
+		if err == nil && len(firing) > 0 {
+			return fmt.Errorf("still firing: %v", firing)
+		}
+		return err
+	}))
 }
 
 // printUsage prints the cores that each role uses, and how often aggregators stand in for agents.

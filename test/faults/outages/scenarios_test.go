@@ -15,6 +15,10 @@ import (
 type size struct {
 	agents          int
 	history, outage time.Duration
+	// thinned hosts have one route of each pod, and a scrape every 30 seconds. With rollout, one begins with each fault.
+	thinned, rollout bool
+	// cores is how many are divided among the roles.
+	cores int
 	// rate is in queries a second. They begin rest before the fault.
 	rate float64
 	rest time.Duration
@@ -25,6 +29,8 @@ type scenario struct {
 	name string
 	// fault returns once the failure is over. If it is for good, that is once it has happened.
 	fault func(*world)
+	// stopsPanes means that no pane can be built meanwhile.
+	stopsPanes bool
 	// watch is the least time for which the cluster is watched after that.
 	watch time.Duration
 	// pages has the alerts that must begin, each with the time after the fault's start that the manual allows it.
@@ -44,34 +50,55 @@ const (
 // farthest is the region that fails.
 const farthest = 0
 
+var (
+	bucketDown = scenario{
+		name: "bucket", fault: (*world).stopBucket, stopsPanes: true, watch: time.Minute, pages: map[string]time.Duration{"TerraceRawStoreDown": storeDownPage},
+	}
+	regionCutOff = scenario{
+		name: "cut", fault: (*world).cutRegion, watch: time.Minute, pages: map[string]time.Duration{"TerraceDataMissing": dataMissingPage}, mayPage: hostsMissing,
+	}
+)
+
 var scenarios = []scenario{
-	{name: "bucket", fault: (*world).stopBucket, watch: time.Minute, pages: map[string]time.Duration{"TerraceRawStoreDown": storeDownPage}},
-	{name: "cut", fault: (*world).cutRegion, watch: time.Minute, pages: map[string]time.Duration{"TerraceDataMissing": dataMissingPage}, mayPage: hostsMissing},
+	bucketDown,
+	regionCutOff,
 	{name: "region", fault: (*world).loseRegion, watch: 4 * time.Minute, pages: map[string]time.Duration{"TerraceDataMissing": dataMissingPage, hostsMissing: hostsMissingPage}},
 	{name: "servers", fault: (*world).loseAThird, watch: 90 * time.Second},
 	{name: "emptied", fault: (*world).emptyAgents, watch: 2 * time.Minute},
 	{name: "deploy", fault: (*world).replacePods, watch: time.Minute},
 }
 
-func play(t *testing.T, size size, s scenario) {
+// play has one cluster meet some failures in turn.
+func play(t *testing.T, size size, scenarios ...scenario) {
 	w := newWorld(t, size)
 	w.startSenders()
 	w.install()
 	w.divideCores()
-	seen := w.observe(func(seen *observed) {
-		time.Sleep(size.rest)
-		if *rollout {
-			w.install("--rebuild")
-		}
-		seen.began = time.Now()
-		w.logf("the fault begins")
-		s.fault(w)
-		seen.ended = time.Now()
-		w.logf("the fault has ended")
-		time.Sleep(s.watch)
-		w.awaitFresh(seen.ended)
-	})
-	w.judge(s, seen)
+	var all []*observed
+	for _, s := range scenarios {
+		w.awaitOnlyRealAlerts()
+		all = append(all, w.observe(s, w.suffer))
+	}
+	w.judge(all)
+}
+
+// suffer plays a scenario's fault, and returns once the cluster has recovered.
+func (w *world) suffer(seen *observed) {
+	time.Sleep(w.rest)
+	if w.rollout {
+		w.install("--rebuild")
+	}
+	seen.began = time.Now()
+	w.logf("the fault %q begins", seen.name)
+	seen.fault(w)
+	seen.ended = time.Now()
+	w.logf("the fault has ended")
+	time.Sleep(seen.watch)
+	w.awaitFresh(seen.ended)
+	if w.rollout {
+		w.awaitBuilt()
+	}
+	seen.recovered = time.Now()
 }
 
 // stopBucket has every request to the bucket fail.

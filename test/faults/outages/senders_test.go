@@ -37,7 +37,7 @@ func (w *world) startSenders() {
 
 func (s *senders) newWriter(after *fleet.Record) {
 	config := fleet.WriterConfig{
-		Model: s.model, To: s.w.agents, Protocol: fleet.Mixed, Start: time.Now().Add(-s.w.history), After: after,
+		Model: s.model, To: s.w.agents, Protocol: fleet.Mixed, Start: time.Now().Add(-s.w.history), After: after, Thin: s.w.thinned,
 		Transport: &http.Transport{DialContext: s.w.dial},
 	}
 	for _, agent := range s.w.Nodes.Of("agent") {
@@ -80,13 +80,13 @@ func (s *senders) deploy() {
 	s.goLive()
 }
 
-// backlogEnd returns when the store last took a batch that had been due for longer than an interval, or the zero time.
-func backlogEnd(record *fleet.Record) (end time.Time) {
+// backlogEnd returns when, up to some time, the store last took a batch that had been due for longer than an interval. It is zero if there was none.
+func backlogEnd(record *fleet.Record, until time.Time) (end time.Time) {
 	for _, host := range record.Hosts {
 		clock, first := record.Model.Clock(host.Host), host.First
 		for _, batch := range host.Batches {
 			overdue := time.UnixMilli(clock.Time(first + 1)).Add(record.Model.Delay(host.Host))
-			if acked := time.UnixMicro(batch.Acked); acked.After(overdue) && acked.After(end) {
+			if acked := time.UnixMicro(batch.Acked); acked.After(overdue) && acked.After(end) && acked.Before(until) {
 				end = acked
 			}
 			first = batch.Last + 1

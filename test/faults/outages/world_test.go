@@ -33,6 +33,7 @@ const (
 	// bucketDelay is added to each request to MinIO, which is quicker than a real bucket.
 	bucketDelay   = 10 * time.Millisecond
 	firstPeerPort = 10_000
+	leastCores    = 4
 )
 
 // world is a cluster and its senders. Only the test's goroutine may change it, and its methods end the test on any error.
@@ -45,9 +46,9 @@ type world struct {
 	bucket       *buckettest.Front
 	alertmanager string
 	senders      *senders
-	// cores are all four. coresOf has those of each role, once they have been divided.
-	cores   rig.Cores
-	coresOf map[string]rig.Cores
+	// allCores are those of the set-up and of the check. coresOf has those of each role, once some have been divided.
+	allCores rig.Cores
+	coresOf  map[string]rig.Cores
 	// machines has each node's, by the address that it gives clients. That of a node at the centre is nil.
 	machines map[string]*rig.Machine
 	running  atomic.Pointer[[]rig.Process]
@@ -71,11 +72,11 @@ func newWorld(t *testing.T, size size) *world {
 	w.must(err)
 	t.Cleanup(func() { w.must(w.Close(false)) })
 
-	// These two inherit the clients' core.
-	w.moveClients(w.cores[3:])
+	// These two inherit the clients' cores.
+	w.moveClients(w.clientsCores())
 	server := buckettest.StartMinIO(t)
 	w.alertmanager = cluster.Alertmanager(t)
-	w.moveClients(w.cores)
+	w.moveClients(w.allCores)
 	w.bucket = server.NewFront(t, server.NewLocation(t))
 	w.bucket.Delay(bucketDelay)
 
@@ -184,9 +185,13 @@ func (w *world) install(flags ...string) {
 		return w.terrace(append([]string{"plan", "install", "--certs", w.certificates(certs.Admin.ID), "--evaluate", queries, rules}, flags...)...)
 	}))
 	if len(flags) == 0 {
-		w.must(w.terrace("wait", "--timeout", "20m"))
-		w.logf("the plan is built")
+		w.awaitBuilt()
 	}
+}
+
+func (w *world) awaitBuilt() {
+	w.must(w.terrace("wait", "--timeout", "1h"))
+	w.logf("the plan is built")
 }
 
 // allowedCores are those that the process had at its start.
@@ -204,19 +209,23 @@ var allowedCores = sync.OnceValues(func() (cores rig.Cores, _ error) {
 func (w *world) takeCores() {
 	allowed, err := allowedCores()
 	w.must(err)
-	if w.cores = cluster.OwnCores(w.t); len(w.cores) == 0 {
-		w.cores = allowed
+	if w.allCores = cluster.OwnCores(w.t); len(w.allCores) == 0 {
+		w.allCores = allowed
 	}
-	if len(w.cores) < 4 {
-		w.t.Skip("it needs four cores")
+	if len(w.allCores) < w.cores {
+		w.t.Skipf("it needs %d cores", w.cores)
 	}
-	w.cores = w.cores[:4]
+	if w.cores == leastCores {
+		w.allCores = w.allCores[:leastCores]
+	}
 }
 
-// divideCores ends the set-up, in which all shared the cores. The raw nodes and the aggregators get one between them, which makes
-// them about a third busy at rest. Real agents have a host each, so they get two. The engines share the last with the clients.
+func (w *world) clientsCores() rig.Cores { return w.allCores[w.cores/4*3 : w.cores] }
+
+// divideCores ends the set-up, in which all shared the cores. The raw nodes and the aggregators get a quarter between them, which makes
+// them about a third busy at rest. Real agents have a host each, so they get half. The engines share the rest with the clients.
 func (w *world) divideCores() {
-	servers, hosts, rest := w.cores[:1], w.cores[1:3], w.cores[3:]
+	servers, hosts, rest := w.allCores[:w.cores/4], w.allCores[w.cores/4:w.cores/4*3], w.clientsCores()
 	w.coresOf = map[string]rig.Cores{"raw": servers, "aggregator": servers, "controller": servers, "agent": hosts, "engine": rest}
 	for _, p := range w.Processes() {
 		w.must(rig.Pin(w.coresOf[p.Role].Set(), p.PID))

@@ -67,7 +67,8 @@ func (s *Site) Add(role, region string) (*Node, error) {
 func (s *Site) Forget(n *Node) { s.Nodes = s.Nodes.Without(n) }
 
 func (s *Site) address(n *Node) string {
-	return fmt.Sprintf("127.%d.%d.%d", subnet, s.number, n.number)
+	// Only an isolated site has over 255 nodes, so it may spill into the next subnets.
+	return fmt.Sprintf("127.%d.%d.%d", 1+(subnet-1+n.number/256)%254, s.number, n.number%256)
 }
 
 func (s *Site) args(n *Node) []string {
