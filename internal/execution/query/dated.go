@@ -43,6 +43,12 @@ type spared struct{ error }
 
 func (s spared) Unwrap() error { return s.error }
 
+// outlasted is the refusal of a graph whose whole range lies within the store's silence. Every short graph comes to that in a long outage,
+// so raw samples are not tried after all.
+type outlasted struct{ error }
+
+func (o outlasted) Unwrap() error { return o.error }
+
 // datedWarning is one of the warnings of a dated answer.
 type datedWarning struct{ error }
 
@@ -109,6 +115,9 @@ func (e *Answerer) answerDated(ctx context.Context, req Request, began time.Time
 		if r.prepared != nil && len(r.prepared.Leaves) > 0 && !strings.Contains(refusal.Error(), err.Error()) {
 			refusal = fmt.Errorf("%w. There is no older answer either, because %s", refusal, err.Error())
 		}
+		if errors.Is(refusal, raw.ErrSilent) && r.startsAfterItsPanes() && !fragment.Narrow(r.prepared.whole) {
+			refusal = outlasted{refusal}
+		}
 		return nil, refusal
 	}
 	lag := r.answer.lag(req, r.arrival)
@@ -120,6 +129,15 @@ func (e *Answerer) answerDated(ctx context.Context, req Request, began time.Time
 	r.warnOfDating(req, lag, refusal)
 	e.outdated.Inc()
 	return r.answer, nil
+}
+
+// startsAfterItsPanes reports whether the request is a graph whose summaries have panes, but only before its first step.
+func (r *request) startsAfterItsPanes() bool {
+	if r.Step == 0 || len(r.panes.leaves) == 0 {
+		return false
+	}
+	newest, lacking := r.panes.newest(r.End-anyLag.Milliseconds(), r.End)
+	return lacking == nil && newest < r.Start
 }
 
 // lag returns how far an answer is behind the arrival of its request: by as_of, by the oldest of the last steps that it lacks,

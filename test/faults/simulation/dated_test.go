@@ -81,3 +81,22 @@ func TestWithoutTheStoreGraphsAndTablesAreAnsweredAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAGraphThatAnOutageHasOutlastedIsRefusedAtOnce(t *testing.T) {
+	tell(t, func(s *story) {
+		s.threeEngines()
+		s.pause(true, s.all("raw")[0])
+		time.Sleep(3 * time.Minute)
+		for range 10 {
+			for _, m := range s.all("engine") {
+				r, asked := lastHalfHour(), time.Now()
+				r.Start = r.End - r.Step
+				_, err := m.engine.Queries.Query(s.ctx, r)
+				require.ErrorContains(s.t, err, "the raw store has not answered")
+				require.Less(s.t, time.Since(asked), 300*time.Millisecond)
+			}
+			time.Sleep(3 * time.Second)
+		}
+		s.pause(false, s.machines...)
+	})
+}
