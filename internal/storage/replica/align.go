@@ -25,46 +25,72 @@ type edge struct {
 	copies []*copyOf
 }
 
-// edgesOf returns those of a series at which its group is known, in order.
-func edgesOf(copies []*copyOf, picks []pick) (edges []edge) {
-	isOfOtherTarget := func(c *copyOf) bool { return c.line != copies[0].line }
-	if len(copies) == 0 || len(copies[0].line.witnesses) < 2 || slices.ContainsFunc(copies, isOfOtherTarget) {
+// edgeAt returns the edge at a time of a series that a pick shows, or none if that round's group is unknown.
+func edgeAt(copies []*copyOf, round pick, t int64) []edge {
+	g, found := round.copy.line.groupAt(round.copy.replica, round.T)
+	if !found || t >= g.knownUntil {
 		return nil
 	}
-	add := func(c *copyOf, round, t int64) {
-		if g, found := c.line.groupAt(c.replica, round); found && t < g.knownUntil {
-			span := pane.Span{From: t, To: min(t+edgeRounds*min(g.interval, lookback), g.knownUntil-1)}
-			edges = append(edges, edge{span: span, group: g, copies: copies})
-		}
-	}
+	span := pane.Span{From: t, To: min(t+edgeRounds*min(g.interval, lookback), g.knownUntil-1)}
+	return []edge{{span: span, group: g, copies: copies}}
+}
+
+// edgesOf returns those of a series at which its group is known, in order.
+func edgesOf(copies []*copyOf, picks []pick) (edges []edge) {
 	for _, c := range copies {
 		for i, s := range c.samples {
 			begins := i == 0 || !isLive(c.samples[i-1]) || c.samples[i-1].T < s.T-lookback
-			if begins || !isLive(s) || (pick{Sample: s, copy: c}).lacksHeir(copies) {
-				add(c, s.T, s.T)
+			if p := (pick{Sample: s, copy: c}); begins || !isLive(s) || p.isLastAtJoin(copies) {
+				edges = append(edges, edgeAt(copies, p, s.T)...)
 			}
 		}
 	}
 	for i, p := range picks {
 		if p.copy == nil && i > 0 && picks[i-1].copy != nil {
-			add(picks[i-1].copy, picks[i-1].T, p.T) // The merge has ended the series, perhaps with no replica's marker.
+			edges = append(edges, edgeAt(copies, picks[i-1], p.T)...) // The merge has ended the series, perhaps with no replica's marker.
 		}
 	}
 	slices.SortStableFunc(edges, func(a, b edge) int { return cmp.Compare(a.span.From, b.span.From) })
 	return edges
 }
 
-// lacksHeir reports whether a pick's round may give way to a new leader's first, which lacks the series. The series' edge is then that pick.
-func (p pick) lacksHeir(copies []*copyOf) bool {
-	return slices.ContainsFunc(p.copy.line.reachingInto(pane.Span{From: p.T, To: p.T}), func(next term) bool {
-		return next.replica != p.copy.replica && len(p.successorsIn(next, copyIn(copies, p.copy.line, next.replica))) == 0
+// returnsOf returns an edge for each time that a replica comes back while a series is shown. It writes no marker if that has ended meanwhile.
+func returnsOf(copies []*copyOf, picks []pick) (edges []edge) {
+	line := copies[0].line
+	for _, w := range line.witnesses {
+		for _, t := range line.starts[w.replica] {
+			if last, found := lastAt(picks, t); found && isLive(last.Sample) {
+				edges = append(edges, edgeAt(copies, last, t)...)
+			}
+		}
+	}
+	return edges
+}
+
+// isLastAtJoin reports whether a pick is from just before a term whose leader lacks the series, or ends it at once.
+// The join then cannot tell whether a later round takes the pick's place, so the series' edge is that pick.
+func (p pick) isLastAtJoin(copies []*copyOf) bool {
+	line := p.copy.line
+	return slices.ContainsFunc(line.reachingInto(pane.Span{From: p.T, To: p.T}), func(next term) bool {
+		later := p.successorsIn(next, copyIn(copies, line, next.replica))
+		if next.replica == p.copy.replica {
+			return len(later) > 0 && !isLive(later[0])
+		}
+		return len(later) == 0
 	})
 }
 
 // withEnds aligns a series' picks, and adds the markers that end it.
 func withEnds(copies []*copyOf, picks []pick) []pick {
+	isOfOtherTarget := func(c *copyOf) bool { return c.line != copies[0].line }
+	if len(copies) == 0 || len(copies[0].line.witnesses) < 2 || slices.ContainsFunc(copies, isOfOtherTarget) {
+		return union(picks, endings(copies, picks))
+	}
 	for _, e := range edgesOf(copies, picks) {
 		picks = e.removeOthers(e.addSamples(picks))
+	}
+	for _, e := range returnsOf(copies, picks) {
+		picks = e.addMarker(picks)
 	}
 	// Which markers are needed depends on what is shown, and those then need aligning too.
 	picks = union(picks, endings(copies, picks))

@@ -45,7 +45,7 @@ func (s *ownedStore) play(all sent) {
 		s.store(write...)
 		for _, grades := range s.grader.Grade(write) {
 			s.store(grades)
-			if _, v := subjectOf(grades.Labels); v == every || v == offset {
+			if IsTimetable(grades.Labels) {
 				continue // These series have no `up`, so they pass for rules that are out of phase.
 			}
 			for _, sample := range grades.Samples {

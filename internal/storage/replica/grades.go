@@ -48,6 +48,12 @@ func IsGrade(stored labels.Labels) bool {
 // IsPlainBeat reports whether a stored series is one of beats, and not of grades.
 func IsPlainBeat(stored labels.Labels) bool { return IsBeat(stored) && !IsGrade(stored) }
 
+// IsTimetable reports whether a stored series is one of the grades that have values other than 1.
+func IsTimetable(stored labels.Labels) bool {
+	_, v := subjectOf(stored)
+	return v == every || v == offset
+}
+
 // subjectOf returns the replica that a vote speaks of, and which grade it is, if any.
 func subjectOf(vote labels.Labels) (replica string, _ grade) {
 	name := replicaOf(vote)

@@ -67,6 +67,9 @@ func (l *timeline) findGroup(own *witness, t int64) group {
 	if i := slices.IndexFunc(own.ups, func(up samples) bool { return up.liveBetween(t, t) }); i >= 0 {
 		return l.scrapeGroup(own.upNames[i], t)
 	}
+	if slices.ContainsFunc(own.upNames, func(name uint64) bool { return l.isScrape(own, name, t) }) {
+		return group{} // A scrape that lacks its `up` has come in part, and must not pass for a round of rules that is just as near.
+	}
 	return l.scheduledGroup(own, t)
 }
 
@@ -97,28 +100,34 @@ func (l *timeline) rotaOf(key string, members []*witness, isRound func(w *witnes
 const cadenceReach = 2 * longestRound
 
 // scrapeGroup returns the group of the scrapes that have some `up` series.
-// That series may be in a late queue, so a beat that keeps to its last sample's cadence is a round too.
 func (l *timeline) scrapeGroup(name uint64, t int64) group {
-	isUnknown := func(w *witness) bool {
-		return len(w.upNamed(name).between(t-cadenceReach, t)) == 0 && !w.isAwayAt(t) && (w.failingAtLastBeat(t) == 0 || l.at(t).replica == w.replica)
-	}
 	interval := l.scrapeInterval(name, t)
+	// A replica that has long had no such `up` may be scraping all the same. That does not matter if it is short and does not lead.
+	isUnknown := func(w *witness) bool {
+		hasUp := len(w.upNamed(name).between(t-cadenceReach, t)) > 0
+		mayBeShown := w.failingAtLastBeat(t) == 0 || l.at(t).replica == w.replica
+		return !hasUp && mayBeShown && w.hasRunThrough(t-interval, t)
+	}
 	if interval == 0 || slices.ContainsFunc(l.witnesses, isUnknown) {
 		return group{}
 	}
-	rota := l.rotaOf(fmt.Sprint(name), l.witnesses, func(w *witness, t int64) bool {
-		up := w.upNamed(name)
-		if near := up.between(t-jitter, t+jitter); len(near) > 0 {
-			return near.liveBetween(t, t) // Another group's beat may be just as near.
-		}
-		last, found := up.newest(t-cadenceReach, t)
-		if !found || !isLive(last) || !isNear(t-last.T, inSeconds(t-last.T)) {
-			return false
-		}
-		interval := l.scrapeInterval(name, last.T)
-		return interval > 0 && cadence{round: last.T, interval: interval}.has(t)
-	})
+	rota := l.rotaOf(fmt.Sprint(name), l.witnesses, func(w *witness, t int64) bool { return l.isScrape(w, name, t) })
 	return group{interval: interval, knownUntil: farFuture, rota: rota}
+}
+
+// isScrape reports whether a replica's beat is of the scrape that has some `up` series.
+// That series may be in a late queue, so a beat that keeps to its last sample's cadence is a round too.
+func (l *timeline) isScrape(w *witness, name uint64, t int64) bool {
+	up := w.upNamed(name)
+	if near := up.between(t-jitter, t+jitter); len(near) > 0 {
+		return near.liveBetween(t, t) // Another group's beat may be just as near.
+	}
+	last, found := up.newest(t-cadenceReach, t)
+	if !found || !isLive(last) || !isSchedule(t-last.T) {
+		return false
+	}
+	interval := l.scrapeInterval(name, last.T)
+	return interval > 0 && w.isRoundOf(cadence{round: last.T, interval: interval}, t)
 }
 
 // scrapeInterval returns the shortest interval that any replica's `up` series has lately shown, or 0.
@@ -142,10 +151,10 @@ func (w *witness) upNamed(name uint64) samples {
 	return nil
 }
 
-// isAwayAt reports whether the replica is silent at a time, or has yet to come.
-func (w *witness) isAwayAt(t int64) bool {
-	n := w.beatsThrough(t)
-	return n == 0 || w.beats[n-1].until() < t
+// hasRunThrough reports whether the replica has had no break from one time to another.
+func (w *witness) hasRunThrough(from, to int64) bool {
+	n := w.beatsThrough(to)
+	return n > 0 && w.beats[n-1].until() >= to && w.beats[n-1].since <= from
 }
 
 // scheduledGroup returns the group of a round that has no `up`. A timetable says when the other replicas run it.
@@ -159,8 +168,8 @@ func (l *timeline) scheduledGroup(own *witness, t int64) (g group) {
 		all[r] = w.cadencesAt(t)
 	}
 	recorded := l.recordedCadences(own, t)
-	ours, isKnown := recorded[own]
-	if !isKnown {
+	ours, hasTimetable := recorded[own]
+	if !hasTimetable {
 		proved := slices.Concat(all...)
 		first := slices.IndexFunc(proved, func(s cadence) bool { return s.has(t) && own.mayKeep(s, t) })
 		if first < 0 {
@@ -184,10 +193,11 @@ func (l *timeline) scheduledGroup(own *witness, t int64) (g group) {
 		case isOnlyOne && ours.interval <= lag && countFunc(all[r], hasInterval) == 1:
 			theirs = all[r][slices.IndexFunc(all[r], hasInterval)]
 		case w.beatsThrough(t) == w.beatsThrough(t-nearReach):
-			if next := w.beatsThrough(t); next < len(w.beats) {
-				g.knownUntil = min(g.knownUntil, w.beats[next].t)
-			}
+			g.knownUntil = min(g.knownUntil, w.beatAfter(t))
 			continue
+		case hasTimetable && !w.hasRunThrough(t-ours.interval, t):
+			// It is just back, and has no timetable because it has yet to run the group.
+			theirs, g.knownUntil = ours, min(g.knownUntil, w.beatAfter(t))
 		default:
 			return group{}
 		}
@@ -196,6 +206,14 @@ func (l *timeline) scheduledGroup(own *witness, t int64) (g group) {
 	}
 	g.rota = l.rotaOf(key, members, func(w *witness, t int64) bool { return w.isRoundOf(cadences[w], t) })
 	return g
+}
+
+// beatAfter returns the time of the first beat after a time, or farFuture.
+func (w *witness) beatAfter(t int64) int64 {
+	if next := w.beatsThrough(t); next < len(w.beats) {
+		return w.beats[next].t
+	}
+	return farFuture
 }
 
 // isRoundOf reports whether a beat is a round of a cadence. Another group's beat may be within the jitter too, and then the nearer one
@@ -238,8 +256,7 @@ func (w *witness) keeps(s cadence, t int64) bool {
 // mayKeep reports whether the replica keeps a cadence at one of its beats, or has not been back for long enough to show that.
 // Otherwise that beat is near another replica's round by chance.
 func (w *witness) mayKeep(s cadence, t int64) bool {
-	b, _ := w.beatAt(t)
-	return b.since > t-s.interval || w.keeps(s, t)
+	return !w.hasRunThrough(t-s.interval, t) || w.keeps(s, t)
 }
 
 // cadencesAt returns the cadences that the replica's beats with no `up` have lately kept to. An exporter's own stamps are of none.

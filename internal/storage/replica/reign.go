@@ -93,11 +93,10 @@ func (r *reign) continues(rival string, t int64) bool {
 func (r *reign) extend(votes []series.Series) bool {
 	firstNew := len(r.beats)
 	for _, s := range votes {
-		switch _, v := subjectOf(s.Labels); v {
-		case "":
-		case every, offset:
-			continue // A timetable changes no term, and nothing before its round.
-		default:
+		if IsTimetable(s.Labels) {
+			continue // It changes no term, and nothing before its round.
+		}
+		if IsGrade(s.Labels) {
 			return false
 		}
 		leads := replicaOf(s.Labels) == r.leader

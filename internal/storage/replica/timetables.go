@@ -25,9 +25,6 @@ type timetable struct {
 
 // timetablesOf returns the grades for the rounds of a write that need a timetable. The account must have taken in the write.
 func (a *account) timetablesOf(sent []arrival, all map[string]*account) []series.Series {
-	if len(all) < 2 {
-		return nil
-	}
 	others := slices.DeleteFunc(slices.Collect(maps.Values(all)), func(other *account) bool { return other == a })
 	slices.SortFunc(others, func(one, other *account) int { return labels.Compare(one.beats, other.beats) })
 
@@ -37,10 +34,13 @@ func (a *account) timetablesOf(sent []arrival, all map[string]*account) []series
 		own := one.before
 		for _, s := range one.samples {
 			own = own.after(s)
-			if own.gap == 0 || isSettled[s.T] || a.scrapesWith(own) {
+			if !isLive(s) || isSettled[s.T] || a.scrapesWith(own) {
 				continue
 			}
 			theirs, found := scheduleElsewhere(one.series, own, others)
+			if !found && own.isRegular() && own.interval > lookback {
+				theirs, found = cadence{round: s.T, interval: own.interval}, true // Another replica may come back at any time.
+			}
 			if !found {
 				continue
 			}
@@ -76,12 +76,17 @@ func (e entry) isBeside(other entry) bool {
 func scheduleElsewhere(hash uint64, own entry, others []*account) (_ cadence, found bool) {
 	for _, other := range others {
 		e := other.series[hash]
-		isRegular := e.keepsTime() && isSchedule(e.gap) && e.interval <= longestRound && isWholeRounds(own.gap, e.interval)
-		if isRegular && e.last >= own.last-2*e.interval && !other.scrapesWith(e) {
+		fits := e.isRegular() && (own.gap == 0 || isWholeRounds(own.gap, e.interval))
+		if fits && e.last >= own.last-2*e.interval && !other.scrapesWith(e) {
 			return cadence{round: e.last, interval: e.interval}, true
 		}
 	}
 	return cadence{}, false
+}
+
+// isRegular reports whether a series keeps to a schedule that an election can follow.
+func (e entry) isRegular() bool {
+	return e.keepsTime() && isSchedule(e.gap) && e.interval <= longestRound
 }
 
 // withValues returns the series that gives a grade with values, or none if there are no values.

@@ -352,11 +352,17 @@ func (t *transaction) storedAt(at int64, known *knownSeries, inWrite ...[]series
 }
 
 func (t *transaction) mayBeInBlocks(at int64, known *knownSeries) bool {
-	return at >= t.view.Forgotten && at <= min(known.latest, t.view.source.latestInBlocks) && !known.isBeat
+	return at >= t.view.Forgotten && at <= min(known.latest, t.view.source.latestInBlocks)
 }
 
 // storedInBlocks returns the sample that blocks have at the time of one that was sent. place is that one's among its series' sorted samples.
 func (t *transaction) storedInBlocks(index, place int, sent series.Sample, name labels.Labels, known *knownSeries) (series.Sample, bool, error) {
+	switch {
+	case known.isBeat && !replica.IsTimetable(name):
+		return series.Sample{}, false, nil // It is always 1, so storing it again does no harm.
+	case index == addedBeat:
+		return sent, true, nil // The round may have a timetable with another value. A new one is not worth a read of blocks.
+	}
 	if t.verdicts != nil && t.verdicts.isComplete {
 		stored, found := t.verdicts.storedFor(index, place, sent)
 		return stored, found, nil

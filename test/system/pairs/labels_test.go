@@ -17,7 +17,9 @@ func TestALabelOfASlowPairIsOfTheRoundsThatAreShown(t *testing.T) {
 	t.Run("at more", func(t *testing.T) { assertLack(t, strayLabel, 168, 256, 328, 376) })
 	t.Run("of rules", func(t *testing.T) { assertLack(t, strayLabel, 224, 3096) })
 	t.Run("with too few samples to show its interval", func(t *testing.T) { assertLack(t, strayLabel, 1300, 1500, 7067) })
-	t.Run("whose heir never has it", func(t *testing.T) { assertLack(t, strayLabel, 4926, 9157) })
+	t.Run("that one side of a join lacks", func(t *testing.T) { assertLack(t, strayLabel, 4926, 9157, 202_497) })
+	t.Run("as a replica comes back", func(t *testing.T) { assertLack(t, strayLabel, 101_482, 105_003, 500_855) })
+	t.Run("whose `up` is late beside a round of rules", func(t *testing.T) { assertLack(t, strayLabel, 500_198) })
 }
 
 func TestALabelOfRulesThatAreOutOfPhaseIsOfTheRoundsThatAreShown(t *testing.T) {
@@ -37,7 +39,7 @@ func withRulesApart(seed uint64) *agreeing {
 
 func TestALabelIsOfItsOwnGroupAmongSeveralThatAreOutOfPhase(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{1427} // Its leader forgets a label in a restart.
+	seeds := []uint64{1427, 101_482} // In one a leader forgets a label in a restart, and in the other it is away for hours.
 	for i := range longtest.Size(uint64(30), 200) {
 		seeds = append(seeds, *first+i)
 	}
