@@ -33,7 +33,8 @@ That hole was new, and so were seven of the 19 long gaps.
 A reviewer ruled the mixed rounds outside the promises, since no replica has the whole target, but the holes wrong answers.
 Showing a round that was left out, if its replacement is short too, ended two. But 1,200 worlds then had five more, each from another rule of the join that expects a sound replica.
 So one last step of the merge, in `rescue.go`, gives a series any graded round's sample where it would have none for an interval. It comes last because it looks 4 minutes ahead.
-A round that two groups share is no longer left out. Those 1,200 worlds, on which this was tuned, now have no hole, 24 long gaps and 195 mixed rounds.
+A round that two groups share is no longer left out, nor one within the jitter of another group's, which passes for that group's and hid a label in seed 91. Those 1,200 worlds, on which this was tuned, now have no hole, 24 long gaps and 197 mixed rounds.
+To rescue any sample beside a graded replica, even a sound leader's, showed a stray label in seed 20087 of `drawAgreeing`.
 Above 8 minutes the short replacement can come too late to revise the first round. No world was drawn for that.
 
 ## Holes at intervals of 10 to 30 minutes

@@ -135,11 +135,18 @@ func (w *witness) hasWholeGroupOf(lacking *witness, t int64) (found bool) {
 	return found && !lacking.isOfTwoGroups(round)
 }
 
-// isOfTwoGroups reports whether a round is also the next of a schedule with another interval. To leave it out would take that group's too.
+// isOfTwoGroups reports whether a round may be of another group than its interval says. It is the next of a schedule with another
+// interval too, or its schedule has lately had two rounds within the jitter. To leave it out could take the other group's round.
 func (w *witness) isOfTwoGroups(round beat) bool {
-	return slices.ContainsFunc(w.beats[w.beatsThrough(round.t-longestPeriod):w.beatsThrough(round.t-1)], func(b beat) bool {
-		return b.t+b.interval == round.t && !isNear(b.interval, round.interval)
-	})
+	recent := w.beats[w.beatsThrough(round.t-longestPeriod):w.beatsThrough(round.t)]
+	for i, b := range recent {
+		isNextOfOther := b.t+b.interval == round.t && !isNear(b.interval, round.interval)
+		isOfSchedule := b.t == round.t || isWholeRounds(round.t-b.t, round.interval)
+		if isNextOfOther || isOfSchedule && i > 0 && b.t-recent[i-1].t <= jitter {
+			return true
+		}
+	}
+	return false
 }
 
 // isPassedOverIn reports whether any of the replica's rounds in a span is left out.

@@ -8,14 +8,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// The rules that join, fill in and leave out rounds expect that some replica is sound. Where none is, a round that they choose
+// The rules that join, fill in and leave out rounds expect a sound leader. Where it is short, a round that they choose
 // may lack a series which the round that they pass by has. This file shows such samples, so that a series loses no round.
 // It is a merge's last step. It looks as far ahead as a write may revise, so no earlier sample may depend on it.
 
-// withRescued adds the samples of graded rounds that continue a series, where it would otherwise have none for an interval.
+// withRescued adds the samples that continue a series near graded rounds, where it would otherwise have none for an interval.
 // Of several copies that could give one, the first by name does.
 func withRescued(copies []*copyOf, picks []pick) []pick {
-	if !slices.ContainsFunc(copies, func(c *copyOf) bool { return len(c.witness().short)+len(c.witness().owing) > 0 }) {
+	isGraded := func(w *witness) bool { return len(w.short)+len(w.owing) > 0 }
+	if !slices.ContainsFunc(copies, func(c *copyOf) bool { return slices.ContainsFunc(c.line.witnesses, isGraded) }) {
 		return picks
 	}
 	all := make([]*copyOf, len(copies))
@@ -25,7 +26,7 @@ func withRescued(copies []*copyOf, picks []pick) []pick {
 	var rescued []pick
 	for n, c := range all {
 		for i, s := range c.samples {
-			if i == 0 || !isLive(s) || !isLive(c.samples[i-1]) || !c.witness().owesAt(s.T) {
+			if i == 0 || !isLive(s) || !isLive(c.samples[i-1]) || !c.isInDoubtAt(s.T) {
 				continue
 			}
 			round := pane.Span{From: c.samples[i-1].T + 1, To: s.T}
@@ -40,6 +41,14 @@ func withRescued(copies []*copyOf, picks []pick) []pick {
 	return withoutRepeats(union(picks, rescued))
 }
 
+// isInDoubtAt reports whether the copy's round at a time is graded, or a round that may be shown in its place is.
+// That is the leader's last, or the first of an heir whose election reaches back to then.
+func (c *copyOf) isInDoubtAt(t int64) bool {
+	beginsOwing := func(next term) bool { return c.line.witness(next.replica).owesAt(next.from) }
+	return c.witness().owesAt(t) || c.line.witness(c.line.at(t).replica).owesAtLastBeat(t) ||
+		slices.ContainsFunc(c.line.reachingInto(pane.Span{From: t, To: t}), beginsOwing)
+}
+
 // withSpare returns the copy with its samples of the rounds that are left out.
 func (c *copyOf) withSpare() *copyOf {
 	whole := *c
@@ -52,7 +61,7 @@ func (c *copyOf) withSpare() *copyOf {
 
 // isNeededIn reports whether the copy's sample at the end of a round is needed, given the time since its sample before.
 func (c *copyOf) isNeededIn(round pane.Span, all []*copyOf, picks []pick) bool {
-	if c.line.isReplacedByShort(c.witness(), round.To) {
+	if c.witness().owesAt(round.To) && c.line.isReplacedByShort(c.witness(), round.To) {
 		round.From += (round.To - round.From) / 2 // No later round will serve, so only one that this repeats can.
 		return c.isLostIn(round, picks)
 	}

@@ -49,9 +49,13 @@ func TestALateQueueMixesNoRoundWhileTheOtherReplicaOwesASlowerGroup(t *testing.T
 
 func TestASeriesLosesNoRoundThatEitherOfTwoShortReplicasHas(t *testing.T) {
 	// In 292 two groups of one replica have rounds at the very same times.
-	for _, seed := range []uint64{266, 292, 350, 396, 596, 707, 763, 858} {
+	for _, seed := range []uint64{47, 91, 266, 292, 350, 396, 596, 707, 763, 858} {
 		assert.Empty(t, drawCrossed(seed).judge(t)[hole], seed)
 	}
+}
+
+func TestARoundWithinTheJitterOfAnotherGroupsLosesNoLabel(t *testing.T) {
+	assert.Empty(t, drawCrossed(91).judge(t)[noLabel])
 }
 
 func TestTheSpanChangesNothingOfReplicasThatAreBothShort(t *testing.T) {
@@ -87,7 +91,7 @@ func TestReplicasThatAreShortInDifferentGroupsShowWholeRounds(t *testing.T) {
 	for i := range longtest.Size(uint64(60), 400) {
 		w := drawCrossed(*first + i)
 		found := w.judge(t)
-		for _, f := range []flaw{hole, twice, tornAtStop, fall, unsent} {
+		for _, f := range []flaw{hole, noLabel, twoLabels, twice, tornAtStop, fall, unsent} {
 			assert.Empty(t, found[f], "seed %d: %s: %v", *first+i, f, w)
 		}
 		if w.gradesTellGroupsApart() {
