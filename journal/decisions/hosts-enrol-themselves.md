@@ -52,6 +52,8 @@ Writing it showed that any certificate of the cluster reached a raw node's query
 
 At first an agent enrolled again only with a newer token. A test that replaced the signer left it shut out for good, with a valid token on its disk. It now also does so whenever a renewal fails.
 
+A trial of the manual found that copying an older folder over a server lifted its revocations, in silence. Each node now keeps all that it has seen.
+
 The shipped alert fired for any certificate with under 30 days left, which is every enrolled one at all times. It now follows the rule of status, through `terrace_certificate_ending`.
 
 **Left.** A call under way when its caller is revoked runs to its end. A thief with a raw node's key can give enrolled agents another authority until they learn of the revocation, and then their folder `certs` must be deleted.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -184,6 +185,36 @@ func (a *Authority) tokenFiles() []string {
 		files[i] = filepath.Join(a.dir, name)
 	}
 	return files
+}
+
+// Remember has the holder keep every revocation in a folder of its own. A stale copy of its certificates' folder then lifts none,
+// even after a restart. It must be called before the credential is used.
+func (c *Credential) Remember(dir string) {
+	remembered, err := readRevocations(dir)
+	if err != nil {
+		slog.Warn("Ignoring the revocations that this node had saved", "dir", dir, "err", err)
+	}
+	c.rereading.Lock()
+	defer c.rereading.Unlock()
+	v := c.version.Load()
+	c.seen, c.seenFile = remembered, filepath.Join(dir, revokedFile)
+	v.revoked = c.addToSeen(v.revoked)
+}
+
+// addToSeen returns a list together with all that came before it.
+func (c *Credential) addToSeen(listed revocations) revocations {
+	all := c.seen.with(listed)
+	if !maps.EqualFunc(all, listed, time.Time.Equal) {
+		slog.Warn("The list of revocations is older than one that this node has seen, and lifts none; copy the folder again", "file", filepath.Join(filepath.Dir(c.File), revokedFile))
+	}
+	if c.seenFile != "" && !maps.EqualFunc(all, c.seen, time.Time.Equal) {
+		err := durable.Replace(c.seenFile, all.encode(), 0o600)
+		if err != nil {
+			slog.Warn("Cannot save the revocations, so after a restart only the list beside the certificate counts", "err", err)
+		}
+	}
+	c.seen = all
+	return all
 }
 
 // Revocations returns how many holders this one refuses as revoked.

@@ -37,6 +37,9 @@ func callerChain(ctx context.Context) []*x509.Certificate {
 	return chain
 }
 
+// NotAccepted begins the text of the 403 that a caller gets whose certificate is revoked, has ended or is no longer trusted.
+const NotAccepted = "the caller's certificate is no longer accepted: "
+
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
 // TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
 // It refuses a revoked caller here, and not in the handshake, so that the caller learns why.
@@ -56,7 +59,7 @@ func (c *Credential) RetireConnections(s *http.Server) {
 			}
 		}
 		if refusal != nil {
-			http.Error(w, "the caller's certificate is no longer accepted: "+refusal.Error(), http.StatusForbidden)
+			http.Error(w, NotAccepted+refusal.Error(), http.StatusForbidden)
 			return
 		}
 		c.noteCaller(chain)

@@ -139,6 +139,26 @@ func TestADamagedListLiftsNoRevocation(t *testing.T) {
 	}
 }
 
+func TestAStaleFolderLiftsNoRevocation(t *testing.T) {
+	w := newWorld(t)
+	thief, stolen := w.enrolled("web-1", w.token("web", forWeb))
+	w.revoke(wire.Agent, "web-2")
+	older := textOf(t, w.rawFile("revoked.json"))
+	w.revoke(wire.Agent, "web-1")
+	for _, goBack := range []func(){
+		func() { write(t, w.rawFile("revoked.json"), older) },
+		func() { require.NoError(t, os.Remove(w.rawFile("revoked.json"))) },
+	} {
+		goBack()
+		w.raw.Credential.Reread()
+		require.ErrorContains(t, w.renewNow(thief, stolen), "was revoked")
+		restarted, err := certs.Load(w.rawFile(""), rawNode)
+		require.NoError(t, err)
+		restarted.Remember(w.raw.Dir)
+		require.Equal(t, 2, restarted.Revocations())
+	}
+}
+
 func TestAnEnrolledAgentLearnsOfRevokedServers(t *testing.T) {
 	w := newWorld(t)
 	a, credential := w.enrolled("web-1", w.token("web", forWeb))

@@ -8,12 +8,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
@@ -135,9 +137,13 @@ func call[Reply any](ctx context.Context, c Client, method, route string, body [
 		}
 		return reply, nil
 	}
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxBody)) // The status is reported if there is no text.
 	var f failure
-	if json.NewDecoder(resp.Body).Decode(&f) == nil && f.Error != nil {
+	if json.Unmarshal(text, &f) == nil && f.Error != nil {
 		return reply, f.Error
+	}
+	if bytes.HasPrefix(text, []byte(certs.NotAccepted)) {
+		return reply, wire.Errorf(wire.Denied, "%s: %.500s", at, bytes.TrimSpace(text))
 	}
 	switch resp.StatusCode {
 	case http.StatusNotFound:

@@ -124,6 +124,14 @@ func TestHostsEnrolRenewAndAreRevoked(t *testing.T) {
 	write(sleeper)
 	c.Wait()
 	require.InDelta(t, 1000*written, c.Value("sum(jobs)", at, "summary"), 0)
+
+	t.Log("A revoked admin is told why.")
+	stolen := t.TempDir()
+	require.NoError(t, os.CopyFS(stolen, os.DirFS(filepath.Join(dir, "admin"))))
+	admin("revoke", "admin:admin")
+	awaitMetric(t, c.Query[0], `terrace_revoked_holders 2\n`)
+	_, err := c.Terrace("plan", "install", "--certs", stolen, c.Config.Queries[0])
+	require.ErrorContains(t, err, "admin admin was revoked")
 }
 
 func awaitMetric(t *testing.T, url, pattern string) {
