@@ -7,9 +7,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// CallOwner has a log's owner answer a method that another package defines.
+// CallOwner has a log's owner answer a method that another package defines. Such a method need not last between releases,
+// so its caller must have another way.
 func (m Method[Request, Reply]) CallOwner(ctx context.Context, c *Client, log int, request Request) (Reply, error) {
-	return call(ctx, c, m, log, request)
+	return callWith(ctx, c, m, log, request, callOptions{mayBeUnknown: true})
 }
 
 // LogsOf returns the logs that can have a series of any of some selectors, sorted.

@@ -123,3 +123,15 @@ func TestAnotherServersSuccessIsNeitherAnAcknowledgementNorAnEmptyRead(t *testin
 		})
 	}
 }
+
+func TestACallThatAnotherReleaseLacksFailsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := storetest.Start(t, store.Config{}).Admin()
+		_, err := client.Append(t.Context(), storeapi.Write{Series: someSeries(1)})
+		require.NoError(t, err)
+		began := time.Now()
+		_, err = storeapi.Method[wire.Empty, wire.Empty]{Name: "raw/panes99"}.CallOwner(t.Context(), client, 0, wire.Empty{})
+		require.True(t, wire.Is(err, wire.Invalid), err)
+		require.Zero(t, time.Since(began))
+	})
+}

@@ -64,7 +64,7 @@ func (c *Client) AppendCatalog(ctx context.Context, after objectlog.Position, da
 
 // FollowCatalog returns what the catalog's log has after a position. If that is nothing, it first waits for up to wait.
 func (c *Client) FollowCatalog(ctx context.Context, after objectlog.Position, wait time.Duration) (CatalogChanges, error) {
-	return callHeld(ctx, c, FollowCatalog, objectlog.Catalog, CatalogFollow{After: after, Wait: wait}, wait)
+	return callWith(ctx, c, FollowCatalog, objectlog.Catalog, CatalogFollow{After: after, Wait: wait}, callOptions{held: wait})
 }
 
 // SnapshotCatalog replaces the catalog's records up to a position with the state that they built.

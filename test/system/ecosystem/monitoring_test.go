@@ -87,6 +87,7 @@ func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 	for role, urls := range nodeURLs(t, c) {
 		require.Equal(t, "healthy\n", fetch(t, urls[0]+"/-/healthy"))
 		require.Contains(t, fetch(t, urls[0]+"/metrics"), fmt.Sprintf("terrace_ready{role=%q} 1", role))
+		require.Contains(t, fetch(t, urls[0]+"/metrics"), fmt.Sprintf(`terrace_build_info{role=%q,version="v`, role))
 		series = append(series, exposed(t, urls[0])...)
 	}
 
