@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -86,5 +87,31 @@ func TestACopyThatTheStoreCannotJudgeIsNotTaken(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.round()
 		require.EqualValues(w, 1, w.oldSum(schedule.History))
+	})
+}
+
+func TestHistoryCallsEveryAgentWhileTheStoreConfirms(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.at = pane.Grid{window}.Floor(w.at - 30*minute)
+		const agents = 2 * backgroundCalls
+		for i := range agents {
+			w.agent(strconv.Itoa(i)).write(sample("x", strconv.Itoa(i), w.at, 1))
+		}
+		w.round()
+		for id, a := range w.agents {
+			a.write(sample("x", id, w.at+20*minute, 1)) // No round has seen this, so each reply needs confirming.
+		}
+		resume := w.raw.Pause()
+		sum := make(chan float64, 1)
+		go func() { sum <- w.oldSum(schedule.History) }()
+		time.Sleep(time.Second)
+		called, hasLeft := 0, len(sum) > 0
+		for _, a := range w.agents {
+			called += a.callsOf(pull.AgentPanes.Name)
+		}
+		resume()
+		require.Equal(w, agents, called)
+		require.False(w, hasLeft, "the merge has left before it was confirmed")
+		require.EqualValues(w, agents, <-sum)
 	})
 }

@@ -21,7 +21,7 @@ var (
 	inLog        = in("storage/objectlog")
 )
 
-const gatherChild = "children = append(children, pull.Child{Fetch: s.fetchOf(c, selected, agents), Wants: asked})"
+const gatherChild = "children = append(children, pull.Child{Fetch: s.fetchOf(c, selected, agents, pending), Wants: asked})"
 
 // bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
 var bugs = []bug{
@@ -111,7 +111,7 @@ var rareBugs = []bug{
 		"!times.Hull().Intersect(src.span).Empty() && src.span.To > s.now().UnixMilli()-51*3_600_000")},
 	{"TestAnAgentIsAskedBeforeItHearsOfItsOwnWrite", slices.Concat(
 		inAgent("available.go", "behind := held.Whole.Seq < asked.Newest.Seq ||", "behind :="),
-		inAggregator("share.go", "if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if i < 0 {"))},
+		inAggregator("confirm.go", "if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if i < 0 {"))},
 	{"TestAHostThatGainsAMetricIsInItsPanes/late", inAggregator("sourcetable.go", "if len(c.metrics) != before {", "if before < 0 {")},
 	{"TestARoundShowsTheStoreWhatAReadHasSeen", inCollector("positions.go", "	c.trackLastReads()\n", "")},
 	{"TestAnEngineForgetsThatAPeerWasSilent", []edit{{

@@ -21,7 +21,7 @@ var designBugs = []bug{
 	// An aggregator forgets where a stand-in has read.
 	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.addUnconfirmed(view.Position)", "")},
 	// An agent's position is compared with the cut by number.
-	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("share.go",
+	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go",
 		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
 	// An engine takes new cursors, and keeps its panes.
 	{"TestPanesGoWithTheirCursor", inCollector("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
