@@ -82,6 +82,9 @@ func (b *Block) Detached() *Block {
 		if len(p.values) < slabValues {
 			own.panes[i].values = slices.Clone(p.values)
 		}
+		if len(p.cells) < slabCellBytes {
+			own.panes[i].cells = slices.Clone(p.cells)
+		}
 	}
 	return &own
 }

@@ -55,7 +55,8 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 		return nil, invalid("cannot encode a block of kind %q", b.kind)
 	}
 	size := 32 + b.keys.bytes()
-	for _, p := range b.panes {
+	for i := range b.panes {
+		p := &b.panes[i]
 		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells) + len(p.lone())
 	}
 	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
@@ -167,15 +168,19 @@ type decoder struct {
 	// patch is nil unless the input is one.
 	patch *patcher
 	room  slab
-	// reference is the last pane that was sent as decided.
-	reference Pane
+	// mostValues is how many floats a pane may have.
+	mostValues int
+	// reference is the last pane that was sent as decided. Copying a pane just after its fields were set stalls the processor.
+	reference *Pane
+	// cellRoom is what is left of a slab for the panes' cells.
+	cellRoom []byte
 	// foundUndecided is set once a pane that was sent as decided has proved not to be.
 	foundUndecided bool
 	histogram      histogram.FloatHistogram
 }
 
 func (b *Block) read(data []byte, patch *patcher) error {
-	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch}
+	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch, reference: &Pane{}}
 	r.version = r.Uint()
 	if r.version < oldestVersion || r.version > blockVersion {
 		return invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", r.version, oldestVersion, blockVersion)
@@ -195,6 +200,9 @@ func (b *Block) read(data []byte, patch *patcher) error {
 	out.Times = make([]int64, r.Count())
 	out.panes = make([]Pane, len(out.Times))
 	r.block, r.room.columns = &out, len(out.Times)
+	if dense(out.kind) {
+		r.mostValues = out.Len()
+	}
 	var before int64
 	for i := 0; i < len(out.Times) && !r.Bad; i++ {
 		t := before + r.Int()
@@ -202,7 +210,7 @@ func (b *Block) read(data []byte, patch *patcher) error {
 			r.Fail()
 		}
 		out.Times[i], before = t, t
-		out.panes[i] = r.pane(t)
+		r.readPane(&out.panes[i], t)
 	}
 	if !r.Done() {
 		return invalid("block of %d bytes is malformed", len(data))
@@ -227,51 +235,65 @@ func (b *keyListBuilder) read(r *varint.Reader) {
 	}
 }
 
-func (r *decoder) pane(t int64) Pane {
+// readPane fills an empty pane.
+func (r *decoder) readPane(p *Pane, t int64) {
 	flags := r.UpTo(allFlags)
 	if flags == undecidedFlag {
-		return Pane{undecided: true}
+		p.undecided = true
+		return
 	}
-	var p Pane
 	p.readTerms(&r.Reader, flags)
 	if flags&holesFlag != 0 {
-		p = p.WithHoles(Holes(r.Bytes()))
+		*p = p.WithHoles(Holes(r.Bytes()))
 		if !p.Holes().Valid() {
 			r.Fail()
-			return Pane{}
+			return
 		}
 	}
 	if r.patch != nil {
-		r.reference = r.patch.reference(t, r.reference)
+		r.reference = new(r.patch.reference(t, *r.reference))
 	}
-	most := r.block.Len()
-	if !dense(r.block.kind) {
-		most = 0
+	p.values = r.values()
+	cells, decided := r.Bytes(), true
+	if len(cells) > 0 {
+		p.cells, decided = r.cells(cells)
 	}
-	if r.version >= columnVersion {
-		p.values = readColumn(&r.Reader, most, r.reference.values, &r.room)
-	} else {
-		p.values = r.room.take(r.UpTo(min(most, len(r.Rest))))
-		for i := range p.values {
-			p.values[i] = readNumber(&r.Reader)
-		}
-	}
-	cells := r.Bytes()
-	valid, decided := r.checkCells(cells)
-	if !valid {
-		r.Fail()
-		return Pane{}
-	}
-	if r.patch != nil {
-		cells = r.patch.restore(&r.Reader, cells, r.reference)
-	}
-	p.cells = append([]byte(nil), cells...)
 	// A patch could repeat, without its check, the cell that made an earlier pane undecided.
 	r.reference, r.foundUndecided = p, r.foundUndecided || !decided
 	if !decided || r.foundUndecided && r.patch != nil {
-		return Pane{undecided: true}
+		r.reference, *p = new(*p), Pane{undecided: true}
 	}
-	return p
+}
+
+func (r *decoder) values() []float64 {
+	if r.version >= columnVersion {
+		return readColumn(&r.Reader, r.mostValues, r.reference.values, &r.room)
+	}
+	values := r.room.take(r.UpTo(min(r.mostValues, len(r.Rest))))
+	for i := range values {
+		values[i] = readNumber(&r.Reader)
+	}
+	return values
+}
+
+// cells checks a pane's cells as they were sent, and returns a copy of them. It reports whether the pane can be decided.
+func (r *decoder) cells(sent []byte) (_ []byte, decided bool) {
+	valid, decided := r.checkCells(sent)
+	if !valid {
+		r.Fail()
+		return nil, false
+	}
+	if r.patch != nil {
+		sent = r.patch.restore(&r.Reader, sent, *r.reference)
+	}
+	n := len(sent)
+	if n > len(r.cellRoom) {
+		r.cellRoom = make([]byte, n*max(1, min(r.room.columns+1, slabCellBytes/n)))
+	}
+	own := r.cellRoom[:n:n]
+	r.cellRoom = r.cellRoom[n:]
+	copy(own, sent)
+	return own, decided
 }
 
 // checkCells is checkCell for all the cells of a pane.

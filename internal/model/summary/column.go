@@ -116,6 +116,9 @@ func readColumn(r *varint.Reader, most int, reference []float64, room *slab) []f
 // slabValues caps a slab, and so what one pane that is kept can keep of its neighbours.
 const slabValues = 1024
 
+// slabCellBytes is the same for cells. It is smaller, since their sizes vary and leave a slab's end unused.
+const slabCellBytes = 1024
+
 // slab allocates the columns of a block's panes several at a time. One host's are too short to be worth an allocation each.
 type slab struct {
 	// columns is how many are still to come.

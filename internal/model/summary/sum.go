@@ -213,7 +213,7 @@ func addPlain(row []total, terms []table.Terms, values []float64) int {
 }
 
 // mergeColumns adds the floats of panes[j] at the time at[j]. Their key i is the group to[i].
-func (a *sums) mergeColumns(at []int, panes []Pane, to []int32) {
+func (a *sums) mergeColumns(at []int, panes []*Pane, to []int32) {
 	for first := 0; first < len(at); first += stripeTimes {
 		at := at[first:min(first+stripeTimes, len(at))]
 		panes := panes[first:][:len(at)]
@@ -233,7 +233,7 @@ func (a *sums) mergeColumns(at []int, panes []Pane, to []int32) {
 }
 
 // addDown adds one key's values, which the stripe has from each of the panes.
-func (a *sums) addDown(row []total, at []int, stripe [][stripeRows]float64, panes []Pane, key int) {
+func (a *sums) addDown(row []total, at []int, stripe [][stripeRows]float64, panes []*Pane, key int) {
 	for j, at := range at[:len(stripe)] {
 		switch v, t := stripe[j][uint(key)%stripeRows], &row[at]; {
 		case table.IsAbsent(v):

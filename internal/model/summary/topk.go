@@ -71,6 +71,9 @@ func (a *ranking) pane() Pane {
 			floats = append(floats, c)
 		}
 	}
+	if len(a.of.groups) == 1 {
+		floats = a.best(floats)
+	}
 	slices.SortFunc(floats, a.compare)
 	var (
 		p       Pane
@@ -88,6 +91,24 @@ func (a *ranking) pane() Pane {
 		}
 	}
 	return p
+}
+
+// best returns the K best of one group's candidates, in their own memory. Most lose to the worst so far, which takes one comparison.
+func (a *ranking) best(all []candidate) []candidate {
+	k := a.of.summary.K
+	if k < 1 || len(all)/4 < k {
+		return all
+	}
+	kept := all[:k]
+	slices.SortFunc(kept, a.compare)
+	for _, c := range all[k:] {
+		if a.compare(c, kept[k-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(kept, c, a.compare)
+			copy(kept[at+1:], kept[at:])
+			kept[at] = c
+		}
+	}
+	return kept
 }
 
 // compare orders by group, then best first with NaN last. Labels break ties, so that every way of merging

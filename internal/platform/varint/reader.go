@@ -21,6 +21,10 @@ func (r *Reader) Done() bool { return !r.Bad && len(r.Rest) == 0 }
 
 // Uint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uint() uint64 {
+	if rest := r.Rest; len(rest) > 1 && rest[0] < 0x80 { // Most numbers take one byte.
+		r.Rest = rest[1:]
+		return uint64(rest[0])
+	}
 	v, n := binary.Uvarint(r.Rest)
 	if n <= 0 {
 		r.Fail()
