@@ -71,6 +71,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [HA pairs: a series that shows no true interval is graded by the other replica's](pairs-borrow-the-interval.md)
 - [Discovering pods](discovering-pods.md)
 - [The agents' chart, and an image without Docker](the-agents-chart.md)
+- [HA pairs: replicas that are both short, holes of slow targets, and recorded counters](pairs-crossed-and-slow-faults.md)
 
 ## Summaries and their bounds
 
@@ -139,6 +140,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [The queries of late summaries yield to live panes (25.1)](fallbacks-yield-to-live-panes.md)
 - [Work that can wait has the spare cores (25.1)](spare-cores.md)
 - [Stand-ins yield to an agent that is fetching its samples (25.4)](stand-ins-yield-to-fetches.md)
+- [Hosts that are gone have forecasts](forecasts-of-gone-hosts.md)
 
 ## Rules, security and operation
 
@@ -157,6 +159,12 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [What an export may give up (18.3, 23.1 to 23.4)](what-an-export-may-give-up.md)
 - [Incidents that are found late](incidents-that-are-found-late.md)
 - [The console and status in an outage (26.1)](console-in-outages.md)
+- [A year of SLOs lives in a second store](a-year-in-a-second-store.md)
+- [Adjacent releases roll, from 0.5.0 on](adjacent-releases-roll.md)
+- [Hosts enrol themselves, and a key can be revoked](hosts-enrol-themselves.md)
+- [What each owner costs](owners-costs.md)
+- [Scoped reads are left to prom-label-proxy](reads-through-a-label-proxy.md)
+- [A team installs with its own certificate](teams-own-keys.md)
 
 ## Ways of testing
 

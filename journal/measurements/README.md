@@ -55,3 +55,5 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [Three suspicions of 0.4.1, and the reports that were closed without a fix](suspicions-and-closings-of-0.5.md)
 - [A second review of changed tests, and of arguments that something has no fix](second-review-of-tests-and-limits.md)
 - [Trying dated answers, pairs, the export, restores, alerts and rollouts as a user](trying-the-last-fixes-as-a-user.md)
+- [A third review: flaws of pairs, and changed tests](third-review-of-tests-and-limits.md)
+- [Trying Kubernetes, enrolment, teams' keys and other collapses as a user](trying-kubernetes-keys-and-collapses.md)

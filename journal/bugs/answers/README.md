@@ -54,3 +54,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [One viewer's fast clock sent a planned panel to raw for everyone](fast-clock-sent-a-panel-to-raw.md)
 - [Planned answers from raw during a rollout](raw-answers-during-a-rollout.md)
 - [A sum of one series, on a tie (27.1)](a-sum-of-one-series-on-a-tie.md)
+- [An engine without rounds named no cut-off region (29.5)](an-engine-without-rounds-named-no-region.md)

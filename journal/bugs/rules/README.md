@@ -31,3 +31,5 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Targets whose scrapes timed out were held (11.3)](timed-out-targets-were-held.md)
 - [A hung log hid behind its takeovers (21.3, 22.19)](a-hung-log-hid-behind-its-takeovers.md)
 - [Four seeds in which alerts differed from Prometheus's](seeds-in-which-alerts-differ.md)
+- [A late end was stored at the wrong time for a moment](a-late-end-was-stored-at-the-wrong-time.md)
+- [Removed rules left a marker to each other (29.6)](removed-rules-left-a-marker-to-each-other.md)
