@@ -34,25 +34,27 @@ func TestTheArchiveChargesWhatAWindowDecodesTo(t *testing.T) {
 	holdOf := func(ceiling int64) *memory.Hold { return memory.New(ceiling).Open(memory.Upkeep, func(error) {}) }
 
 	dir := memdir.New()
-	a, r := &archive{dir: dir}, &row{Wants: []pull.Want{{}}, Windows: map[int64]*file{}}
+	a, r := &archive{dir: dir}, new(row)
+	wants := []pull.Want{{Span: windowSpan(window)}}
 	write := func(hold *memory.Hold) error {
-		r.Windows[window] = &file{Unwritten: true}
-		return a.write(hold, r, window, r.Windows[window], results)
+		r.Files = append(r.Files, &file{Unwritten: true})
+		return a.write(hold, place{r, r.Files[0]}, wants, results)
 	}
 	require.ErrorIs(t, write(holdOf(block.Bytes())), memory.ErrShort)
-	require.Empty(t, r.Windows)
+	require.Empty(t, r.Files)
 	require.NoError(t, write(nil))
 
-	_, err = a.read(holdOf(block.Bytes()), r, r.Windows[window])
+	f, all := found{*r.Files[0], place{r, r.Files[0]}}, []offer{{span: wants[0].Span}}
+	_, err = a.read(holdOf(block.Bytes()), f, all)
 	require.ErrorIs(t, err, memory.ErrShort)
 	read, _ := dir.Traffic()
 	require.Zero(t, read)
-	require.Len(t, r.Windows, 1, "a window that found no room is still sound")
+	require.Len(t, r.Files, 1, "a file that found no room is still sound")
 
 	hold := holdOf(10 * block.Bytes())
-	got, err := a.read(hold, r, r.Windows[window])
+	got, err := a.read(hold, f, all)
 	require.NoError(t, err)
-	require.InEpsilon(t, bytesOf(got), hold.Bytes(), 0.3)
+	require.InEpsilon(t, got[0].Bytes(), hold.Bytes(), 0.3)
 }
 
 func TestAShardThatHasMovedAwayKeepsItsFilesOnlyWhileTheirPlanIsInUse(t *testing.T) {

@@ -121,7 +121,8 @@ func TestTheArchiveOutlivesARestartUnlessTheLogLosesWhatItReflects(t *testing.T)
 				}
 				sum, _ := w.pull(repair, w.requestFor(windowSpan(w.at)))
 				require.EqualValues(w, 3, sum)
-				require.NoError(w, s.archiveFetched(repair))
+				s.archiveFetched(repair)
+				require.False(w, w.isArchiveFailing.Load())
 				require.NoError(w, w.archive.save())
 
 				if name == "lost" {

@@ -195,6 +195,9 @@ type testAgent struct {
 	newest         map[plan.Source]objectlog.Position
 	dead, declines bool
 	calls          map[string]int
+	// evaluated has the wants of its calls for panes, and afterEvaluating runs before each reply.
+	evaluated       []pull.Want
+	afterEvaluating func()
 }
 
 func (w *world) agent(id string) *testAgent {
@@ -237,7 +240,11 @@ func (a *testAgent) callsOf(method string) (calls int) {
 
 func (a *testAgent) panes(ctx context.Context, request pull.PanesRequest) (reply pull.PanesReply, _ error) {
 	a.mu.Lock()
+	if a.afterEvaluating != nil {
+		defer a.afterEvaluating()
+	}
 	defer a.mu.Unlock()
+	a.evaluated = append(a.evaluated, request.Wants...)
 	sources := pull.SourcesOf(request.Sources)
 	if a.declines {
 		return pull.PanesReply{Declined: sources}, nil
