@@ -23,6 +23,8 @@ var designBugs = []bug{
 	// An agent's position is compared with the cut by number.
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go",
 		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
+	// A merge of history leaves its shard with copies that nobody has confirmed.
+	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go", "{ return confirm(c.ctx) })", "{ return nil })")},
 	// An engine takes new cursors, and keeps its panes.
 	{"TestPanesGoWithTheirCursor", inCollector("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
 
