@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
 )
 
@@ -160,4 +161,19 @@ func TestAnIncidentAfterAnEndThatWasNotStoredPages(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		require.Len(w.t, w.turnsOf("A"), 4)
 	})
+}
+
+// The store can tell of an incident's end before the engine that ended it does.
+func TestAnIncidentBehindAReplayIsStillSentIfTheStoreEndsIt(t *testing.T) {
+	own, began := labels.FromStrings("alertname", "A"), time.Unix(1000, 0)
+	earlier := &alert{Alert: rules.Alert{Labels: own, State: rules.StateInactive, ActiveAt: began.Add(-time.Hour)}}
+	waiting := &alert{Alert: rules.Alert{Labels: own, State: rules.StateFiring, ActiveAt: began, FiredAt: began}}
+	state := &tracker{alerts: alertSet{own.Hash(): waiting}, replays: replays{own.Hash(): {resting: earlier}}, moved: map[uint64]time.Time{}}
+
+	state.takeEnd(storedState{series: own, seen: began.Add(time.Minute), ended: true})
+	require.Nil(t, state.alerts.active(own.Hash()))
+	queued := state.replays[own.Hash()].queued()
+	require.Len(t, queued, 1)
+	require.Equal(t, rules.StateFiring, queued[0].State)
+	require.Equal(t, []time.Time{began, began.Add(time.Minute)}, []time.Time{queued[0].FiredAt, queued[0].ended})
 }
