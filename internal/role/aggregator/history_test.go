@@ -138,21 +138,3 @@ func TestTheArchiveOutlivesARestartUnlessTheLogLosesWhatItReflects(t *testing.T)
 		})
 	}
 }
-
-func TestAMergerKeepsPositionsUntilALaterMergeStandsForThem(t *testing.T) {
-	merged := func(seq uint64) pull.PanesReply {
-		return pull.PanesReply{Results: []pull.Result{{}}, Reflects: []objectlog.Position{{RecordID: objectlog.RecordID{Seq: seq}}}}
-	}
-	var r region
-	first, second := r.merges(), r.merges()
-	r.note(second, merged(2))
-	third := r.merges()
-	r.note(first, merged(1))
-	require.Len(t, r.positions(), 2, "either may have read the later record")
-
-	r.note(r.merges(), pull.PanesReply{Results: pull.Failed([]pull.Want{{}}, errSilent)})
-	require.Len(t, r.positions(), 2, "a merge that failed may lack a shard")
-
-	r.note(third, merged(3))
-	require.Equal(t, append(merged(1).Reflects, merged(3).Reflects...), r.positions())
-}

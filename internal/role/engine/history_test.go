@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/engine/collector"
 )
 
@@ -101,5 +105,80 @@ func TestBlankHistoryIsCopiedAsBlank(t *testing.T) {
 		key := r.state.Plans[1].Summaries[0].Key
 		require.Greater(t, a.store.Pin(key).Blank().Length(), (20 * time.Hour).Milliseconds())
 		require.Positive(t, a.collector.CopiedBytes())
+	})
+}
+
+// withHours gives the rig's summary a day of history, with a sample in each hour, and returns the calls for panes that are made.
+func (r *rig) withHours() (calls func() []pull.ShardPanesRequest) {
+	r.state.Plans[1].Summaries[0].History = (24 * time.Hour).Milliseconds()
+	for range 25 {
+		time.Sleep(time.Hour)
+		r.old = time.Now().Add(-20 * time.Minute).Truncate(time.Minute).UnixMilli()
+		r.write("first", 1)
+	}
+	var mu sync.Mutex
+	var all []pull.ShardPanesRequest
+	r.onPull = func(request pull.ShardPanesRequest) {
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, request)
+	}
+	return func() []pull.ShardPanesRequest {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(all)
+	}
+}
+
+func TestEnginesThatHoldDifferentSummariesNameTheSameSwaths(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		calls, p := r.withHours(), r.state.Plans[1]
+		p.Summaries = append(p.Summaries, new(*p.Summaries[0]))
+		p.Summaries[0].Engines, p.Summaries[1].Engines = []string{"a"}, []string{"b"}
+		p.SetGeneration(1)
+		r.start("a", t.TempDir())
+		r.start("b", t.TempDir())
+		twoRounds()
+
+		swaths := [2]map[string]bool{{}, {}}
+		for _, call := range calls() {
+			if want := call.Wants[0]; want.Span.To < time.Now().Add(-time.Hour).UnixMilli() {
+				require.Len(t, call.Along, 2)
+				require.Equal(t, want.Span, want.Span.Intersect(call.Along[want.Key.Summary].Span))
+				swaths[want.Key.Summary][fmt.Sprint(call.Along)] = true
+			}
+		}
+		require.NotEmpty(t, swaths[0])
+		require.Equal(t, swaths[0], swaths[1])
+	})
+}
+
+// Late samples keep the newest past panes stale, and each of their repairs is slow.
+func TestAnOldPaneIsRepairedWhileNewerOnesNeverAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.withHours()
+		var isSlow atomic.Bool
+		r.onPull = func(request pull.ShardPanesRequest) {
+			if isSlow.Load() && request.Wants[0].Span.To < time.Now().Add(-5*time.Minute).UnixMilli() {
+				time.Sleep(40 * time.Second)
+			}
+		}
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		isSlow.Store(true)
+		oldest := r.old - (20 * time.Hour).Milliseconds()
+		for n := range 40 {
+			r.old = time.Now().Add(-time.Duration(10+7*(n%20)) * time.Minute).UnixMilli()
+			r.write("late", 1)
+			if n == 20 {
+				r.old = oldest
+				r.write("second", 2)
+			}
+			time.Sleep(7 * time.Second)
+		}
+		r.old = oldest
+		require.InDelta(t, 3, a.drawn().value, 0)
 	})
 }

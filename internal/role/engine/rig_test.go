@@ -51,6 +51,8 @@ type rig struct {
 	old int64
 	// hooks has, by method, what each call must do first.
 	hooks sync.Map
+	// onPull, if it is set, sees each call for panes.
+	onPull func(pull.ShardPanesRequest)
 	// paneTime is how long the aggregator takes for each pane.
 	paneTime time.Duration
 	// sources is what it reports of each shard.
@@ -135,6 +137,9 @@ func (r *rig) serveShards(p *plan.Plan) {
 	pull.ShardPanes.Handle(server, func(ctx context.Context, request pull.ShardPanesRequest) (pull.PanesReply, error) {
 		if len(request.Floors) == 0 { // It only tests the link.
 			return pull.PanesReply{}, nil
+		}
+		if r.onPull != nil {
+			r.onPull(request)
 		}
 		for _, want := range request.Wants {
 			await.Sleep(ctx, r.paneTime*time.Duration(len(want.Times(cmp.Or(request.Plan, p)))))

@@ -86,7 +86,10 @@ type story struct {
 // tell runs a story on a store in a folder.
 func tell(t *testing.T, script func(*story)) { tellOn(t, inFolder, script) }
 
-func tellOn(t *testing.T, layout layout, script func(*story)) {
+func tellOn(t *testing.T, layout layout, script func(*story)) { tellAs(t, 1, layout, script) }
+
+// tellAs has the regions and settings of the world of some seed.
+func tellAs(t *testing.T, seed uint64, layout layout, script func(*story)) {
 	if *steady {
 		cryptotest.SetGlobalRandom(t, *first) // Ids and nonces are drawn from it.
 	} else {
@@ -94,7 +97,7 @@ func tellOn(t *testing.T, layout layout, script func(*story)) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		rng := rand.New(rand.NewPCG(1, 1))
-		w, end := newWorld(t, rng, 1, layout, nil)
+		w, end := newWorld(t, rng, seed, layout, nil)
 		defer end()
 		w.installHistory(rng, 30*time.Hour)
 		script(&story{world: w, rng: rng, sent: w.history})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 // keepLandings is how long after a pane has landed its ledger can say which pull brought it. By then it has
@@ -19,9 +18,9 @@ const keepLandings = 2 * time.Minute
 // bundle is the summaries and partitions that this engine holds of those that are evaluated together.
 // Whenever one of them lacks a pane, all are pulled at that time, and queries see the new panes together.
 type bundle struct {
-	// The collector's lock guards ledgers and pace, which says which lane pulls the bundle's history.
+	strand *heldStrand
+	// The collector's lock guards ledgers.
 	ledgers []*ledger
-	pace    pace
 	// storing is held from a lane's first Put until its fetches have landed. Otherwise the other lane, on landing
 	// its own fetches, would publish some of these panes and not the rest.
 	storing sync.Mutex
@@ -35,6 +34,13 @@ type bundleFetch struct {
 	fetches []*paneFetch
 	// parts has the outcome of each fetch, once they have ended.
 	parts []fetchResult
+}
+
+func fetchesOf(batch []bundleFetch) (fetches []*paneFetch) {
+	for _, c := range batch {
+		fetches = append(fetches, c.fetches...)
+	}
+	return fetches
 }
 
 // landing is a pane.Landing on the monotonic clock, so that a correction of the engine's clock moves it too.
@@ -93,22 +99,22 @@ func (b *bundle) lacksHistory(through int64) bool {
 	return slices.ContainsFunc(b.ledgers, func(l *ledger) bool { return !l.fresh.Covers(l.older(through)) || l.lastProblem() != nil })
 }
 
-// unfinishedOf returns the bundles of a class that may lack history. Lanes look for work after every change, and in a large
-// plan nearly all bundles have none. The caller holds the lock for writing.
-func (c *Collector) unfinishedOf(g *generation, class pull.Class) []*bundle {
-	if g.unfinished == nil {
-		g.unfinished = map[pull.Class][]*bundle{}
-		for class, bundles := range g.classes {
-			g.unfinished[class] = slices.DeleteFunc(slices.Clone(bundles), func(b *bundle) bool { return !b.lacksHistory(c.through) })
-		}
+// findUnfinished brings each strand's list of the bundles that may lack history up to date. The picker looks for work after
+// every change, and in a large plan nearly all bundles have none. The caller holds the lock for writing.
+func (c *Collector) findUnfinished(g *generation) {
+	if g.knowsUnfinished {
+		return
 	}
-	return g.unfinished[class]
+	g.knowsUnfinished = true
+	for _, s := range g.strands {
+		s.unfinished = slices.DeleteFunc(slices.Clone(s.bundles), func(b *bundle) bool { return !b.lacksHistory(c.through) })
+	}
 }
 
 // reopenBundles must be called after each step in which a ledger may have come to lack history. The caller holds the lock.
 func (c *Collector) reopenBundles() {
 	for _, g := range c.generations {
-		g.unfinished = nil
+		g.knowsUnfinished = false
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package collector keeps an engine's summaries complete and fresh.
 //
 // Start with round.go: a round learns what has changed, and marks panes as stale in each summary's ledger (ledger.go).
-// A lane is a goroutine that pulls the stale and missing panes, either live ones (live.go) or past ones (past.go).
+// Lanes pull the stale and missing panes, either live ones (live.go) or past ones, which come in swaths (past.go).
 // A pull "lands" when its panes are stored and published to queries, a bundle at a time (bundle.go).
 //
 // Queries see the outcome as holdings (holding.go). copy.go copies history from another holder.

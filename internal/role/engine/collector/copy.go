@@ -36,6 +36,8 @@ const (
 	chunksAtOnce = 4
 	// firstChunk is the width of a bundle's first chunk, whose size is not known. Each is at most chunkGrowth times the last.
 	firstChunk, chunkGrowth = time.Minute, 8
+	// tile is the time that one of the store's tiles has, for most summaries.
+	tile = time.Hour
 	// maxChunkSteps bounds a chunk however small its panes are, since saving each of its tiles goes through all that are unsaved.
 	maxChunkSteps = 1440
 )
@@ -77,8 +79,9 @@ func (c *Collector) toCopy(again bool) (ledgers []*ledger) {
 		if c.listed(number).State == plan.Staged || !g.retired.IsZero() {
 			continue
 		}
-		for _, class := range slices.Sorted(maps.Keys(g.classes)) {
-			for _, b := range c.unfinishedOf(g, class) {
+		c.findUnfinished(g)
+		for _, s := range g.strands {
+			for _, b := range s.unfinished {
 				if again && slices.ContainsFunc(b.ledgers, lacks) || b.awaitsCopy(c.through) {
 					ledgers = append(ledgers, b.ledgers...)
 				}

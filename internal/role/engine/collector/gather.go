@@ -67,9 +67,11 @@ func (c *Collector) Known() pull.Shards {
 
 // gather returns a fetch that merges wants over all shards, and adds to reflected what its results reflect.
 // Their fetches must have begun, so that they hear of any change after the floors.
-func (c *Collector) gather(reflected *pull.Reflected) pull.Fetch {
+// Only its first call has along, since a later one is for wants that found no room.
+func (c *Collector) gather(along []pull.Want, reflected *pull.Reflected) pull.Fetch {
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-		reply := c.puller.Pull(ctx, p, pull.ShardPanesRequest{Wants: wants}, c.Known())
+		reply := c.puller.Pull(ctx, p, pull.ShardPanesRequest{Wants: wants, Along: along}, c.Known())
+		along = nil
 		reflected.Add(reply.Reflects...)
 		return reply.Results
 	}

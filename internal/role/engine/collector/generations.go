@@ -30,16 +30,17 @@ type generation struct {
 	// not taken up again: the pull could land on top of a fresher pane that the new ledger knows nothing of.
 	dropped map[pane.Key]*ledger
 	bundles map[pull.Together]*bundle
-	// classes has the bundles that each set of lanes pulls.
+	// classes has the bundles that each live lane pulls.
 	classes map[pull.Class][]*bundle
-	// unfinished caches the bundles of each class that may lack history. A round sets it to nil, and unfinishedOf fills it.
-	unfinished map[pull.Class][]*bundle
+	// strandOf has the strand of each of the plan's summaries, and strands those of which some bundle is held.
+	strandOf []*strand
+	strands  []*heldStrand
+	// knowsUnfinished is unset by a round, and set by findUnfinished.
+	knowsUnfinished bool
 	// pulling ends when the generation is retired.
 	pulling context.Context
 	stop    context.CancelFunc
 	retired time.Time
-	// firstPassDue is until when the second pass waits for another batch of the first.
-	firstPassDue time.Time
 	// reported needs no lock.
 	reported atomic.Pointer[reported]
 }
@@ -53,7 +54,7 @@ func (c *Collector) applyCatalog(ctx context.Context, state catalog.State) {
 			listed, _ := state.Catalog.Numbered(number)
 			g = &generation{
 				plan: state.Plans[number], track: listed.Track, byKey: map[pane.Key]*ledger{}, dropped: map[pane.Key]*ledger{},
-				bundles: map[pull.Together]*bundle{}, classes: map[pull.Class][]*bundle{},
+				bundles: map[pull.Together]*bundle{}, classes: map[pull.Class][]*bundle{}, strandOf: strandsOf(state.Plans[number]),
 			}
 			g.pulling, g.stop = context.WithCancel(ctx)
 		}
@@ -147,16 +148,29 @@ func (c *Collector) addLedger(g *generation, l *ledger) {
 	if g.bundles[together] == nil {
 		if g.classes[class] == nil {
 			c.startLiveLane(g, class)
-			c.startPastLanes(g, class)
 		}
-		g.bundles[together] = &bundle{}
-		g.classes[class] = append(g.classes[class], g.bundles[together])
+		b := &bundle{strand: c.holdStrand(g, g.strandOf[l.summary.Key.Summary])}
+		g.bundles[together] = b
+		g.classes[class] = append(g.classes[class], b)
+		b.strand.bundles = append(b.strand.bundles, b)
 	}
 	g.reported.Store(nil)
-	l.bundle, g.unfinished = g.bundles[together], nil
+	l.bundle, g.knowsUnfinished = g.bundles[together], false
 	g.ledgers = append(g.ledgers, l)
 	l.bundle.ledgers = append(l.bundle.ledgers, l)
 	g.byKey[l.summary.Key] = l
+}
+
+// holdStrand returns the generation's record of a strand, and sees that it is pulled. The caller holds the lock.
+func (c *Collector) holdStrand(g *generation, of *strand) *heldStrand {
+	if i := slices.IndexFunc(g.strands, func(s *heldStrand) bool { return s.strand == of }); i >= 0 {
+		return g.strands[i]
+	}
+	if len(g.strands) == 0 {
+		c.startPastPicker(g)
+	}
+	g.strands = append(g.strands, &heldStrand{strand: of})
+	return g.strands[len(g.strands)-1]
 }
 
 // release gives up the ledgers that the catalog has given to others for longer than linger. The caller holds the lock.

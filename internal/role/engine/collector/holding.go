@@ -128,7 +128,7 @@ func (c *Collector) holdingOf(l *ledger) (h Holding, progress float64) {
 	if len(l.coarse) > 0 && c.asOf >= since {
 		// The first pass counts for its sixth of the panes. Between stale coarse panes are gaps with no coarse step.
 		missing -= lacking.Intersect(l.coarse).Length() / 6
-		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), func(s pane.Span) bool { return pane.Grid{pane.CoarseStep}.Floor(s.To) >= s.From })
+		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), hasCoarseStep)
 	}
 	h.Ready = h.whole || h.coarse && c.listed(l.summary.Key.Generation).Partial
 	if c.completed > 0 {

@@ -67,7 +67,7 @@ func (l *lane) holdsBack(priority schedule.Priority) bool {
 }
 
 // awaitsNewest reports whether a ledger's older panes must wait for its newest. The caller holds the lock.
-func (l *pastLane) awaitsNewest(ledger *ledger) bool {
+func (l *lane) awaitsNewest(ledger *ledger) bool {
 	if l.hasWaitedOut() {
 		return false
 	}

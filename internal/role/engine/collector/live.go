@@ -16,6 +16,8 @@ const slowLivePull = time.Second
 // liveLane pulls the panes of the last few minutes, after each round.
 type liveLane struct {
 	*lane
+	// class is that of the bundles which it pulls.
+	class pull.Class
 	// picked is the round after which the lane last picked.
 	picked int
 	// confirmedThrough is the newest pane that the lane has wanted a round for.
@@ -25,7 +27,7 @@ type liveLane struct {
 }
 
 func (c *Collector) startLiveLane(g *generation, class pull.Class) {
-	l := &liveLane{lane: c.newLane(g, class, live)}
+	l := &liveLane{lane: c.newLane(g, live), class: class}
 	c.lanes.Go(func() { l.run(g.pulling) })
 }
 
@@ -77,7 +79,7 @@ func (l *liveLane) pick() []bundleFetch {
 }
 
 func (l *liveLane) priority() schedule.Priority {
-	if l.stage() == staged {
+	if l.stageOf(l.generation) == staged {
 		return schedule.Staged
 	}
 	return schedule.Live
@@ -98,12 +100,12 @@ func (l *liveLane) pull(ctx context.Context, batch []bundleFetch) {
 func (l *liveLane) bringWatched(ctx context.Context, batch []bundleFetch, reflected *pull.Reflected) {
 	priority := l.priority()
 	if priority != schedule.Live {
-		l.bring(ctx, batch, priority, reflected)
+		l.bring(ctx, batch, nil, priority, reflected)
 		return
 	}
 	began := time.Now()
 	overdue := time.AfterFunc(max(slowLivePull, 2*l.slowest), l.RoundSoon)
 	defer overdue.Stop()
-	l.bring(ctx, batch, priority, reflected)
+	l.bring(ctx, batch, nil, priority, reflected)
 	l.slowest = max(time.Since(began), l.slowest*7/8)
 }

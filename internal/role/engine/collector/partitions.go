@@ -51,7 +51,7 @@ func failAll(all []fetchResult, err error) {
 }
 
 // fetch brings in a batch, and adds to reflected what that reflects.
-func (l *lane) fetch(ctx context.Context, batch []*paneFetch, reflected *pull.Reflected) []fetchResult {
+func (l *lane) fetch(ctx context.Context, batch []*paneFetch, along []pull.Want, reflected *pull.Reflected) []fetchResult {
 	var wants []pull.Want
 	var sizes []int64
 	for _, f := range batch {
@@ -69,7 +69,7 @@ func (l *lane) fetch(ctx context.Context, batch []*paneFetch, reflected *pull.Re
 	calls.SetLimit(callsAtOnce)
 	for _, call := range l.callsFor(wants, sizes) {
 		calls.Go(func() error {
-			for i, result := range pull.InTurns(ctx, l.plan, pull.Pick(wants, call), l.gather(reflected)) {
+			for i, result := range pull.InTurns(ctx, l.plan, pull.Pick(wants, call), l.gather(along, reflected)) {
 				results[call[i]], bytes[call[i]] = dropUnkeptGroups(l.plan.Summary(wants[call[i]].Key), result), result.Bytes()
 			}
 			return nil
@@ -130,6 +130,11 @@ func dropUnkeptGroups(s *plan.Summary, result pull.Result) pull.Result {
 // put stores what a fetch brought. If that does not fit, it tries without the groups that crowd the rest.
 func (l *lane) put(f *paneFetch, results []pull.Result) *wire.Error {
 	s := f.ledger.summary
+	var blank pane.Spans
+	if len(results) == 1 && !f.coarse && !results[0].Empty() { // A swath may begin hours before a summary's first sample.
+		results = []pull.Result{results[0].Trim(f.want())}
+		blank = results[0].Blank
+	}
 	if !slices.ContainsFunc(results, func(r pull.Result) bool { return !r.IsBlank() }) {
 		if f.coarse {
 			l.store.PutCoarseBlank(s, f.span)
@@ -150,6 +155,9 @@ func (l *lane) put(f *paneFetch, results []pull.Result) *wire.Error {
 	err := l.store.Put(s, blocks)
 	if wire.Is(err, wire.OverBudget) && len(blocks) == 1 && !s.Leaders.Only() && summary.Shed(s, blocks[0]) {
 		err = l.store.Put(s, blocks)
+	}
+	if err == nil && len(blank) > 0 {
+		l.store.PutBlank(s, s.Grid.Snap(blank.Hull()))
 	}
 	return wire.ErrorOf(err)
 }

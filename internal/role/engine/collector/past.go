@@ -2,6 +2,8 @@ package collector
 
 import (
 	"context"
+	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -11,120 +13,268 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
+// The panes behind the live ones are pulled swath by swath (strand.go), be they a new summary's history, a restore's or repairs.
+
+// need is why a past pane is pulled. Each has places of its own, so a rollout never delays a repair.
+type need int
+
 const (
-	// tile is the most history pulled at once. Engines cut at the same times, so aggregators' caches serve all copies.
-	tile = time.Hour
-	// coarseTile has as many coarse panes as a tile has panes on the default grid.
-	coarseTile = 6 * tile
+	missing need = iota
+	outdated
+	needs
 )
 
-// pastLane pulls the panes behind the live ones: the history of a new summary, and repairs.
-type pastLane struct {
+const (
+	// pastPulls is how many pulls of one generation are under way for each need.
+	pastPulls = 12
+	// strandPulls is how many of those one strand may have, so that a slow one leaves places for the rest.
+	// Agents then evaluate one swath while another is merged, and a third is sent.
+	strandPulls = 3
+	// repairSpans is in how many runs of panes a repair names the summaries of other engines.
+	repairSpans = 4
+)
+
+// heldStrand is the bundles that this engine holds of a strand. The collector's lock guards it.
+type heldStrand struct {
+	*strand
+	bundles []*bundle
+	// unfinished caches those that may lack history. See findUnfinished.
+	unfinished []*bundle
+	underWay   [needs]int
+	// repairsOldest alternates. Late samples keep adding to the newest stale panes, on a large fleet faster than a pull goes round.
+	repairsOldest bool
+	// wasEmpty means that the last missing swath had no value. What lies before it most likely has none either,
+	// as on a new fleet, so all of that is asked for at once.
+	wasEmpty bool
+}
+
+// pastPicker decides which past panes of a generation to pull next. The collector's lock guards it.
+type pastPicker struct {
+	*Collector
+	generation *generation
+	// byAge has a lane for each but live.
+	byAge    [ages]*lane
+	underWay [needs]int
+	// turn is the index of the strand that was last offered a place.
+	turn [needs]int
+}
+
+// pastPull is one batch of past panes.
+type pastPull struct {
 	*lane
-	// pace is that of the bundles that the lane pulls.
-	pace pace
-	// deep means that the last batch was from before the newest tile.
-	deep bool
-	// lastDeepEmpty means that the last deep batch was wholly empty. What lies before it most likely is too,
-	// as on a new fleet, so the next is not cut at a tile.
-	lastDeepEmpty bool
+	need     need
+	priority schedule.Priority
+	strands  []*heldStrand
+	batch    []bundleFetch
+	// along has the swaths that the batch is a part of, or nothing if it goes alone.
+	along []pull.Want
 }
 
-func (c *Collector) startPastLanes(g *generation, class pull.Class) {
-	for pace := range paces {
-		for _, age := range []age{history, coarse, coarse, fine, fine} { // One is evaluated while the other is merged.
-			l := &pastLane{lane: c.newLane(g, class, age), pace: pace}
-			c.lanes.Go(func() { l.run(g.pulling) })
-		}
+func (c *Collector) startPastPicker(g *generation) {
+	p := &pastPicker{Collector: c, generation: g}
+	for a := history; a < ages; a++ {
+		p.byAge[a] = c.newLane(g, a)
 	}
+	c.lanes.Go(func() { p.run(g.pulling) })
 }
 
-func (l *pastLane) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		var batch []bundleFetch
+func (p *pastPicker) run(ctx context.Context) {
+	var underWay [needs]int
+	for isTimed := false; ctx.Err() == nil; {
+		var next *pastPull
 		waiting, cancel := ctx, func() {}
-		if len(l.retryAt) > 0 || (l.age == fine && l.stage() == staged) {
+		if isTimed {
 			waiting, cancel = context.WithTimeout(ctx, RetryAfter)
 		}
-		err := l.awaitThrottled(waiting, func() bool { batch = l.pick(); return len(batch) > 0 })
+		_ = p.awaitThrottled(waiting, func() bool {
+			next = p.pick()
+			before, wasTimed := underWay, isTimed
+			underWay, isTimed = p.underWay, p.waitsForTime()
+			return underWay != before || isTimed != wasTimed || next != nil
+		})
 		cancel()
-		if err == nil {
-			l.pull(ctx, batch)
+		if next != nil {
+			p.lanes.Go(func() { p.pull(ctx, next) })
 		}
 	}
 }
 
-// pick begins the fetches of the next batch: one tile of what the lane's summaries lack. The caller holds the lock.
-func (l *pastLane) pick() []bundleFetch {
-	if l.completed == 0 {
+// waitsForTime reports whether there may be work once a rest has ended, or the generation is active. Neither wakes the picker.
+func (p *pastPicker) waitsForTime() bool {
+	return p.stageOf(p.generation) == staged || slices.ContainsFunc(p.byAge[history:], func(l *lane) bool { return len(l.retryAt) > 0 })
+}
+
+// pick begins the fetches of the next pull, if there is one and it has a place.
+func (p *pastPicker) pick() *pastPull {
+	if p.completed == 0 {
 		return nil
 	}
-	stage := l.stage()
-	l.endRests()
-	if l.age == fine && stage == staged && time.Now().Before(l.generation.firstPassDue) {
-		return nil
+	p.findUnfinished(p.generation)
+	for _, l := range p.byAge[history:] {
+		l.endRests()
 	}
-	bundles := l.unfinishedOf(l.generation, l.class)
-	needs := map[*ledger]pane.Spans{}
-	var all, stale pane.Spans
-	for _, b := range bundles {
-		for _, ledger := range b.ledgers {
-			if l.isResting(ledger) || b.pace != l.pace || l.awaitsNewest(ledger) {
+	job := p.pickRepair()
+	if job == nil {
+		job = p.pickSwath()
+	}
+	if job != nil {
+		p.count(job, 1)
+	}
+	return job
+}
+
+// count adds to the pulls that are under way.
+func (p *pastPicker) count(job *pastPull, n int) {
+	p.underWay[job.need] += n
+	for _, s := range job.strands {
+		s.underWay[job.need] += n
+	}
+}
+
+// withPlaces yields the strands that may have work and have a place for a need, beginning after the last that had a turn.
+func (p *pastPicker) withPlaces(n need) iter.Seq[*heldStrand] {
+	return func(yield func(*heldStrand) bool) {
+		all := p.generation.strands
+		for range len(all) {
+			if p.underWay[n] >= pastPulls {
+				return
+			}
+			p.turn[n] = (p.turn[n] + 1) % len(all)
+			if s := all[p.turn[n]]; len(s.unfinished) > 0 && s.underWay[n] < strandPulls && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// pickSwath begins to pull the newest swath that some strand lacks. A strand's first pass goes before its second.
+func (p *pastPicker) pickSwath() *pastPull {
+	stage := p.stageOf(p.generation)
+	for s := range p.withPlaces(missing) {
+		for _, l := range p.byAge[history:] {
+			// The second pass would take the aggregators and the links from the first, on this engine or another.
+			if l.age == fine && stage == staged {
 				continue
 			}
-			if lacks := l.lacks(b, ledger, stage); len(lacks) > 0 {
-				needs[ledger] = lacks
-				all = all.Union(lacks)
-				stale = stale.Union(lacks.Intersect(spansOf(ledger.stale)))
-			} else if l.age >= coarse {
-				ledger.problem[l.age] = nil // Another lane has brought the panes, and this one may never pull again.
+			job := &pastPull{lane: l, need: missing, priority: l.pastPriority(stage)}
+			lacking := l.lacking(s, missing, stage)
+			if len(lacking.all) > 0 && !l.holdsBack(job.priority) && job.takeSwath(s, lacking, stage) {
+				return job
 			}
 		}
-	}
-	if len(all) == 0 || l.holdsBack(l.priority()) {
-		return nil
-	}
-	// A tile may cut the span of a pane whose time lies in the next, and so lack nothing itself.
-	for len(all) > 0 {
-		window := l.nextTile(all, stale, stage == staged || l.age != history)
-		if batch := l.beginBatch(bundles, needs, window, l.batchBytes); len(batch) > 0 {
-			return batch
-		}
-		all, stale = all.Subtract(pane.Set(window)), stale.Subtract(pane.Set(window))
 	}
 	return nil
 }
 
-// nextTile chooses the history to pull, of all that is lacking. Stale panes come first, and then the newest.
-//
-// But time and late samples keep adding to those, and on a large fleet faster than one batch goes round.
-// So every other batch is from further back. A new generation's history does not grow, and is pulled straight back.
-func (l *pastLane) nextTile(all, stale pane.Spans, straight bool) pane.Span {
-	width := tile
-	if l.age == coarse {
-		width = coarseTile
+// takeSwath begins the fetches for the newest swath of which something is lacking, and reports whether there were any.
+func (job *pastPull) takeSwath(s *heldStrand, lacking lack, stage stage) bool {
+	if s.wasEmpty {
+		return len(job.take(s, lacking, lacking.all.Hull())) > 0
 	}
-	tileOf := func(span pane.Span) pane.Span {
-		return pane.Span{From: pane.Grid{width.Milliseconds()}.Floor(span.To-1) + 1, To: span.To}
-	}
-	newest := tileOf(pane.Span{To: l.through - pull.Recent.Milliseconds()})
-	older := all.Intersect(pane.Set(pane.Span{From: all[0].From, To: newest.From - 1}))
-	l.deep = len(older) > 0 && (straight || !l.deep || all.Hull().To < newest.From && len(stale) == 0)
+	swath, times := job.takeNewest(s, lacking)
 	switch {
-	case l.deep && l.lastDeepEmpty:
-		return older.Hull()
-	case l.deep:
-		return tileOf(older.Hull())
-	case len(stale) > 0:
-		return tileOf(stale.Hull())
+	case len(times) == 0 || job.isShortened(s, swath):
+	case job.age == history && s.hasCoarse && stage != whole: // These are what the first pass leaves at its edges.
+		job.along = job.swathOf(s.summaries, wholeMinutes(times))
+	default:
+		job.along = job.swathOf(s.summaries, pane.Spans{swath})
 	}
-	return tileOf(all.Hull())
+	return len(times) > 0
 }
 
-// priority returns the priority of the lane's pulls. The history of a generation that serves matters more than
+// pickRepair begins to pull stale panes. Most repairs are short, so one takes as many strands of a class as make up a swath.
+func (p *pastPicker) pickRepair() *pastPull {
+	l, stage := p.byAge[history], p.stageOf(p.generation)
+	job, size := &pastPull{lane: l, need: outdated, priority: l.pastPriority(stage)}, 0.0
+	for s := range p.withPlaces(outdated) {
+		if len(job.strands) > 0 && s.class != job.strands[0].class {
+			continue
+		}
+		lacking := l.lacking(s, outdated, stage)
+		if len(lacking.all) == 0 {
+			continue
+		}
+		if l.holdsBack(job.priority) {
+			return nil
+		}
+		if s.repairsOldest = !s.repairsOldest; s.repairsOldest {
+			oldest := s.stretchAt(min(lacking.all[0].To, lacking.all[0].From+s.stretch), history)
+			lacking.all = lacking.all.Intersect(pane.Spans{{From: math.MinInt64, To: oldest.To}})
+		}
+		swath, times := job.takeNewest(s, lacking)
+		if len(times) > 0 && !job.isShortened(s, swath) {
+			job.along = append(job.along, job.swathOf(s.sharingMetrics(lacking), times.Coarsen(0, repairSpans))...)
+		}
+		if size += float64(times.Length()) / float64(s.stretch); size >= 1.0/2 {
+			break
+		}
+	}
+	if len(job.batch) == 0 {
+		return nil
+	}
+	return job
+}
+
+// takeNewest begins the fetches in the newest swath of which something is lacking. It returns the swath's times, and theirs.
+func (job *pastPull) takeNewest(s *heldStrand, lacking lack) (swath pane.Span, times pane.Spans) {
+	// A swath may cut the span of a pane whose time lies in the next, and so lack nothing itself.
+	for all := lacking.all; len(all) > 0 && len(times) == 0; all = all.Subtract(pane.Spans{swath}) {
+		swath = s.stretchAt(all.Hull().To, job.age)
+		times = job.take(s, lacking, swath)
+	}
+	return swath, times
+}
+
+// take begins the fetches for what a strand lacks in a window, as far as the batch has room. It returns their times.
+func (job *pastPull) take(s *heldStrand, lacking lack, window pane.Span) (times pane.Spans) {
+	room := job.batchBytes
+	for _, f := range fetchesOf(job.batch) {
+		room -= f.bytes
+	}
+	batch := job.beginBatch(s.unfinished, lacking.byLedger, window, room)
+	if len(batch) > 0 {
+		job.batch, job.strands = append(job.batch, batch...), append(job.strands, s)
+	}
+	for _, f := range fetchesOf(batch) {
+		times = times.Union(pane.Spans{f.span})
+	}
+	return times
+}
+
+// isShortened reports whether a pull of the strand has lately been too much for some node. The whole swath would be so again.
+func (job *pastPull) isShortened(s *heldStrand, swath pane.Span) bool {
+	return slices.ContainsFunc(fetchesOf(job.batch), func(f *paneFetch) bool {
+		longest := f.ledger.longest[job.age]
+		return f.ledger.bundle.strand == s && longest > 0 && longest < job.gridOf(f.ledger).Count(swath)
+	})
+}
+
+// swathOf returns the wants for the past panes of some summaries at some times, whichever engines hold them.
+func (l *lane) swathOf(summaries []*plan.Summary, times pane.Spans) (wants []pull.Want) {
+	for _, s := range summaries {
+		if pull.ClassOf(s) == pull.Parted { // Agents have room for only a few of its partitions at once.
+			continue
+		}
+		// Another engine may be a round behind, and so need a little more of the oldest.
+		all := ledger{summary: s, forgottenBefore: l.forgottenBefore}
+		past := pane.Span{From: all.history(l.through - time.Minute.Milliseconds()).From, To: all.older(l.through).To}
+		for _, span := range times {
+			span = span.Intersect(past)
+			if l.age == coarse {
+				span = minutesWithin(span)
+			}
+			if span = s.Grid.Snap(span); !span.Empty() {
+				wants = append(wants, pull.Want{Key: s.Key, Span: span, Coarse: l.age == coarse})
+			}
+		}
+	}
+	return wants
+}
+
+// pastPriority returns that of a lane's pulls. The history of a generation that serves matters more than
 // that of a staged one, since queries already need it.
-func (l *pastLane) priority() schedule.Priority {
-	switch stage := l.stage(); {
+func (l *lane) pastPriority(stage stage) schedule.Priority {
+	switch {
 	case l.generation.track == plan.Small: // An edit must not wait for a fold.
 		return schedule.Repair
 	case l.age == fine, l.generation.track == plan.Auto && stage != whole:
@@ -136,24 +286,21 @@ func (l *pastLane) priority() schedule.Priority {
 }
 
 // pull brings a batch in, and ends its fetches.
-func (l *pastLane) pull(ctx context.Context, batch []bundleFetch) {
-	began := time.Now()
+func (p *pastPicker) pull(ctx context.Context, job *pastPull) {
 	var reflected pull.Reflected
-	l.bring(ctx, batch, l.priority(), &reflected)
+	job.bring(ctx, job.batch, job.along, job.priority, &reflected)
 	isEmpty := true
-	l.mu.Lock()
-	if l.age != fine {
-		l.awaitFirstPass(time.Since(began))
+	for _, c := range job.batch {
+		isEmpty = isEmpty && !slices.ContainsFunc(resultsOf(c.parts), func(r pull.Result) bool { return !r.Empty() })
 	}
-	for _, c := range batch {
-		results := resultsOf(c.parts)
-		c.bundle.pace = c.bundle.pace.after(results, l.deep)
-		isEmpty = isEmpty && !slices.ContainsFunc(results, func(r pull.Result) bool { return !r.Empty() })
-	}
-	l.mu.Unlock()
-	if l.deep {
-		l.lastDeepEmpty = isEmpty
-	}
-	l.land(batch, reflected.Positions(), func(f *paneFetch) bool { return len(l.lacks(f.ledger.bundle, f.ledger, l.stage())) == 0 })
-	l.store.Spill() // No lock is held, so live panes never wait for the disk.
+	job.land(job.batch, reflected.Positions(), func(f *paneFetch) bool {
+		return len(job.lacks(f.ledger, p.stageOf(p.generation))) == 0
+	})
+	p.store.Spill() // No lock is held, so live panes never wait for the disk.
+	p.update(func() {
+		p.count(job, -1)
+		if job.need == missing {
+			job.strands[0].wasEmpty = isEmpty
+		}
+	})
 }

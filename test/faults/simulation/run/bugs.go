@@ -61,7 +61,7 @@ var bugs = []bug{
 		"l.markStale(pane.OfAll(changed.Times().Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}})...), c.asOf)",
 	}}},
 	{"a merger keeps panes past the floors that it merged them at", []edit{{
-		"internal/protocol/pull/cache.go", "return merged.Stamp.Revision >= asked.Since }", "return true }",
+		"internal/protocol/pull/cachemerge.go", "return merged.Stamp.Revision >= asked.Since }", "return true }",
 	}}},
 	{"a refresh keeps panes that a late sample has changed", []edit{{
 		"internal/execution/query/raw/refresh.go", "		touched <- times\n", "		touched <- times[:0]\n",
@@ -93,6 +93,9 @@ var rareBugs = []bug{
 	{"TestAMergerWhoseCatalogLagsMergesANewShard", []edit{{
 		"internal/role/aggregator/regions.go", "		missing.Wants = wants\n",
 		"		missing.Wants, missing.Floors = wants, request.Floors[:min(len(request.Floors), len(a.follower.Catalog().Shards))]\n",
+	}}},
+	{"TestARootServesNoMergeThatALateWriteHasTouched", []edit{{
+		"internal/protocol/pull/cachemerge.go", "		c.cut(want.slotIn(p), span, nil)\n", "		_ = span\n",
 	}}},
 	{"TestAMergerKeepsNothingPastItsFloors", []edit{{
 		"internal/protocol/pull/regions.go", "if touches(news.Changed, p, wants) {", "if false {",

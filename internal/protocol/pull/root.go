@@ -1,0 +1,109 @@
+package pull
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+)
+
+// Each region has most of a summary's groups, so an engine that merged the regions would take its history several times over.
+// One aggregator, the root, merges them instead, once for both holders. See journal/decisions/history-in-swaths.md.
+
+// rootFrom is the shortest run of panes that goes through a root. For a usual repair the extra hop would cost more than the bytes.
+const rootFrom = 30 * time.Minute
+
+func only(region string) func(string) bool {
+	return func(other string) bool { return other == region }
+}
+
+// regionsOf returns those of some floors, in order.
+func regionsOf(floors []Floor) (regions []string) {
+	for _, floor := range floors {
+		if !slices.Contains(regions, floor.Region) {
+			regions = append(regions, floor.Region)
+		}
+	}
+	slices.Sort(regions)
+	return regions
+}
+
+// needsRoot reports whether the wants of a bundle are history, and enough of it, from several regions.
+func (g *pulling) needsRoot(ctx context.Context, bundle []Want) bool {
+	isLong := func(want Want) bool { return pane.Set(want.Span).Length() >= rootFrom.Milliseconds() }
+	isElsewhere := func(floor Floor) bool { return floor.Region != g.shards.Floors[0].Region }
+	return g.batch.Plan == nil && !schedule.PriorityOf(ctx).Newest() && slices.ContainsFunc(bundle, isLong) &&
+		len(g.shards.Floors) >= g.shards.MergeFrom && slices.ContainsFunc(g.shards.Floors, isElsewhere)
+}
+
+// rooted is the Fetch of all shards through roots. The wants are dealt as they would be in a region, and the swath chooses the
+// region. So both holders meet at one root. What that fails to merge comes from the regions as if there were no roots.
+func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+	regions, all, mergers := regionsOf(g.shards.Floors), make([]int, len(g.shards.Floors)), 1
+	for i := range all {
+		all[i] = i
+	}
+	for _, region := range regions {
+		mergers = max(mergers, len(g.dealt(0, only(region))))
+	}
+	// Engines' edges differ by seconds.
+	end := pane.Grid{rootFrom.Milliseconds()}.Next(g.batch.Along[0].Span.To - 1)
+	turn := int(xxhash.Sum64(binary.AppendVarint(nil, end)) % uint64(len(regions)))
+	byRegions := func(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+		return g.gather(ctx, p, wants, g.children(inRegions))
+	}
+	return fetchPortions(len(wants), g.dealer.deal(p, wants, mergers, true), func(merger int, wants []Want) []Result {
+		return g.firstOfWays(ctx, p, wants, all, func() []Fetch {
+			roots, stamps := g.healthyFirst(g.dealt(merger, only(regions[(turn+merger)%len(regions)]))), g.stamps(p, wants, all)
+			if len(roots) == 0 || stamps == nil {
+				return []Fetch{byRegions}
+			}
+			return []Fetch{g.through(roots[:1], func() []Floor { return stamps }), byRegions}
+		})
+	})
+}
+
+// part is some of a request's shards, of which a merger gets one reply.
+type part struct {
+	floors []Floor
+	// mergers are the aggregators to ask, if there are several shards.
+	mergers []string
+}
+
+// partsOf returns each shard of a request by itself, but that a root has each other region merged there.
+func (u *Puller) partsOf(p *plan.Plan, request ShardPanesRequest) (parts []part) {
+	self, _ := u.catalog().Node(u.self)
+	regions := regionsOf(request.Floors)
+	isRoot := len(regions) > 1 && request.Plan == nil && routeOf(p, request.Wants) == inRegions
+	place := max(0, slices.Index(u.dealt(0, only(self.Region)), u.self))
+	for _, region := range regions {
+		floors := slices.DeleteFunc(slices.Clone(request.Floors), func(floor Floor) bool { return floor.Region != region })
+		if mergers := u.dealt(place, only(region)); isRoot && region != self.Region && len(floors) > 1 && len(mergers) > 0 {
+			parts = append(parts, part{floors, mergers})
+			continue
+		}
+		for i := range floors {
+			parts = append(parts, part{floors: floors[i : i+1]})
+		}
+	}
+	return parts
+}
+
+// fetchPart gets the panes of one part, from this aggregator if it can.
+func (u *Puller) fetchPart(ctx context.Context, p *plan.Plan, request ShardPanesRequest, mergers []string, local Local) (PanesReply, error) {
+	if len(mergers) > 0 {
+		return u.call(ctx, mergers, request)
+	}
+	if request.Floors[0].Aggregator == u.self {
+		if reply, err := local(ctx, p, request); err == nil {
+			return reply, nil
+		}
+	}
+	return u.shard(ctx, request)
+}

@@ -1,0 +1,196 @@
+package collector
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// A strand is some summaries whose history is evaluated together, and a swath is a strand over one fixed stretch of time.
+// Both depend on the plan alone. So all engines name the same swaths, whatever they hold, and each costs one call to each agent.
+// See journal/decisions/history-in-swaths.md.
+
+const (
+	// A swath is reckoned to take at most so many bytes from one agent, and from one shard. Reservations are about twice the truth.
+	swathAgentBytes, swathShardBytes = 5 << 20, 64 << 20
+	// swathSummaries bounds the wants of one call.
+	swathSummaries = 512
+	// swathSteps bounds the stretch of a strand whose panes are small.
+	swathSteps = 1440
+	// coarseStretches is how many of a strand's stretches one swath of the first pass has. The default grid has as many panes a minute.
+	coarseStretches = 6
+)
+
+// stretches are the lengths that a strand's swaths can have.
+var stretches = [...]time.Duration{
+	5 * time.Minute, 15 * time.Minute, 30 * time.Minute, time.Hour, 2 * time.Hour, 3 * time.Hour, 6 * time.Hour, 24 * time.Hour, 7 * 24 * time.Hour,
+}
+
+// wantedStretch is what strands are cut down to fit. An agent reads a window before each swath, so long windows need long stretches.
+var wantedStretch = map[pull.Class]time.Duration{pull.Minutes: time.Hour, pull.Hours: 3 * time.Hour, pull.Day: 6 * time.Hour, pull.Parted: time.Hour}
+
+// strand is whole bundles of one class. It is immutable.
+type strand struct {
+	// summaries are whole, and in the order of their metrics.
+	summaries []*plan.Summary
+	class     pull.Class
+	// hasCoarse is set if the coarse steps of all its summaries can go first, and are fewer than their panes.
+	hasCoarse bool
+	// These are the part of the largest swath that each millisecond takes, on an agent and on a shard.
+	agentFill, shardFill float64
+	stretch              int64
+}
+
+// strandsOf returns the strand of each summary of a plan, by its index.
+func strandsOf(p *plan.Plan) []*strand {
+	var packed []*strand
+	for _, family := range familiesOf(p) {
+		// An agent decodes a metric once for each strand that reads it, so a family that does not fit begins a new one.
+		if last := len(packed) - 1; last >= 0 && packed[last].hasRoomFor(joined(family...)) {
+			packed[last] = joined(packed[last], joined(family...))
+			continue
+		}
+		packed = append(packed, family[0])
+		for _, bundle := range family[1:] {
+			if last := len(packed) - 1; packed[last].hasRoomFor(bundle) {
+				packed[last] = joined(packed[last], bundle)
+			} else {
+				packed = append(packed, bundle)
+			}
+		}
+	}
+	byIndex := make([]*strand, len(p.Summaries))
+	for _, s := range packed {
+		s.stretch = s.longestStretch()
+		for _, summary := range s.summaries {
+			byIndex[summary.Key.Summary] = s
+		}
+	}
+	return byIndex
+}
+
+// familiesOf returns each bundle of a plan as a strand, in groups that are alike and read the same metrics.
+func familiesOf(p *plan.Plan) (families [][]*strand) {
+	var wants []pull.Want
+	for _, s := range p.Summaries {
+		wants = append(wants, pull.Want{Key: s.Key})
+	}
+	var bundles []*strand
+	for _, indexes := range pull.Bundles(p, wants) {
+		bundles = append(bundles, strandOfBundle(pull.Pick(p.Summaries, indexes)))
+	}
+	kinship := func(a, b *strand) int {
+		return cmp.Or(a.compareKind(b), slices.CompareFunc(a.summaries[0].Metrics, b.summaries[0].Metrics, strings.Compare))
+	}
+	// A summary follows the twin whose panes stand for its own.
+	place := func(s *strand) int {
+		first := s.summaries[0]
+		if first.Twin != 0 {
+			return 2*(first.Twin-1) + 1
+		}
+		return 2 * first.Key.Summary
+	}
+	slices.SortStableFunc(bundles, func(a, b *strand) int { return cmp.Or(kinship(a, b), place(a)-place(b)) })
+	for i, b := range bundles {
+		if i == 0 || kinship(bundles[i-1], b) != 0 {
+			families = append(families, nil)
+		}
+		families[len(families)-1] = append(families[len(families)-1], b)
+	}
+	return families
+}
+
+func strandOfBundle(summaries []*plan.Summary) *strand {
+	s := &strand{summaries: summaries}
+	allHaveCoarse, isFiner := true, false
+	for _, summary := range summaries {
+		s.class = max(s.class, pull.ClassOf(summary))
+		allHaveCoarse = allHaveCoarse && summary.HasCoarse()
+		isFiner = isFiner || slices.Min(summary.Grid) < pane.CoarseStep
+		if summary.Twin == 0 {
+			s.agentFill += historyDensity(summary, plan.Agent) / swathAgentBytes
+			s.shardFill += historyDensity(summary, plan.Aggregator) / swathShardBytes
+		}
+	}
+	s.hasCoarse = allHaveCoarse && isFiner
+	return s
+}
+
+// historyDensity estimates the bytes that a node of some tier sends of a summary, for each millisecond of history.
+func historyDensity(s *plan.Summary, tier plan.Tier) float64 {
+	const valueBytes = 8
+	held := s.Reserved[plan.Engine]
+	ofGroup := float64(held.Disk) / float64(max(1, s.History)) / float64(max(1, held.Groups))
+	if s.Leaders.Only() || held.Disk == 0 { // The disk then says little of all the groups.
+		ofGroup = valueBytes / float64(slices.Min(s.Grid))
+	}
+	return ofGroup * float64(s.Reserved[tier].Groups)
+}
+
+// compareKind is 0 for strands that may be joined.
+func (s *strand) compareKind(other *strand) int {
+	switch {
+	case s.class != other.class || s.hasCoarse == other.hasCoarse:
+		return cmp.Compare(s.class, other.class)
+	case s.hasCoarse:
+		return 1
+	}
+	return -1
+}
+
+func joined(all ...*strand) *strand {
+	sum := &strand{class: all[0].class, hasCoarse: all[0].hasCoarse}
+	for _, s := range all {
+		sum.summaries = append(sum.summaries, s.summaries...)
+		sum.agentFill += s.agentFill
+		sum.shardFill += s.shardFill
+	}
+	return sum
+}
+
+// hasRoomFor reports whether two strands can be one. Twins take no room.
+func (s *strand) hasRoomFor(more *strand) bool {
+	switch {
+	case s.compareKind(more) != 0:
+		return false
+	case s.class == pull.Parted: // These are so large that they take turns at one strand's places.
+		return true
+	case len(s.summaries)+len(more.summaries) > swathSummaries:
+		return false
+	}
+	fill := max(s.agentFill+more.agentFill, s.shardFill+more.shardFill)
+	return more.agentFill == 0 || fill*float64(wantedStretch[s.class].Milliseconds()) <= 1
+}
+
+// longestStretch returns the longest that makes a swath of no more than the largest size.
+func (s *strand) longestStretch() int64 {
+	most := min(1/s.agentFill, 1/s.shardFill)
+	for _, summary := range s.summaries {
+		most = min(most, float64(swathSteps*slices.Min(summary.Grid)))
+	}
+	if s.class == pull.Parted { // Its calls are cut by partition, and not by time.
+		most = float64(wantedStretch[s.class].Milliseconds())
+	}
+	longest := stretches[0].Milliseconds()
+	for _, stretch := range stretches {
+		if float64(stretch.Milliseconds()) <= most {
+			longest = stretch.Milliseconds()
+		}
+	}
+	return longest
+}
+
+// stretchAt returns the times of the swath that has some time.
+func (s *strand) stretchAt(t int64, a age) pane.Span {
+	length := s.stretch
+	if a == coarse {
+		length *= coarseStretches
+	}
+	end := pane.Grid{length}.Next(t - 1)
+	return pane.Span{From: end - length + 1, To: end}
+}
