@@ -54,6 +54,8 @@ Priority is a head start and not a strict order, because repairs never end on a 
 
 ## One summary never delays another
 
+[Strands](history-in-swaths.md) have since replaced the batches by pace.
+
 `BenchmarkBesideHistory` installs a quantile and a rate over a day, and two cheap sums, on one host. At 52789be the quantile still took about 20 s for each hour.
 
 | Build | The two sums | The rate over a day |

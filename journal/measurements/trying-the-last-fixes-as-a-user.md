@@ -90,7 +90,7 @@ Nodes of each role are killed, and agents, aggregators and engines are also paus
 | 6ffc671b | Folder, with more emptied engines | 7 | 6.7 million | 0 |
 | 6ffc671b | MinIO, two runs, with one restore | 5 | 4.2 million | 0 |
 
-The [new design for history](../unmerged/history-in-swaths.md) was not merged, and so was not tried.
+The [new design for history](../decisions/history-in-swaths.md) was not merged, and so was not tried.
 
 ## The tester's own mistakes
 

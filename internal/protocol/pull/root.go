@@ -77,6 +77,8 @@ type part struct {
 }
 
 // partsOf returns each shard of a request by itself, but that a root has each other region merged there.
+//
+// Invariant 12 of docs/design.md: each floor is in one part.
 func (u *Puller) partsOf(p *plan.Plan, request ShardPanesRequest) (parts []part) {
 	self, _ := u.catalog().Node(u.self)
 	regions := regionsOf(request.Floors)

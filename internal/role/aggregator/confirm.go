@@ -20,7 +20,7 @@ import (
 // gather merges wants over the shard's contributors. History merges each reply at once, while the store confirms it.
 // The newest panes are confirmed first, since each reply of those enters its contributor's cache.
 //
-// Invariant 5 of docs/design.md: a merge leaves here only once every copy in it is confirmed. Otherwise it is made again.
+// Invariant 9 of docs/design.md: a merge leaves here only once every copy in it is confirmed. Otherwise it is made again.
 func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 	if schedule.PriorityOf(ctx).Newest() {
 		return s.gatherOnce(ctx, p, wants, nil)

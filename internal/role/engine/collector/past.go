@@ -148,6 +148,8 @@ func (p *pastPicker) withPlaces(n need) iter.Seq[*heldStrand] {
 }
 
 // pickSwath begins to pull the newest swath that some strand lacks. A strand's first pass goes before its second.
+//
+// Invariant 14 of docs/design.md: the first pass needs no pull of the second, and each holds back while live panes are late.
 func (p *pastPicker) pickSwath() *pastPull {
 	stage := p.stageOf(p.generation)
 	for s := range p.withPlaces(missing) {
@@ -182,7 +184,7 @@ func (job *pastPull) takeSwath(s *heldStrand, lacking lack, stage stage) bool {
 	return len(times) > 0
 }
 
-// pickRepair begins to pull stale panes. Most repairs are short, so one takes as many strands of a class as make up a swath.
+// pickRepair begins to pull stale panes. Most repairs are short, so one takes as many strands of a class as make up half a swath.
 func (p *pastPicker) pickRepair() *pastPull {
 	l, stage := p.byAge[history], p.stageOf(p.generation)
 	job, size := &pastPull{lane: l, need: outdated, priority: l.pastPriority(stage)}, 0.0
@@ -197,15 +199,17 @@ func (p *pastPicker) pickRepair() *pastPull {
 		if l.holdsBack(job.priority) {
 			return nil
 		}
-		if s.repairsOldest = !s.repairsOldest; s.repairsOldest {
+		if s.repairsOldest {
 			oldest := s.stretchAt(min(lacking.all[0].To, lacking.all[0].From+s.stretch), history)
 			lacking.all = lacking.all.Intersect(pane.Spans{{From: math.MinInt64, To: oldest.To}})
 		}
+		s.repairsOldest = !s.repairsOldest
 		swath, times := job.takeNewest(s, lacking)
 		if len(times) > 0 && !job.isShortened(s, swath) {
 			job.along = append(job.along, job.swathOf(s.sharingMetrics(lacking), times.Coarsen(0, repairSpans))...)
 		}
-		if size += float64(times.Length()) / float64(s.stretch); size >= 1.0/2 {
+		size += float64(times.Length()) / float64(s.stretch)
+		if size >= 1.0/2 {
 			break
 		}
 	}
@@ -263,7 +267,8 @@ func (l *lane) swathOf(summaries []*plan.Summary, times pane.Spans) (wants []pul
 			if l.age == coarse {
 				span = minutesWithin(span)
 			}
-			if span = s.Grid.Snap(span); !span.Empty() {
+			span = s.Grid.Snap(span)
+			if !span.Empty() {
 				wants = append(wants, pull.Want{Key: s.Key, Span: span, Coarse: l.age == coarse})
 			}
 		}

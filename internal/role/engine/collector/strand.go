@@ -12,7 +12,8 @@ import (
 )
 
 // A strand is some summaries whose history is evaluated together, and a swath is a strand over one fixed stretch of time.
-// Both depend on the plan alone. So all engines name the same swaths, whatever they hold, and each costs one call to each agent.
+//
+// Invariant 13 of docs/design.md: both depend on the plan alone. So all engines name the same swaths, whatever they hold, and each costs one call to each agent.
 // See journal/decisions/history-in-swaths.md.
 
 const (
@@ -41,6 +42,8 @@ type strand struct {
 	class     pull.Class
 	// hasCoarse is set if the coarse steps of all its summaries can go first, and are fewer than their panes.
 	hasCoarse bool
+	// ranksWindows is set if some summary ranks all the samples of each window. That is many times slower than any other kind.
+	ranksWindows bool
 	// These are the part of the largest swath that each millisecond takes, on an agent and on a shard.
 	agentFill, shardFill float64
 	stretch              int64
@@ -110,6 +113,7 @@ func strandOfBundle(summaries []*plan.Summary) *strand {
 	allHaveCoarse, isFiner := true, false
 	for _, summary := range summaries {
 		s.class = max(s.class, pull.ClassOf(summary))
+		s.ranksWindows = s.ranksWindows || summary.Window > 0
 		allHaveCoarse = allHaveCoarse && summary.HasCoarse()
 		isFiner = isFiner || slices.Min(summary.Grid) < pane.CoarseStep
 		if summary.Twin == 0 {
@@ -134,17 +138,21 @@ func historyDensity(s *plan.Summary, tier plan.Tier) float64 {
 
 // compareKind is 0 for strands that may be joined.
 func (s *strand) compareKind(other *strand) int {
+	return cmp.Or(cmp.Compare(s.class, other.class), compareFlags(s.hasCoarse, other.hasCoarse), compareFlags(s.ranksWindows, other.ranksWindows))
+}
+
+func compareFlags(a, b bool) int {
 	switch {
-	case s.class != other.class || s.hasCoarse == other.hasCoarse:
-		return cmp.Compare(s.class, other.class)
-	case s.hasCoarse:
+	case a == b:
+		return 0
+	case a:
 		return 1
 	}
 	return -1
 }
 
 func joined(all ...*strand) *strand {
-	sum := &strand{class: all[0].class, hasCoarse: all[0].hasCoarse}
+	sum := &strand{class: all[0].class, hasCoarse: all[0].hasCoarse, ranksWindows: all[0].ranksWindows}
 	for _, s := range all {
 		sum.summaries = append(sum.summaries, s.summaries...)
 		sum.agentFill += s.agentFill
