@@ -73,3 +73,11 @@ Two arguments held only while a merger asked the shards themselves.
 Neither was seen to go wrong. Both were found by reading.
 
 ## Measured
+
+One run each, with seed 7, on a busy machine. `far` had 4 cores, and `scaled` 8. Each row has only what it names.
+
+| | Day graphs | Every step | Calls to an agent | Into the fullest engine |
+|---|---|---|---|---|
+| `far`, before | 87 s | 373 s | 429 | 46 MB |
+| `far`, swaths alone | 19 s | 103 s | 60 | 48 MB |
+| `scaled`, swaths, roots and confirming beside the calls | 38 s | 175 s | 58 | 170 MB |

@@ -51,10 +51,13 @@ func TestAnAgentIsCalledOnceForEachSwath(t *testing.T) {
 		var mu sync.Mutex
 		var calls []pull.PanesRequest
 		s.meddle(func(m message) fate {
+			mu.Lock()
+			defer mu.Unlock()
 			var request pull.PanesRequest
-			if m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isLong) {
-				mu.Lock()
-				defer mu.Unlock()
+			switch {
+			case m.method == pull.AgentPrepare.Name: // The agent has refused all calls so far, for want of the plan.
+				calls = nil
+			case m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isLong):
 				calls = append(calls, request)
 			}
 			return fate{}
