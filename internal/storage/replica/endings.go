@@ -150,8 +150,11 @@ func (c *copyOf) omittedRound(follower *copyOf, last, interval int64) (t int64, 
 		return 0, false
 	case known && own.T >= last-interval:
 		t, found = w.beatNear(own.T + interval)
-		// A marker that is stamped between two rounds tells no interval.
+		// A marker that is stamped between two rounds tells no interval. The samples of a replica that missed a round show a multiple of it.
 		isRegular := isNear(interval, cmp.Or(c.shortIntervalAt(last), followers, interval))
+		if g, isKnown := c.line.groupAt(c.replica, own.T); isKnown {
+			isRegular = isRegular || isNear(interval, g.interval) && copyIn(g.rounds, c.line, c.replica).liveBetween(t, t)
+		}
 		return t, found && isRegular && len(c.between(last+1, own.T+interval+jitter)) == 0
 	default:
 		t, found = c.roundAfter(follower, last, interval)

@@ -70,3 +70,7 @@ func requireLabelsInPieces(t *testing.T, w *agreeing) {
 func TestASlowGroupThatIsOutOfPhaseShowsNoRoundTwiceAtAJoin(t *testing.T) {
 	require.Empty(t, withRulesApart(100224).judge(t)[twice])
 }
+
+func TestALabelEndsAtTheRoundOfAReplicaThatForgotItWithNoBreak(t *testing.T) {
+	require.Empty(t, drawUnsteady(813_218).judge(t)[strayLabel])
+}
