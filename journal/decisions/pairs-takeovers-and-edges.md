@@ -1,5 +1,7 @@
 # HA pairs: a new owner recalls its grades, and a series' edges follow its scrape
 
+[A later entry](pairs-labels-at-any-interval.md) replaces how the rule for edges finds and merges a group's rounds.
+
 [The grades](pairs-grade-short-rounds.md) left two marked tests, and five more doubles than 0.4.1 in 400 mixes. A tester then found 29.3.
 Seeds are those of `drawAgreeing` with any mishap, or of the oracle's mixes if they have six digits.
 
@@ -101,6 +103,4 @@ A whole takeover was not timed, nor a recall from the bucket.
 | A round is of two replicas | 8 | A queue becomes late just after missed rounds, so its series show the wrong interval and get no grade. [A later entry](pairs-borrow-the-interval.md) ends that cause, and found another. |
 | A recorded counter falls | 43 | Its scrape is slower than the time for which a counter is held. |
 
-A label can also still show a round early or late at intervals of minutes (seeds 43 and 2991, marked), or if rules are out of phase (776, 979 and 2468, which the judge skips, so they have no test).
-The next thing to try is to have the log's owner, which sees which series share a round, store each round's group with its beat. A read would then pair no schedules,
-and could take every series from the group's rounds, in place of joining each by itself.
+A label could also still show a round early or late at intervals of minutes, or if rules were out of phase. [A later entry](pairs-labels-at-any-interval.md) has that.
