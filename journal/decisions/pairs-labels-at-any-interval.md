@@ -59,7 +59,7 @@ Without grades a late queue does not pass the lead, and 736 of those worlds have
 ## It is not by construction
 
 The rule applies only near an edge, and only where the replicas agree. Each scan of fresh seeds found an edge that it did not see.
-One scan found about 1 world in 750 before these fixes, and another 4 in 8,000. After most of them that second scan had 1, which is the last row.
+One scan found about 1 world in 750 before these fixes, and another 4 in 8,000. After most of them that second scan had 1, seed 813,218. A third then found 1 in 3,000, which is the last row.
 
 | Seeds | What was missed |
 |---|---|
@@ -70,6 +70,7 @@ One scan found about 1 world in 750 before these fixes, and another 4 in 8,000. 
 | 105,003 | A replica that comes back writes no marker. |
 | 500,198 | A scrape whose `up` was late passed for a round of rules 10 ms away. |
 | 813,218 of `drawUnsteady` | A leader that had missed a round showed twice its interval. |
+| 901,330 | A replica whose `up` had been late for hours took the lead, though its rounds were unknown. |
 
 So more are likely, at a lower rate. Taking every series from its group's rounds, with no join of its own, would end the kind.
 That needs the rules that fill in single series to be stated in terms of rounds, and was not tried.

@@ -173,10 +173,13 @@ func (c *copyOf) roundAfter(follower *copyOf, last, interval int64) (t int64, fo
 		return c.witness().roundAfter(last, interval)
 	}
 	later := copyIn(g.rounds, c.line, c.replica).between(last+1, last+interval)
-	if len(later) == 0 {
-		return 0, false
+	switch {
+	case len(later) > 0:
+		return later[0].T, true
+	case c.witness().owesAtLastBeat(last):
+		return c.witness().roundAfter(last, interval) // Its `up` may have been late for too long to tell its rounds.
 	}
-	return later[0].T, true
+	return 0, false
 }
 
 // isNear reports whether two intervals differ only by jitter. An unknown one is 0.

@@ -102,17 +102,25 @@ const cadenceReach = 2 * longestRound
 // scrapeGroup returns the group of the scrapes that have some `up` series.
 func (l *timeline) scrapeGroup(name uint64, t int64) group {
 	interval := l.scrapeInterval(name, t)
-	// A replica that has long had no such `up` may be scraping all the same. That does not matter if it is short and does not lead.
-	isUnknown := func(w *witness) bool {
-		hasUp := len(w.upNamed(name).between(t-cadenceReach, t)) > 0
-		mayBeShown := w.failingAtLastBeat(t) == 0 || l.at(t).replica == w.replica
-		return !hasUp && mayBeShown && w.hasRunThrough(t-interval, t)
-	}
-	if interval == 0 || slices.ContainsFunc(l.witnesses, isUnknown) {
+	if interval == 0 {
 		return group{}
 	}
-	rota := l.rotaOf(fmt.Sprint(name), l.witnesses, func(w *witness, t int64) bool { return l.isScrape(w, name, t) })
-	return group{interval: interval, knownUntil: farFuture, rota: rota}
+	g := group{interval: interval, knownUntil: farFuture}
+	for _, w := range l.witnesses {
+		if len(w.upNamed(name).between(t-cadenceReach, t)) > 0 || !w.hasRunThrough(t-interval, t) {
+			continue
+		}
+		// A replica that has long had no such `up` may be scraping all the same. That does not matter while it is short and does not lead.
+		if w.failingAtLastBeat(t) == 0 || l.at(t).replica == w.replica {
+			return group{}
+		}
+		later := l.overlapping(t, farFuture)
+		if i := slices.IndexFunc(later, func(next term) bool { return next.replica == w.replica }); i >= 0 {
+			g.knownUntil = min(g.knownUntil, later[i].from)
+		}
+	}
+	g.rota = l.rotaOf(fmt.Sprint(name), l.witnesses, func(w *witness, t int64) bool { return l.isScrape(w, name, t) })
+	return g
 }
 
 // isScrape reports whether a replica's beat is of the scrape that has some `up` series.

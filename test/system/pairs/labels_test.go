@@ -74,3 +74,7 @@ func TestASlowGroupThatIsOutOfPhaseShowsNoRoundTwiceAtAJoin(t *testing.T) {
 func TestALabelEndsAtTheRoundOfAReplicaThatForgotItWithNoBreak(t *testing.T) {
 	require.Empty(t, drawUnsteady(813_218).judge(t)[strayLabel])
 }
+
+func TestALabelEndsAtTheRoundOfALeaderWhoseUpIsLateForHours(t *testing.T) {
+	assertLack(t, twoLabels, 901_330)
+}
