@@ -161,10 +161,10 @@ func anyIn(times []int64, span pane.Span) bool {
 func (l *timeline) passedOverFrom(t int64) (times []int64) {
 	for _, w := range l.witnesses {
 		first, _ := slices.BinarySearch(w.passedOver, t)
-		for _, round := range w.passedOver[first:] {
-			times = append(times, round)
-			if l.isReplacedByShort(w, round) {
-				times = append(times, round) // It is listed twice, so that a Watch sees it come back.
+		times = append(times, w.passedOver[first:]...)
+		for _, round := range slices.Concat(w.short.between(t, farFuture), w.owing.between(t, farFuture)) {
+			if w.owesAt(round.T) && l.isReplacedByShort(w, round.T) {
+				times = append(times, round.T) // A later grade can bring it back, whether or not it is left out, and a Watch must see that.
 			}
 		}
 	}
