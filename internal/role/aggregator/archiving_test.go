@@ -193,3 +193,25 @@ func TestAFileGivesEachTimeToAllOfABundleOrToNone(t *testing.T) {
 	}
 	require.Greater(t, given, 1000)
 }
+
+func TestAShardEvaluatesFewSwathsAtOnceAndRepairsBesideThem(t *testing.T) {
+	withASwath(t, 0, func(s *swathWorld) {
+		release := make(chan struct{})
+		s.host.set(func() { s.host.afterEvaluating = func() { <-release } })
+		var asking sync.WaitGroup
+		ask := func(priority schedule.Priority, n int64) (calls int) {
+			asking.Go(func() { s.pull(schedule.With(s.Context(), priority), s.requestFor(windowSpan(s.hour.To-n*window))) })
+			time.Sleep(time.Second)
+			return s.host.callsOf(pull.AgentPanes.Name)
+		}
+		var calls []int
+		for n := range int64(swathsAtOnce + 2) {
+			calls = append(calls, ask(schedule.History, n))
+		}
+		calls = append(calls, ask(schedule.Repair, 10))
+		close(release)
+		asking.Wait()
+		require.Equal(s, []int{1, 1, 1, 0, 0, 1}, calls)
+		require.Equal(s, 2, s.host.callsOf(pull.AgentPanes.Name))
+	})
+}

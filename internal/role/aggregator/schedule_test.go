@@ -12,7 +12,7 @@ import (
 
 func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		calls, turns := newScheduler().Calls, make(chan *schedule.Turn, 100)
+		calls, turns := newScheduler().Calls, make(chan *schedule.Turn, 2*historyCalls)
 		live, err := calls.Enter(schedule.With(t.Context(), schedule.Live), schedule.Work{})
 		require.NoError(t, err)
 		ask := func(ctx context.Context, summary string) {
@@ -21,7 +21,7 @@ func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
 			}
 		}
 		ctx, cancel := context.WithCancel(t.Context())
-		for range 100 {
+		for range 2 * historyCalls {
 			go ask(ctx, "slow")
 		}
 		stats := func() schedule.Stats { synctest.Wait(); return calls.Stats(schedule.History) }
@@ -29,7 +29,7 @@ func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
 		(<-turns).Leave()
 		require.Equal(t, 3, stats().Turns)
 		live.Leave()
-		require.Equal(t, 24, stats().Running)
+		require.Equal(t, historyCalls, stats().Running)
 
 		go ask(t.Context(), "quick")
 		synctest.Wait()
@@ -37,6 +37,6 @@ func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
 		synctest.Wait()
 		cancel()
 		require.Zero(t, stats().Waiting, "another summary's call passes the queue, and callers that leave are dropped")
-		require.Equal(t, 24, stats().Running)
+		require.Equal(t, historyCalls, stats().Running)
 	})
 }
