@@ -102,17 +102,36 @@ func (c *controller) holds(ctx context.Context, track plan.Track, from *rules.In
 		return false, err
 	}
 	defer end()
-	g, err := c.gatherPlanInputs(ctx, track, from.Queries)
+	catalog := c.catalogCopy.current().Catalog()
+	if len(rules.Engines(catalog)) < len(from.Engines) {
+		return false, errEngineLost
+	}
+	if !rules.Admissible(planner.Resized(from.Plan, larger), catalog) {
+		return false, nil
+	}
+	planOf := func(queries []plan.Query) (*planner.Report, error) {
+		g, err := c.gatherPlanInputs(ctx, track, queries)
+		if err != nil {
+			return nil, err
+		}
+		report, _ := g.plan(queries)
+		return report, nil
+	}
+	// Among many teams, some metric is always new. Its readers alone are quick to plan, and mostly fit beside all the rest.
+	all, reads := effective(from.Intent), map[int]bool{}
+	for s := range larger {
+		for _, query := range from.Readers[s.Key.Summary] {
+			reads[query] = true
+		}
+	}
+	report, err := planOf(planner.Select(all, func(query int) bool { return reads[query] }))
+	if err != nil || report.Fits && countPlanned(report.Queries) == len(report.Queries) && from.Use.Plus(report.Use).All.Fit() {
+		return err == nil, err
+	}
+	report, err = planOf(all)
 	if err != nil {
 		return false, err
 	}
-	if len(rules.Engines(g.catalog)) < len(from.Engines) {
-		return false, errEngineLost
-	}
-	if !rules.Admissible(planner.Resized(from.Plan, larger), g.catalog) {
-		return false, nil
-	}
-	report, _ := g.plan(effective(from.Intent))
 	return report.Fits && countPlanned(report.Queries) >= countPlanned(outlineOf(from).Queries), nil
 }
 
