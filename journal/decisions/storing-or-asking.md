@@ -1,5 +1,7 @@
 # Storing a summary, or asking its agents
 
+For measured summaries, the price below has been replaced by [the cost of cells](the-cost-of-cells.md).
+
 **Problem.** A dashboard that filters on service, region and route multiplies every summary by 20,000. By pod it is tens of millions of groups. Those requests went to the raw store,
 although each needs only the hosts of one service.
 

@@ -173,7 +173,7 @@ those labels are most of it.
 
 ## CPU and network
 
-The constants are fitted to these benchmarks, run with `-cpu 1` on a shared AMD EPYC machine. They leave out the cost of calls, and on aggregators and engines that of keys.
+Those of aggregators and engines have since been [fitted to running clusters](../decisions/the-cost-of-cells.md). Until then the constants were fitted to these benchmarks, run with `-cpu 1` on a shared AMD EPYC machine. They leave out the cost of calls, and on aggregators and engines that of keys.
 So those two tiers take up to 40 times their estimate for [very many groups](#a-quarter-of-a-million-groups).
 
 | Constant | Value | Fitted to |

@@ -87,9 +87,17 @@ func (m Measured) presenceOf(metrics []string) (all presence) {
 	return all
 }
 
+// isAbsent reports whether a cluster with data has none for c. It then costs next to nothing, and is measured again once that comes.
+func (m *model) isAbsent(c *candidate) bool {
+	return m.running && m.knowsProfiles && c.sought && c.unknown()
+}
+
 // presenceOf returns the agents that evaluate c under a guess. If few are guessed to have a metric, they are taken to be those
 // that have the others of its application, which by Prometheus's convention is the first word of the name.
 func (m *model) presenceOf(c *candidate, g guess) presence {
+	if m.isAbsent(c) {
+		g = absent
+	}
 	switch {
 	case c.declared != cardinality{}:
 		return presence{}

@@ -99,7 +99,7 @@ func TestSmallQueriesAreCrowdedOutAndALargeOneIsRefused(t *testing.T) {
 	company.Teams = 40
 	all := company.Generate()
 	queries, topology := queriesOf(t, all), DefaultTopology()
-	topology.Agents.Memory = 6 << 20
+	topology.Agents.Memory = 2 << 20
 	measured := measureTeams(all, queries)
 	measured.presences = nil // Every agent has every metric.
 	r := Plan(queries, topology, measured, nil)
