@@ -4,7 +4,6 @@ raw-url: http://127.0.0.1:8500
 
 # For a cluster on other machines, give the https addresses of the raw nodes' peer ports above, and:
 # certs: /etc/terrace/certs
-# peer-listen: :12201
 # region: eu
 # To have the agent get and renew its own certificate, give this in place of certs:
 # join-token: /etc/terrace/join.token

@@ -24,3 +24,5 @@ The second run, of the same seed on a busy machine: 10,658 answers right, none w
 The stand-ins for half of a large fleet are not measured: for 400 hosts they took 2.4 times the processor time.
 
 Releases are shown by the metric `terrace_build_info`, and not in status. Agents report to no controller, and status is least at hand while the core has two releases.
+
+As a check of the test, `-from` the binary of 0.4.1 fails at the first takeover: the earlier raw node cannot read the log's new format.

@@ -18,8 +18,7 @@ certs:
 # The agent's folder on each node. It must outlive the pod, since it has the certificate, the scrapes that wait and the samples that mend a restored store.
 dataPath: /var/lib/terrace/agent
 
-# Agents use the node's network, since aggregators outside the cluster connect to the peer port.
-peerPort: 12201
+# Agents use the node's network, so that they can scrape targets on its loopback. No other node connects to them.
 # This port takes Remote Write and OTLP, and serves metrics and health.
 port: 9201
 # Opens that port on every address of the node. Whoever reaches it can then write this node's series, with no password.

@@ -103,7 +103,7 @@ func noteState(conn net.Conn, state http.ConnState) {
 		conn = secured.NetConn()
 	}
 	if c, ok := conn.(*chargedConn); ok {
-		c.serving.Store(state == http.StateActive)
+		c.serving.Store(state == http.StateActive || state == http.StateHijacked)
 		if c.arrived.Swap(0) > usualHeaderBytes {
 			_ = c.hold.Add(connectionBytes - c.hold.Bytes()) // The request's own charge takes over.
 		}

@@ -126,6 +126,7 @@ func TestWebPagesAreKeptOut(t *testing.T) {
 	for _, path := range []string{"/api/v1/write", "/terrace/v1/write", "/terrace/v1/%77rite", "/-/reload"} {
 		require.Equal(t, 403, status("POST", n.URL+path, "Origin", "http://page.example"), path)
 	}
+	wire.ServePing(wire.HTTPServer{Mux: n.Public}) // as every role but this one does
 	require.Equal(t, 415, status("POST", n.URL+"/peer/v2/ping", "Content-Type", "text/plain"))
 	_, text := send("POST", n.URL+"/peer/v2/ping", "Content-Type", "application/cbor", "Host", "rebound.example")
 	require.Contains(t, text, wire.Denied)

@@ -28,6 +28,13 @@ func (c *countingConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// NoteConn tells a Watcher which Watchable connection a call uses, if no http.Transport chooses that.
+func NoteConn(ctx context.Context, conn net.Conn) {
+	if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.GotConn != nil {
+		trace.GotConn(httptrace.GotConnInfo{Conn: conn, Reused: true})
+	}
+}
+
 // listening returns a context for one HTTP call, and a function that reports whether anything has arrived on
 // the call's connection since the call got it.
 func listening(ctx context.Context) (_ context.Context, heard func() bool) {
@@ -38,10 +45,12 @@ func listening(ctx context.Context) (_ context.Context, heard func() bool) {
 	var got atomic.Pointer[start]
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		// A new connection has no history on it, and its first bytes are only the end of the handshake.
-		if secure, ok := info.Conn.(*tls.Conn); ok && info.Reused {
-			if conn, ok := secure.NetConn().(*countingConn); ok {
-				got.Store(&start{conn, conn.reads.Load()})
-			}
+		inner := info.Conn
+		if secure, ok := inner.(*tls.Conn); ok {
+			inner = secure.NetConn()
+		}
+		if conn, ok := inner.(*countingConn); ok && info.Reused {
+			got.Store(&start{conn, conn.reads.Load()})
 		}
 	}})
 	return ctx, func() bool {

@@ -13,6 +13,11 @@ func (m Method[Request, Reply]) CallOwner(ctx context.Context, c *Client, log in
 	return callWith(ctx, c, m, log, request, callOptions{mayBeUnknown: true})
 }
 
+// CallLasting is CallOwner for a method that every release serves.
+func (m Method[Request, Reply]) CallLasting(ctx context.Context, c *Client, log int, request Request) (Reply, error) {
+	return call(ctx, c, m, log, request)
+}
+
 // LogsOf returns the logs that can have a series of any of some selectors, sorted.
 func (l Layout) LogsOf(selectors [][]*labels.Matcher) (logs []int) {
 	for _, selector := range selectors {

@@ -40,6 +40,9 @@ func (a *Agent) recall(ctx context.Context, log int) error {
 		return a.handleReadError(log, nil, err)
 	}
 	held := a.holdAll(reply.Sources)
+	for _, source := range held {
+		a.opts.Finder.AddSource(log, source)
+	}
 	for some := range slices.Chunk(held, backfillSources) {
 		err := a.catchUp(ctx, log, some, shown)
 		if err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/directory"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
@@ -77,6 +78,9 @@ type Node struct {
 	rosterRelay rosterRelay
 	// hasServed is set once a store has been opened. Only run's goroutine uses it.
 	hasServed bool
+
+	// directory has what aggregators have announced.
+	directory directory.Directory
 
 	// ctx ends when the node does. Its cause is the failure, if there was one.
 	ctx     context.Context

@@ -52,6 +52,7 @@ func faults() (all []fault) {
 			h.noSummaries = true
 			return h
 		}},
+		fault{name: "agents behind a firewall", prepare: agentsBehindAFirewall},
 		fault{name: "kill a region", prepare: func(w *world) harm { return killedTogether(w, w.region(trial.West)) }},
 		fault{name: "cut off a region", prepare: regionCutOff},
 		fault{name: "replace a controller", prepare: controllerReplaced},

@@ -36,7 +36,7 @@ const (
 
 // renamedCalls makes the most different neighbour that docs/formats/wire.md allows: it shares only the calls that last.
 var renamedCalls = []rig.Edit{
-	{Package: wirePackage, File: "wire.go", Old: "to.URL+prefix+method", New: "to.URL+prefix+renamed(method)"},
+	{Package: wirePackage, File: "wire.go", Old: "url+prefix+method", New: "url+prefix+renamed(method)"},
 	{Package: wirePackage, File: "wire.go", Old: `"POST "+prefix+method`, New: `"POST "+prefix+renamed(method)`},
 	{Package: wirePackage, File: "renamed.go", New: `package wire
 

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -27,7 +28,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/uplink"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/directory"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -105,6 +108,7 @@ func serveUntilDone(ctx context.Context, listener net.Listener, handler http.Han
 type simulatedAgent struct {
 	writer       header.Writer
 	store        *storeapi.Client
+	finder       *directory.Finder
 	historyCalls *atomic.Int64
 
 	// writing is held during a write, so that a reply can wait for its receipt as a real agent's does.
@@ -142,6 +146,12 @@ func (a *simulatedAgent) start(ctx context.Context, c simulateCommand, identity 
 	pull.AgentMeasure.Handle(methods, func(_ context.Context, request pull.MeasureRequest) (pull.MeasureReply, error) {
 		return pull.MeasureReply{Sizes: make([]summary.Size, len(request.Summaries)), AgentBudget: simulatedMemory}, nil
 	})
+	dialer := &uplink.Dialer{Self: wire.Peer{ID: a.writer.ID, URL: a.writer.Address}, Credential: credential, Handler: methods.Mux, Log: slog.Default()}
+	// Releases up to 0.4.1 have no directory, and connect to their agents.
+	_, err = directory.Find.CallOwner(ctx, a.store, 0, directory.FindRequest{Agent: identity.ID})
+	if !wire.Is(err, wire.Invalid) {
+		a.finder = directory.NewFinder(ctx, a.store, identity.ID, c.Region, dialer.Keep)
+	}
 	serveUntilDone(ctx, tls.NewListener(listener, credential.Server()), func(w http.ResponseWriter, r *http.Request) {
 		methods.Mux.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), certs.PeerOf(r.TLS))))
 	})
@@ -169,6 +179,7 @@ func (a *simulatedAgent) write(ctx context.Context, at time.Time, metrics ...str
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.newest = appended.Receipts[0].Position
+	a.finder.AddShard(a.newest.Log, appended.Receipts[0].Shard)
 	return nil
 }
 

@@ -24,14 +24,14 @@ import (
 // joinedHost is an agent that a test has started with a join token.
 type joinedHost struct {
 	*rig.Child
-	id, url, peer, data, token string
+	id, url, data, token string
 	// index is its place among the cluster's agents.
 	index int
 }
 
 func (h *joinedHost) start(t *testing.T, store string) {
 	h.Child = Spawn(t, "agent", "--id", h.id, "--data", h.data, "--join-token", h.token, "--raw-url", store,
-		"--listen", strings.TrimPrefix(h.url, "http://"), "--peer-listen", h.peer)
+		"--listen", strings.TrimPrefix(h.url, "http://"))
 	require.NoError(t, Await(h.id, func() error { return Ready(h.url) }))
 }
 
@@ -75,7 +75,7 @@ func TestHostsEnrolRenewAndAreRevoked(t *testing.T) {
 		c.Pause(id)
 	}
 	join := func(id string) *joinedHost {
-		h := &joinedHost{id: id, url: "http://" + freeAddress(t), peer: freeAddress(t), data: t.TempDir(), index: len(c.Agents)}
+		h := &joinedHost{id: id, url: "http://" + freeAddress(t), data: t.TempDir(), index: len(c.Agents)}
 		h.token = File(t, "token", readFile(t, filepath.Join(dir, "web.token")))
 		h.start(t, store)
 		c.Agents = append(c.Agents, c.Agents[0])

@@ -140,7 +140,6 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 	t.Log("A node speaks only for itself.")
 	for to, methods := range map[string][]string{
 		"controller-0": {admin.InstallMethod.Name, admin.InstallMethod.Name + "/forwarded", admin.DrainMethod.Name, controlapi.Catalog.Name, controlapi.Offer.Name, controlapi.Report.Name},
-		"agent-1":      {pull.AgentPanes.Name, pull.AgentPrepare.Name},
 		"aggregator-0": {pull.ShardPrepare.Name},
 	} {
 		for _, method := range methods {
@@ -152,8 +151,10 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 	}
 	_, err = controlapi.Report.Call(ctx, aggregator, controller, controlapi.NodeReport{Node: plan.Node{ID: "aggregator-0", Tier: plan.Engine, URL: "x"}})
 	require.True(t, wire.Is(err, wire.Denied), err)
-	_, err = pull.AgentPanes.Call(ctx, aggregator, wire.Peer{ID: "agent-1", URL: peer("agent-0").URL}, pull.PanesRequest{})
-	require.ErrorContains(t, err, "is agent agent-0, not agent agent-1")
+	_, err = pull.ShardPanes.Call(ctx, aggregator, wire.Peer{ID: "aggregator-1", URL: peer("aggregator-0").URL}, pull.ShardPanesRequest{})
+	require.ErrorContains(t, err, "is aggregator aggregator-0, not aggregator aggregator-1")
+	_, err = pull.AgentPanes.Call(ctx, wire.HTTPTransport{Client: http.DefaultClient}, wire.Peer{URL: public["agent-1"]}, pull.PanesRequest{})
+	require.ErrorIs(t, err, wire.ErrNoSuchCall, "no port serves an agent's calls")
 
 	t.Log("The raw store takes writes only in the writer's own name, and the catalog only from controllers.")
 	storeAs := func(address string, client *http.Client) *storeapi.Client {

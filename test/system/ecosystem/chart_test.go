@@ -130,7 +130,7 @@ func TestTheChartsAgentsScrapeTheirNodesPods(t *testing.T) {
 
 	// The nodes share this machine's loopback, so an upgrade gives the second one another port there.
 	k.helm("install", "agents", chart, "--set", "image=terrace:1.2.3,region=eu,scrapeInterval=2s,rawURLs={"+fetch(t, c.RawQuery+node.PeerPath)+"}",
-		"--set", "port="+portOf(freeAddress(t))+",peerPort="+portOf(freeAddress(t)))
+		"--set", "port="+portOf(freeAddress(t)))
 	first, before := k.agentPod()
 	one := &kubelet{k, released, "node-1", cluster.LoopbackAddress(), t.TempDir()}
 	stop := one.run("terrace", first)
@@ -145,7 +145,7 @@ func TestTheChartsAgentsScrapeTheirNodesPods(t *testing.T) {
 	requireAnswer("count(up)", "raw", "map[] 7")
 	requireAnswer("sum by (team) (orders * on (namespace, pod) group_left (team) kube_pod_info)", "raw", "map[team:t1] 1", "map[team:t2] 2")
 	requireAnswer("sum by (exported_host) (kube_ingress_path)", "raw", "map[exported_host:shop.example] 2")
-	// Stand-ins would give the same answers. An agent takes these turns only if an aggregator reaches it at its node's address.
+	// Stand-ins would give the same answers. An agent takes these turns only over its link to an aggregator.
 	requireAnswer(`group by (host) (terrace_scheduler_turns_total{priority="live"} > 0)`, "raw", "map[host:node-1] 1", "map[host:node-2] 1")
 	requireAnswer("sum(terrace_agent_scrapes_rejected_total)", "raw", "map[] 0")
 	stop()
@@ -192,7 +192,7 @@ func (k *kube) requireOnlyItsOwnPodEnrols(c *cluster.Cluster, joinToken string) 
 	} {
 		data := filepath.Join(t.TempDir(), "agent")
 		out, err := rig.Command(c.Context(), c.Config.Binary, "agent", "--id=node-3", "--data", data, "--raw-url", fetch(t, c.RawQuery+node.PeerPath),
-			"--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--join-token", joinToken, "--pod-token", cluster.File(t, "token", podToken))
+			"--listen=127.0.0.1:0", "--join-token", joinToken, "--pod-token", cluster.File(t, "token", podToken))
 		require.ErrorContains(t, err, says, "%s", out)
 		require.NoDirExists(t, data)
 	}

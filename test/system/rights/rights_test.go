@@ -59,6 +59,10 @@ func TestEveryCallAgainstEveryCredential(t *testing.T) {
 	for role, server := range servers {
 		t.Run(string(role), func(t *testing.T) {
 			t.Parallel()
+			credentials := credentials
+			if role == wire.Agent {
+				credentials = credentials[:1] // Only the caller with no certificate has a port.
+			}
 			served := patternsOf(server.Public)
 			for line := range rights[role] {
 				isServed := slices.ContainsFunc(served, func(pattern string) bool { return lineFor(pattern) == line })

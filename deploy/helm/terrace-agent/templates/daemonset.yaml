@@ -40,8 +40,6 @@ spec:
             - --scrape-config=/etc/terrace/config/scrape.yaml
             - {{ join "," .Values.rawURLs | required "set rawURLs to the raw nodes' peer ports, such as {https://core1:8510}" | print "--raw-url=" | quote }}
             - "--listen={{ ternary "" "127.0.0.1" .Values.expose }}:{{ int .Values.port }}"
-            # The brackets are right for both IPv4 and IPv6.
-            - "--peer-listen=[$(NODE_IP)]:{{ int .Values.peerPort }}"
             {{- with .Values.region }}
             - {{ print "--region=" . | quote }}
             {{- end }}
@@ -50,9 +48,6 @@ spec:
             {{- end }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-            - {name: NODE_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
-          ports:
-            - {name: peer, containerPort: {{ int .Values.peerPort }}}
           # There is no liveness probe, since a restart mends no outage of the store and would stop the scrapes.
           readinessProbe:
             httpGet: {host: 127.0.0.1, port: {{ int .Values.port }}, path: /-/ready}
