@@ -148,7 +148,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 ### Not started
 
 History has [its rig](measurements/history-on-one-machine.md), on which 0.4.1 takes 88 and 372 s for the deep shape, and 139 and 560 s for the scaled one.
-[The design](decisions/history-in-swaths.md) and [a shard's side of it](unmerged/swath-files.md) are written. Confirming beside the calls comes first: its tests are in place, and the prototype gained 4.5 times by it.
+[The design](decisions/history-in-swaths.md) and [a shard's side of it](decisions/a-shard-keeps-each-evaluation.md) are written. Confirming beside the calls comes first: its tests are in place, and the prototype gained 4.5 times by it.
 
 | Issue | Targets | At 0.4.1 |
 |---|---|---|

@@ -1,5 +1,7 @@
 # A late host costs its shard
 
+[A later entry](a-shard-keeps-each-evaluation.md) replaced the files of five minutes by one for each evaluation, out of which a change cuts windows.
+
 ## Problem
 
 An engine holds only sums over all shards. When a late sample touches a pane, it needs every shard's share again, and an aggregator that no longer has its share asks all its agents.
