@@ -17,7 +17,8 @@ import (
 
 const (
 	// ownWriteWait is how long a request waits for receipts that are on their way, before it asks the store.
-	ownWriteWait = time.Second / 2
+	// It is long, since a busy agent that fetched its own records would become busier. A stand-in covers the wait.
+	ownWriteWait = 15 * time.Second
 	// A request waits up to inlineFetchTimeout for a fetch of at most inlineFetchLength of sample times, in inlineFetchReads reads.
 	// Anything more is backfilled in the background.
 	inlineFetchTimeout = 2 * time.Second

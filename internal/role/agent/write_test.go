@@ -121,6 +121,22 @@ func TestARequestWaitsForAReceiptThatIsOnItsWay(t *testing.T) {
 	})
 }
 
+func TestABusyAgentDoesNotFetchItsOwnWrite(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.steady("one", time.Minute)
+		m.setIntercept(func(_ string, call func() error) error {
+			m.setIntercept(nil)
+			defer time.Sleep(4 * time.Second)
+			return call()
+		})
+		go m.write(point("c", "one", ago(time.Minute), 7, "n", "late"))
+		pass(50 * time.Millisecond)
+		require.True(t, m.gives("one", now()))
+		require.Zero(t, w.store.Net.Count(storeapi.Headers.Name))
+	})
+}
+
 func TestAWriteWhoseReplyIsLostIsFetched(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
