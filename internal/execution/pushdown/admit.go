@@ -61,13 +61,17 @@ func (t batchTotals) minus(o batchTotals) batchTotals {
 
 func (t batchTotals) perSource() float64 { return float64(t.took) / float64(max(t.sources, 1)) }
 
+func (n *Node) priorityOf(request pull.LogPanesRequest) schedule.Priority {
+	if request.Defers || request.CanWait && isRecent(n.backlogged.Load()) {
+		return schedule.Background
+	}
+	return schedule.Query
+}
+
 func (n *Node) admit(ctx context.Context, request pull.LogPanesRequest, sources int) (*progress, error) {
 	p := &progress{node: n, calls: max(request.Calls, 1), within: request.Within, yields: request.Yields, sources: sources, arrived: time.Now(), idleSince: time.Now()}
 	p.deadline, _ = ctx.Deadline()
-	p.priority = schedule.Query
-	if request.Defers || request.CanWait && isRecent(n.backlogged.Load()) {
-		p.priority = schedule.Background
-	}
+	p.priority = n.priorityOf(request)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.admitted) >= maxAdmitted {

@@ -17,7 +17,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
@@ -28,6 +30,8 @@ import (
 type Log interface {
 	// SourcesOf returns, in any order, at least the sources that have series of some selectors.
 	SourcesOf(selectors [][]*labels.Matcher) []plan.Source
+	// HasBlocks reports whether some samples of a span are in blocks.
+	HasBlocks(pane.Span) bool
 	// Read returns the series of some sources, or with nil those of all, as they are stored.
 	Read(sources []plan.Source) storage.Queryable
 }
@@ -40,6 +44,8 @@ type Node struct {
 	turns *schedule.Queue
 	// cores counts those that any query may use. A few more are kept for short ones, which makes workers.
 	cores, workers int
+	// large is held by the batch that has more than the usual share of memory.
+	large await.Gate
 
 	// mu guards admitted, which is in order of arrival, and the progress of each.
 	mu       sync.Mutex
@@ -59,7 +65,7 @@ func NewNode(cores int) *Node {
 	}
 	spare := schedule.NewSpare(cores)
 	turns := schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: lanes, Spare: spare}}).Processor
-	return &Node{Spare: spare, turns: turns, cores: long, workers: min(long+short, cores)}
+	return &Node{Spare: spare, turns: turns, cores: long, workers: min(long+short, cores), large: await.NewGate(1)}
 }
 
 // MakeRoom keeps queries to half of the cores until the turn is left, if the context's work is for a round or for live panes.
@@ -113,7 +119,7 @@ func (n *Node) Evaluate(ctx context.Context, log Log, request pull.LogPanesReque
 		return nil, err
 	}
 	evaluator.SetGrowing(n.workers)
-	sources := log.SourcesOf(evaluator.Selectors())
+	sources := n.sourcesOf(ctx, log, request, evaluator.Selectors())
 	p, err := n.admit(ctx, request, len(sources))
 	if err != nil {
 		return nil, err
@@ -123,7 +129,35 @@ func (n *Node) Evaluate(ctx context.Context, log Log, request pull.LogPanesReque
 	return r.evaluate(ctx, sources)
 }
 
+// sourcesOf returns at least the sources that have a request's series. Each batch reads the index of blocks for all its sources,
+// whether they have those series or not. So if its selectors may pick few of many, the index first names them, unless that is not quick.
+// See journal/decisions/the-drill-down.md.
+func (n *Node) sourcesOf(ctx context.Context, log Log, request pull.LogPanesRequest, selectors [][]*labels.Matcher) []plan.Source {
+	var read pane.Spans
+	for _, want := range request.Wants {
+		read = read.Union(pane.Spans{{From: want.Span.From - want.Summary(request.Plan).Reach, To: want.Span.To}})
+	}
+	all := log.SourcesOf(selectors)
+	if len(all) < manySources || request.Narrow || !evaluate.Selective(selectors) || !log.HasBlocks(read.Hull()) {
+		return all
+	}
+	ctx, cancel := context.WithTimeout(schedule.With(ctx, n.priorityOf(request)), shortQuery)
+	defer cancel()
+	turn, err := n.turns.Enter(ctx, schedule.Work{})
+	if err != nil {
+		return all
+	}
+	defer turn.Leave()
+	some, err := evaluate.SourcesWith(ctx, log.Read(nil), request.Plan.SourceLabels, read.Hull(), selectors)
+	if err != nil {
+		return all // The evaluation reports whatever is wrong with the store.
+	}
+	return some
+}
+
 const (
+	// manySources is the least for which it pays to find those with a query's series.
+	manySources = 1000
 	// maxPanes and latestTime are above what any engine asks for.
 	maxPanes, latestTime = 1 << 22, 1 << 43
 	// emptyPaneBytes is about what a merge holds for a pane with no groups.

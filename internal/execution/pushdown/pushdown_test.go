@@ -61,6 +61,8 @@ func (l *slowLog) SourcesOf([][]*labels.Matcher) (sources []plan.Source) {
 	return sources
 }
 
+func (*slowLog) HasBlocks(pane.Span) bool { return false }
+
 func (l *slowLog) Read(sources []plan.Source) storage.Queryable {
 	if sources == nil {
 		sources = l.SourcesOf(nil)
@@ -371,6 +373,18 @@ func TestARequestThatCanWaitDefersOnlyAfterWritesHaveQueued(t *testing.T) {
 		require.Greater(t, timeOf(patient), 10*usual)
 		time.Sleep(pull.YieldFor)
 		require.Less(t, timeOf(patient), 2*usual)
+	})
+}
+
+func TestOneLargeSourceIsEvaluatedInOneRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, small := range []int{0, 20} {
+			l := newLog(small, host{1, 0})
+			l.hosts["instance=exporter"] = host{8000, 0}
+			sum, _, err := ask(t.Context(), NewNode(4), l, sumOf(200, "number"))
+			require.NoError(t, err)
+			require.Equal(t, 8000+small, sum)
+		}
 	})
 }
 

@@ -39,7 +39,7 @@ type run struct {
 
 func (r *run) evaluate(ctx context.Context, sources []plan.Source) ([]pull.Result, error) {
 	if r.request.Narrow || len(sources) <= 1 {
-		results, err := r.evaluateBatch(ctx, nil)
+		results, err := r.evaluateBatch(ctx, nil, len(sources) <= 1)
 		if len(sources) <= 1 || !outgrew(err) {
 			return results, err
 		}
@@ -78,7 +78,7 @@ func outgrew(err error) bool { return wire.LessMayFit(err) || wire.Is(err, wire.
 
 func (r *run) work(ctx context.Context) error {
 	for batch := r.take(); batch != nil; batch = r.take() {
-		results, err := r.evaluateBatch(ctx, batch)
+		results, err := r.evaluateBatch(ctx, batch, len(batch) == 1)
 		_, failedRead := errors.AsType[readFailure](err)
 		switch {
 		case err == nil:
@@ -138,15 +138,33 @@ type readFailure struct{ error }
 func (f readFailure) Unwrap() error { return f.error }
 
 // evaluateBatch evaluates some sources, or with nil all. The wants succeed or fail together.
-func (r *run) evaluateBatch(ctx context.Context, sources []plan.Source) ([]pull.Result, error) {
-	results, err := r.attempt(ctx, sources, 0)
+//
+// An evaluator's usual share suits an agent. If one source outgrows that, as a cluster's exporter does, the engine would ask for
+// ever fewer panes, and each call would scan all its series again. So one such source at a time may take what a whole request may.
+func (r *run) evaluateBatch(ctx context.Context, sources []plan.Source, isOneSource bool) ([]pull.Result, error) {
+	results, err := r.evaluateWithin(ctx, sources, 0)
+	if !isOneSource || !wire.Is(err, wire.TooLarge) || r.evaluator.HoldsSeries() {
+		return results, err
+	}
+	select {
+	case r.node.large <- struct{}{}:
+		defer r.node.large.Leave()
+		return r.evaluateWithin(ctx, sources, maxBytes)
+	default:
+		return nil, err
+	}
+}
+
+// evaluateWithin is one evaluation of a batch, which may grow to so many bytes if that is above the usual share.
+func (r *run) evaluateWithin(ctx context.Context, sources []plan.Source, bytes int64) ([]pull.Result, error) {
+	results, err := r.attempt(ctx, sources, bytes, 0)
 	if errors.Is(err, errEvicted) {
-		return r.attempt(ctx, sources, shortQuery)
+		return r.attempt(ctx, sources, bytes, shortQuery)
 	}
 	return results, err
 }
 
-func (r *run) attempt(ctx context.Context, sources []plan.Source, leastCost time.Duration) ([]pull.Result, error) {
+func (r *run) attempt(ctx context.Context, sources []plan.Source, bytes int64, leastCost time.Duration) ([]pull.Result, error) {
 	t := newTurns(ctx, r.progress, leastCost)
 	done := 0
 	defer func() { t.end(done) }()
@@ -154,7 +172,7 @@ func (r *run) attempt(ctx context.Context, sources []plan.Source, leastCost time
 	if err != nil {
 		return nil, err
 	}
-	results := r.evaluator.PanesOfAll(t.ctx, t.slicing(r.log.Read(sources)), r.request.Wants)
+	results := r.evaluator.PanesOfAllWithin(t.ctx, t.slicing(r.log.Read(sources)), r.request.Wants, bytes)
 	if t.ctx.Err() != nil {
 		return nil, context.Cause(t.ctx)
 	}

@@ -4,16 +4,12 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/execution/fragment"
 	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/execution/query/raw"
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
@@ -28,7 +24,7 @@ func (r *request) findFew(ctx context.Context) error {
 		return nil
 	}
 	lag := min(r.MaxLag.Milliseconds(), fragment.WidePresence)
-	reads, sources := samplesOf(r.prepared.Expr, r.asked), map[plan.Source]bool{}
+	reads, sources := raw.SamplesOf(r.prepared.Expr, r.asked), map[plan.Source]bool{}
 	names := r.active.index.Sources()
 	p := presence{Answerer: r.Answerer, lookup: Lookup{Start: reads.From - lag, End: reads.To, MaxLag: r.MaxLag}, arrival: r.arrival}
 	p.begin(r.active, names, func(series labels.Labels) { sources[names.Of(series)] = true })
@@ -45,7 +41,7 @@ func (r *request) findFew(ctx context.Context) error {
 	case s.Step > 0 && s.Start <= known:
 		s.End = min(s.End, known)
 	}
-	if samplesOf(r.prepared.Expr, s).To > known { // An @ does not move.
+	if raw.SamplesOf(r.prepared.Expr, s).To > known { // An @ does not move.
 		return nil
 	}
 	if r.floor.isAbove(s.Last()) {
@@ -59,12 +55,4 @@ func (r *request) findFew(ctx context.Context) error {
 	r.few = &raw.Few{Sources: slices.Sorted(maps.Keys(sources)), Steps: s, AsOf: p.asOf}
 	r.finders = p.views
 	return nil
-}
-
-// samplesOf returns the times of the samples that expr reads at some steps.
-func samplesOf(expr parser.Expr, s eval.Steps) pane.Span {
-	from, to := promql.FindMinMaxTime(&parser.EvalStmt{
-		Expr: expr, Start: time.UnixMilli(s.Start), End: time.UnixMilli(s.Last()), Interval: duration(s.Step), LookbackDelta: dialect.Lookback,
-	})
-	return pane.Span{From: from, To: to}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -24,6 +25,11 @@ func (s *Snapshot) SourcesOf(selectors [][]*labels.Matcher) (names []plan.Source
 		names = append(names, named...)
 	}
 	return s.Only(names...).only
+}
+
+// HasBlocks reports whether some block overlaps a span.
+func (s *Snapshot) HasBlocks(span pane.Span) bool {
+	return slices.ContainsFunc(s.state.Blocks, func(m blocks.Meta) bool { return m.Overlaps(span.From, span.To) })
 }
 
 // From returns the same snapshot, as if retention had deleted the samples before a time.

@@ -149,7 +149,7 @@ func (q *querier) warnings(span pane.Span) annotations.Annotations {
 // blockSelectors returns the selectors to send to blocks, or none if no block has any of a span.
 func (q *querier) blockSelectors(span pane.Span, matchers []*labels.Matcher) [][]*labels.Matcher {
 	s := q.snapshot
-	if span.Empty() || !slices.ContainsFunc(s.state.Blocks, func(m blocks.Meta) bool { return m.Overlaps(span.From, span.To) }) {
+	if span.Empty() || !s.HasBlocks(span) {
 		return nil
 	}
 	// A selector of one host goes to every log, and all but one can tell at once that they lack it.

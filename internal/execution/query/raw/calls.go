@@ -22,8 +22,16 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
+// bulkyFor is how long the refreshes of a query that was too large for its few agents are spared finding that out.
+const bulkyFor = 10 * time.Minute
+
+var errBulky = eval.Unserved{Reason: "its sources have too many series for their agents"}
+
 // gather fills in all the panes of q, or fails.
 func (f *fleetEvaluation) gather(ctx context.Context, q *fleetQuery) error {
+	if found, known := f.attempt.router.bulky.Get(q.name); known && time.Since(found) < bulkyFor && f.leavesBulkToRawNodes() {
+		return errBulky
+	}
 	defer func(began time.Time) { f.result.Stats.Waited += time.Since(began) }(time.Now())
 	f.result.Asked = q.plan.Summaries
 	share, missing := f.query.Session.NewShare(ctx), q.times()
@@ -82,6 +90,10 @@ func (f *fleetEvaluation) call(ctx context.Context, q *fleetQuery, times pane.Sp
 	length := pane.Set(times).Length()
 	calls := float64(q.unanswered.Load()) / float64(max(length, 1)) * min(float64(most)/float64(q.most), 1)
 	blocks, stats, err := f.send(ctx, q.plan, wants, max(calls, 1))
+	if wire.Is(err, wire.TooLarge) && f.leavesBulkToRawNodes() {
+		f.attempt.router.bulky.Put(q.name, time.Now(), 128+len(q.name))
+		return errBulky
+	}
 	if wire.LessMayFit(err) && most > 1 && !q.joinsTimes() {
 		for _, half := range q.cut(times, (most+1)/2) {
 			if err := f.call(ctx, q, half, share); err != nil {

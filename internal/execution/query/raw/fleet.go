@@ -102,6 +102,13 @@ type fleetEvaluation struct {
 
 func (f *fleetEvaluation) asksRawNodes() bool { return f.fleet.RawNodes != nil }
 
+// leavesBulkToRawNodes reports whether a call that is too large for its agents ends the route, in place of being halved.
+// So few agents have no more cores than a raw node, and far less memory.
+func (f *fleetEvaluation) leavesBulkToRawNodes() bool {
+	const fewAgents = 8
+	return f.onlySources != nil && len(f.onlySources) <= fewAgents && f.attempt.router.RawNodes != nil
+}
+
 // run evaluates the whole query, or returns eval.Unserved.
 func (f *fleetEvaluation) run(ctx context.Context) (_ Result, err error) {
 	f.result.Gaps = slices.Clone(f.fleet.Gaps)
@@ -256,7 +263,7 @@ func (f *fleetEvaluation) split(s eval.Steps, cautious bool) (*fleetQuery, error
 			return nil, eval.Unserved{Reason: fmt.Sprintf("it would need %s at more than %d times", made.Summary.Input, eval.MaxInnerSteps)}
 		}
 	}
-	q.plan.Stepwise = !q.joinsTimes()
+	q.plan.Stepwise = !q.joinsTimes() && !f.leavesBulkToRawNodes()
 	if f.asksRawNodes() {
 		q.oldest = math.MinInt64
 		f.oldestRead = min(f.oldestRead, q.firstSample(s.Start))

@@ -51,6 +51,9 @@ type Query struct {
 	// CountAbsent, unless nil, counts the sources that are behind or silent at a time. It is called before the samples
 	// are read, so that a source which catches up during the read still counts.
 	CountAbsent func(ctx context.Context, at int64) census.Count
+
+	// holders, unless nil, has at least the sources whose series the query reads, as of some moment after its arrival.
+	holders []plan.Source
 }
 
 // Few is the only sources that have series which a query reads. The summaries that named them end a little before now,
@@ -71,6 +74,7 @@ const (
 	// RawNodesIfQuick is RawNodes, but gives way with an estimate if that would be slow and there are many agents.
 	RawNodesIfQuick
 	// AllAgents asks every agent. After another route, it is taken only if that one's estimate shows that they would gain much.
+	// It then leaves out the agents that the store's index shows to have none of the query's series, if those are most.
 	AllAgents
 	// RawNodes asks the owners of the logs that can have the query's series.
 	RawNodes
@@ -95,17 +99,6 @@ func Routes(q Query) []Route {
 	return []Route{RawNodesIfQuick, AllAgents, RawNodes, InEngine}
 }
 
-const (
-	// slowOnRawNodes is how long a query must take there for the agents to be considered.
-	slowOnRawNodes = time.Second
-	// agentsGain is how many times quicker they must then be. They add two tiers of merges, and the slowest decides.
-	agentsGain = 20
-	// minAgents is the least for which that can be so, beside a raw node with a few cores.
-	minAgents = 200
-	// agentCallCost is what a query costs each agent, however little it reads there.
-	agentCallCost = 700 * time.Microsecond
-)
-
 // Evaluate returns the result of the first of a query's routes that does not give way.
 func (a *Attempt) Evaluate(ctx context.Context, q Query) (Result, error) {
 	return a.follow(ctx, q, a.router.Routes(q))
@@ -114,10 +107,14 @@ func (a *Attempt) Evaluate(ctx context.Context, q Query) (Result, error) {
 // follow is Evaluate for some routes, of which the last is InEngine.
 func (a *Attempt) follow(ctx context.Context, q Query, routes []Route) (all Result, err error) {
 	for _, route := range routes {
-		if route == AllAgents && err != nil && !agentsWouldGain(err) {
-			continue
-		}
 		own := q
+		if route == AllAgents && err != nil {
+			var gains bool
+			own.holders, gains = a.chooseAgents(ctx, q, err)
+			if !gains {
+				continue
+			}
+		}
 		all.AsOf = q.Arrival
 		if route == FewAgents {
 			own.Steps, all.AsOf = q.Few.Steps, q.Few.AsOf
@@ -148,7 +145,7 @@ func (a *Attempt) take(ctx context.Context, q Query, route Route) (Result, error
 	case FewAgents:
 		return a.onAgents(ctx, q, q.Few.Sources)
 	case AllAgents:
-		return a.onAgents(ctx, q, nil)
+		return a.onAgents(ctx, q, q.holders)
 	case RawNodesIfQuick:
 		return a.onRawNodes(ctx, q, slowOnRawNodes)
 	case RawNodes:
@@ -168,23 +165,6 @@ func (a *Attempt) givesWay(route Route, err error) bool {
 		a.notRawNodes = true
 	}
 	return eval.IsUnserved(err) || errors.As(err, new(slow))
-}
-
-// slow is the error of RawNodesIfQuick for a query that would take long.
-type slow struct {
-	*pull.Estimate
-	nodes Fleet
-}
-
-// agentsWouldGain reports whether the agents should take a query that another route gave up with err.
-// If so, it takes their time from this engine's share.
-func agentsWouldGain(err error) bool {
-	estimate, ok := errors.AsType[slow](err)
-	if !ok {
-		return false
-	}
-	each := agentCallCost + estimate.Work/time.Duration(estimate.nodes.Agents)
-	return agentsGain*each <= estimate.Wall && estimate.nodes.TakeAgentTime(each)
 }
 
 // onAgents is the route to the agents of some sources, or of all if those are nil.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +44,43 @@ func TestAResultHasTheTimesAndTheAbsentSourcesOfTheRouteThatGaveIt(t *testing.T)
 		require.Contains(t, attempt.AgentFailure(), "shard 3 is away")
 		return err
 	}))
+}
+
+// bulkyFleet has agents for which every call is too large, and raw nodes that end each request with a refusal.
+type bulkyFleet struct {
+	Asker
+	asked, evaluated int
+}
+
+func (b *bulkyFleet) Ask(_ context.Context, _ *plan.Plan, wants []pull.Want, _ []plan.Source) ([]pull.Result, pull.Stats) {
+	b.asked++
+	return pull.Failed(wants, wire.Errorf(wire.TooLarge, "ask for fewer")), pull.Stats{}
+}
+
+func (b *bulkyFleet) Evaluate(context.Context, pull.LogPanesRequest) ([]pull.Result, pull.Stats, error) {
+	b.evaluated++
+	return nil, pull.Stats{}, wire.Errorf(wire.Busy, "the raw store is overloaded")
+}
+
+func TestASourceThatIsTooLargeForItsAgentGoesToTheRawNodes(t *testing.T) {
+	oneSlot := schedule.Resource{Backlog: 8, Lanes: []schedule.Lane{{Slots: 1}}}
+	r, fleet := newRouter(storage.NoopQuerier(), schedule.Config{Store: oneSlot, Calls: oneSlot}), &bulkyFleet{}
+	r.limits.Points = 1_000_000
+	r.Agents = func(context.Context) (Fleet, error) { return Fleet{Asker: fleet, Agents: 1}, nil }
+	r.RawNodes = func(context.Context, [][]*labels.Matcher) (Fleet, error) {
+		return Fleet{RawNodes: fleet, Notice: func(int64) error { return nil }}, nil
+	}
+	steps := eval.Steps{Start: 600_000, End: 900_000, Step: 30_000}
+	for refresh := range 2 {
+		q := Query{
+			Expr: parse(t, "sum(up)"), Steps: steps, Arrival: steps.End, Session: eval.NewEngine(1000, time.Minute, 0).NewSession(eval.Options{}),
+			Few: &Few{Sources: []plan.Source{"host=a"}, Steps: steps, AsOf: steps.End},
+		}
+		err := r.Run(t.Context(), anyKind, func(ctx context.Context, attempt *Attempt) error {
+			_, err := attempt.Evaluate(ctx, q)
+			return err
+		})
+		require.ErrorContains(t, err, "overloaded")
+		require.Equal(t, []int{1, refresh + 1}, []int{fleet.asked, fleet.evaluated}, "the agent is asked once in all")
+	}
 }

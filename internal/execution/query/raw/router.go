@@ -55,6 +55,8 @@ type Router struct {
 	paneCache *lru.Cache[string, *cachedPanes]
 	// crossing has the names of queries whose joins were seen to cross sources.
 	crossing *lru.Cache[string, struct{}]
+	// bulky has when each of some queries was too large for its few agents.
+	bulky *lru.Cache[string, time.Time]
 }
 
 // NewRouter returns a Router that has only the route InEngine until Agents or RawNodes is set.
@@ -67,6 +69,7 @@ func NewRouter(store storage.Queryable, scheduler *schedule.Scheduler, limits Li
 		fallbackCalls: newFallbackCalls(limits),
 		paneCache:     lru.New[string, *cachedPanes](limits.CacheBytes),
 		crossing:      lru.New[string, struct{}](crossingBytes),
+		bulky:         lru.New[string, time.Time](crossingBytes),
 	}
 }
 
