@@ -44,20 +44,15 @@ func TestAnAgentIsCalledOnceForEachSwath(t *testing.T) {
 	tell(t, func(s *story) {
 		s.grow("engine", 2)
 		s.writeHours(1)
-		type pass struct {
-			class    pull.Class
-			isCoarse bool
-		}
+		// Calls of the first pass may be repeated, since the agent refuses them until it has the plan.
+		isFine := func(want pull.Want) bool { return isLong(want) && !want.Coarse }
 		var mu sync.Mutex
 		var calls []pull.PanesRequest
 		s.meddle(func(m message) fate {
 			mu.Lock()
 			defer mu.Unlock()
 			var request pull.PanesRequest
-			switch {
-			case m.method == pull.AgentPrepare.Name: // The agent has refused all calls so far, for want of the plan.
-				calls = nil
-			case m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isLong):
+			if m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isFine) {
 				calls = append(calls, request)
 			}
 			return fate{}
@@ -67,18 +62,18 @@ func TestAnAgentIsCalledOnceForEachSwath(t *testing.T) {
 		s.graph(shapes[0], 20*time.Second)
 
 		_, _, engine := s.process(s.all("engine")[0])
-		p, evaluated := engine.Active(), map[pass]pane.Spans{}
+		p, evaluated := engine.Active(), map[pull.Class]pane.Spans{}
 		mu.Lock()
 		defer mu.Unlock()
 		for _, call := range calls {
-			want := call.Wants[slices.IndexFunc(call.Wants, isLong)]
+			want := call.Wants[slices.IndexFunc(call.Wants, isFine)]
 			if summary := p.Summary(want.Key); summary != nil && summary.HasCoarse() {
-				of := pass{pull.ClassOf(summary), want.Coarse}
+				of := pull.ClassOf(summary)
 				require.Empty(s.t, evaluated[of].Intersect(pane.Set(want.Span)), "a second call for the same times")
 				evaluated[of] = evaluated[of].Union(pane.Set(want.Span))
 			}
 		}
-		require.Greater(s.t, evaluated[pass{pull.Minutes, false}].Length(), (9 * time.Hour).Milliseconds())
+		require.Greater(s.t, evaluated[pull.Minutes].Length(), (9 * time.Hour).Milliseconds())
 	})
 }
 
