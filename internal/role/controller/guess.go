@@ -23,7 +23,7 @@ func (c *controller) checkGuesses(ctx context.Context, track plan.Track) {
 			continue
 		}
 		staged := state.Newest(track)
-		if !rules.Assess(staged.Plan, state.Catalog(), c.reports.within(recent)).Coarse() {
+		if !c.verdicts.Judge(staged.Plan, state.Catalog(), c.reports.within(recent)).Coarse {
 			continue
 		}
 		err := guard.Run(func() error { return c.checkStaged(ctx, state, track) })

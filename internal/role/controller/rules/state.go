@@ -8,7 +8,7 @@
 //   - generations.go stages and activates generations, and placement.go moves their summaries between engines.
 //   - owners.go keeps the installs of each owner.
 //
-// [Assess], in readiness.go, tells from the engines' reports whether a generation is ready.
+// [Assess], in readiness.go, tells from the engines' reports how far each summary is, and [Verdicts] whether a generation is ready.
 package rules
 
 import (
