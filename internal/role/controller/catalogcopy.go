@@ -30,6 +30,8 @@ var errNoStore = wire.Errorf(wire.NotReady, "the raw store, which holds the cata
 // catalogCopy is a controller's copy of the catalog's log.
 type catalogCopy struct {
 	store *storeapi.Client
+	// applying is held while records are decoded. A generation's may be 100 MiB then, and every node's poll asks for it at once.
+	applying sync.Mutex
 
 	mu sync.Mutex
 	// state is never nil. It is that of an empty log until the store has answered.
@@ -131,7 +133,9 @@ func (r *catalogCopy) fetch(ctx context.Context, wait, timeout time.Duration) er
 	ctx, cancel := r.store.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
+		r.applying.Lock() // Records that are being applied need not be fetched again.
 		old := r.current()
+		r.applying.Unlock()
 		base := old
 		changes, err := r.store.FollowCatalog(ctx, base.Position(), wait)
 		if wire.Is(err, storeapi.Lacking) || wire.Is(err, storeapi.Forgotten) {
@@ -144,25 +148,46 @@ func (r *catalogCopy) fetch(ctx context.Context, wait, timeout time.Duration) er
 			r.mu.Unlock()
 			return err
 		}
-		next, err := base.Apply(changes)
+		caughtUp, err := r.apply(old, base, changes)
 		if err != nil {
 			return unreadableError{err}
 		}
-		if r.advance(old, next) {
+		if caughtUp {
 			return nil
 		}
 	}
 }
 
-// advance replaces the copy, unless another call has done so first. It reports whether the copy is now at next's position.
-func (r *catalogCopy) advance(old, next *rules.State) bool {
+// apply replaces the copy by base with some changes, unless it is no longer old. It reports whether the copy now ends where they do.
+func (r *catalogCopy) apply(old, base *rules.State, changes storeapi.CatalogChanges) (caughtUp bool, _ error) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	end, next := base.Position(), r.current()
+	if changes.Snapshot != nil {
+		end = changes.Snapshot.Position
+	}
+	if len(changes.Records) > 0 {
+		end = changes.Records[len(changes.Records)-1].Position
+	}
+	if next == old {
+		var err error
+		next, err = base.Apply(changes)
+		if err != nil {
+			return false, err
+		}
+	}
+	r.advance(next)
+	return next.Position() == end, nil
+}
+
+// advance sets the copy, and notes that the store has answered. The caller holds applying.
+func (r *catalogCopy) advance(next *rules.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.state == old && next != old {
+	if r.state != next {
 		r.state = next
 		close(r.changed)
 		r.changed = make(chan struct{})
 	}
 	r.heard, r.failure = time.Now(), nil
-	return r.state.Position() == next.Position()
 }

@@ -78,12 +78,9 @@ func (c *controller) append(ctx context.Context, state *rules.State, record []by
 		return storeError(err)
 	}
 	c.metrics.commits.Inc()
-	next, err := state.Apply(storeapi.CatalogChanges{Records: []storeapi.CatalogRecord{{Position: position, Data: record}}})
-	if err != nil {
-		return err
-	}
-	c.catalogCopy.advance(state, next) // If another call came first, it has brought this record too.
-	return nil
+	// If another call came first, it has brought this record too.
+	_, err = c.catalogCopy.apply(state, state, storeapi.CatalogChanges{Records: []storeapi.CatalogRecord{{Position: position, Data: record}}})
+	return err
 }
 
 // runSnapshots is the duty that replaces the log's records with the state that they have built.
