@@ -2,8 +2,8 @@ package controller
 
 import (
 	"context"
+	"sync"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -77,7 +77,8 @@ func (c *controller) confirmPosition(ctx context.Context, position objectlog.Pos
 // stateWith returns a copy that has a generation.
 func (c *controller) stateWith(ctx context.Context, r controlapi.PlanRequest) (*rules.State, error) {
 	has := func(s *rules.State) bool {
-		return s.Installed(r.Generation) != nil && s.Installed(r.Generation).Plan.ID == r.ID
+		g, listed := s.Catalog().Numbered(r.Generation)
+		return listed && g.ID == r.ID
 	}
 	state := c.catalogCopy.current()
 	if has(state) {
@@ -93,12 +94,36 @@ func (c *controller) stateWith(ctx context.Context, r controlapi.PlanRequest) (*
 	return state, nil
 }
 
-func (c *controller) plan(ctx context.Context, r controlapi.PlanRequest) (*plan.Plan, error) {
+func (c *controller) plan(ctx context.Context, r controlapi.PlanRequest) ([]byte, error) {
 	state, err := c.stateWith(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return state.Installed(r.Generation).Plan, nil
+	return c.encodedPlans.of(state, r)
+}
+
+// encodedPlans has the plans that nodes have asked for, as their replies. All nodes ask for a new one within a second.
+type encodedPlans struct {
+	mu     sync.Mutex
+	byName map[controlapi.PlanRequest]func() ([]byte, error)
+}
+
+// of returns the plan of a generation that a state has. It lets go of the others that are no longer in use.
+func (e *encodedPlans) of(state *rules.State, name controlapi.PlanRequest) ([]byte, error) {
+	e.mu.Lock()
+	encode := e.byName[name]
+	if encode == nil {
+		encode = sync.OnceValues(func() ([]byte, error) { return wire.Marshal(state.Installed(name.Generation).Plan) })
+		kept := map[controlapi.PlanRequest]func() ([]byte, error){name: encode}
+		for other, encoded := range e.byName {
+			if g, _ := state.Catalog().Numbered(other.Generation); g.Held() && g.ID == other.ID {
+				kept[other] = encoded
+			}
+		}
+		e.byName = kept
+	}
+	e.mu.Unlock()
+	return encode()
 }
 
 func (c *controller) queries(ctx context.Context, ids []uint64) ([]controlapi.Kept, error) {
