@@ -34,18 +34,27 @@ func (c *controller) measuringPriority() schedule.Priority {
 	return schedule.Query
 }
 
+// measuring is a request, and its summaries as they are sent to every aggregator.
+type measuring struct {
+	pull.ShardMeasureRequest
+	summaries wire.Fields
+}
+
 // measure returns each candidate's size over all shards, and notes on what could not be measured.
 // A shard that its first aggregator does not measure goes to its second, and counts once.
 func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ pull.MeasureReply, notes []string) {
 	if len(candidates) == 0 {
 		return pull.MeasureReply{}, nil
 	}
-	var failure error
+	encoded, failure := wire.FieldsOf(struct{ Summaries []*plan.Summary }{candidates})
+	if failure != nil {
+		return pull.NewMeasurement(len(candidates)).Reply(), []string{"nothing could be measured: " + failure.Error()}
+	}
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
 		ask := func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-			reply, err := measureWithRetry(ctx, t, catalog, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
+			reply, err := measureWithRetry(ctx, t, catalog, to, measuring{pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, encoded})
 			if err == nil {
 				total.Add(reply)
 			}
@@ -80,7 +89,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 //
 // If it runs out of time for some agents, the shards are measured again with more. The slowest agent to
 // measure is the one with the most series, which is the one that a plan is least likely to fit.
-func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catalog, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catalog, to wire.Peer, request measuring) (pull.MeasureReply, error) {
 	began := time.Now()
 	reply, err := measureAt(ctx, t, to, request)
 	ranOutOfTime := err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime
@@ -97,7 +106,7 @@ func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catal
 
 // measureElsewhere has each shard measured by its next aggregator that is up, or else by the same one again.
 // The one that ran out of time may be what is slow, as when it cannot read the raw store.
-func measureElsewhere(ctx context.Context, t wire.Transport, catalog *plan.Catalog, slow string, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+func measureElsewhere(ctx context.Context, t wire.Transport, catalog *plan.Catalog, slow string, request measuring) (pull.MeasureReply, error) {
 	isOther := func(id string) bool {
 		n, known := catalog.Node(id)
 		return known && !n.Down && id != slow
@@ -136,10 +145,14 @@ func slackFor(candidates []*plan.Summary) time.Duration {
 	return measureSlack + time.Duration(len(candidates)/5000)*time.Second
 }
 
-func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request measuring) (pull.MeasureReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, request.Time()+slackFor(request.Summaries))
 	defer cancel()
-	reply, err := pull.ShardMeasure.Call(ctx, t, to, request)
+	own := struct {
+		Shards  []int
+		Patient bool
+	}{request.Shards, request.Patient}
+	reply, err := pull.ShardMeasure.CallWith(ctx, t, to, own, request.summaries)
 	if err == nil && len(reply.Sizes) != len(request.Summaries) {
 		err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(request.Summaries))
 	}
@@ -154,6 +167,10 @@ func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *pl
 			request.Keep = append(request.Keep, g.Number)
 		}
 	}
+	shared, err := wire.FieldsOf(request)
+	if err != nil {
+		return "the plan cannot be sent: " + err.Error(), nil
+	}
 	shardsOf := byAggregator(catalog.Shards, 0)
 	for _, n := range catalog.Nodes {
 		if n.Tier == plan.Aggregator && !n.Draining && !n.Down && shardsOf[n.ID] == nil {
@@ -162,7 +179,7 @@ func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *pl
 	}
 	var unheard []answer[wire.Empty]
 	for _, a := range askEach(ctx, catalog, shardsOf, len(p.Summaries), timeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-		return pull.ShardPrepare.Call(ctx, t, to, pull.ShardPrepareRequest{Shards: shardsOf[to.ID], PrepareRequest: request})
+		return pull.ShardPrepare.CallWith(ctx, t, to, struct{ Shards []int }{shardsOf[to.ID]}, shared)
 	}) {
 		// Invalid is a node that could never run the plan, for instance because it is an older version.
 		if wire.Is(a.err, wire.OverBudget) || wire.Is(a.err, wire.Invalid) {
