@@ -74,9 +74,9 @@ func (a *attempt) changes(outcome admin.Planned, state *rules.State) *admin.Chan
 }
 
 // queriesOf counts the queries of a generation, whose record may name only its installs.
-func queriesOf(state *rules.State, g *rules.Installed) (count int) {
-	if len(g.Queries) > 0 {
-		return len(g.Queries)
+func queriesOf(state *rules.State, g rules.Outline) (count int) {
+	if g.Queries > 0 {
+		return g.Queries
 	}
 	for _, id := range g.Installs {
 		count += len(state.Wanted(id).Queries)

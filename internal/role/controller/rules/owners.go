@@ -241,13 +241,14 @@ func (s *State) RollbackTo(name string, generation uint64) (_ *Wanted, reason st
 		previous = s.previous(owner.Reached, last)
 	}
 	id := cmp.Or(owner.Lost.ID, previous)
-	g := s.Installed(generation)
+	_, listed := s.Catalog().Numbered(generation)
+	g := s.Outline(generation)
 	switch {
 	case generation == 0 && id == 0:
 		return nil, "", wire.Errorf(wire.Invalid, "the owner %q has had no other queries in an active generation; name a generation, or install", name)
 	case generation == 0:
 		generation = s.generationWith(name, id).Number
-	case g == nil:
+	case !listed:
 		return nil, "", wire.Errorf(wire.Invalid, "generation %d is not in the catalog; terrace status lists those that are", generation)
 	case g.Installs[name] == 0:
 		return nil, "", wire.Errorf(wire.Invalid, "generation %d has no install of the owner %q", generation, name)
@@ -263,7 +264,7 @@ func (s *State) RollbackTo(name string, generation uint64) (_ *Wanted, reason st
 // generationWith returns the newest that was planned while an install was its owner's last. It is zero if the catalog has none.
 func (s *State) generationWith(owner string, id uint64) plan.Generation {
 	for _, g := range slices.Backward(s.Catalog().Generations) {
-		if s.Installed(g.Number).Installs[owner] == id {
+		if s.Outline(g.Number).Installs[owner] == id {
 			return g
 		}
 	}

@@ -27,7 +27,9 @@ import (
 type State struct {
 	head head
 	// generations has a record for each generation of the catalog.
+	// Those that will not serve again are kept only as their bytes, and an outline.
 	generations records[Installed]
+	outlines    map[uint64]Outline
 	// installs has a record for each install that an owner or a generation names, by its ID.
 	installs records[Wanted]
 	// position is that of the last record, published that of the last to change the catalog, and beat that of the leader's last.
@@ -120,12 +122,13 @@ func (c *Change) matchRecords() error {
 		}
 	}
 	for _, g := range c.Catalog().Generations {
-		installed := c.Installed(g.Number)
-		if installed == nil || installed.Plan == nil {
+		installed := c.generations[g.Number].value
+		if _, isShelved := c.outlines[g.Number]; installed == nil && !isShelved || installed != nil && installed.Plan == nil {
 			return fmt.Errorf("%w: generation %d has no plan", controlapi.ErrDamaged, g.Number)
 		}
 	}
 	c.dropUnnamed()
+	c.shelve()
 	return nil
 }
 
@@ -155,6 +158,3 @@ func (s *State) Store() objectlog.StoreID { return s.head.Store }
 
 // Leader returns the controller that leads.
 func (s *State) Leader() Leader { return s.head.Leader }
-
-// Installed returns the record of a generation in the catalog, or nil.
-func (s *State) Installed(generation uint64) *Installed { return s.generations[generation].value }
