@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // This file lets many calls share one large encoding. A copy for each would take as much memory as the nodes are many.
@@ -15,8 +17,64 @@ func (m Method[Request, Reply]) HandleEncoded(s Server, f func(context.Context, 
 	serveDecoded(s, m.Name, f)
 }
 
-// Fields are some fields of a request, encoded.
-type Fields struct {
+// repliesAtOnce is the bytes of large replies that the calls of one Fanout hold, before decoding. The others wait at their senders.
+const repliesAtOnce = 16 << 20
+
+// Fanout is a call to many nodes, whose requests differ in few fields. It is safe for concurrent use.
+type Fanout[Reply any] struct {
+	method  string
+	shared  fields
+	replies *semaphore.Weighted
+}
+
+// Fanout takes a struct with the fields of the request that all calls share.
+func (m Method[Request, Reply]) Fanout(shared any) (*Fanout[Reply], error) {
+	encoded, err := fieldsOf(shared)
+	return &Fanout[Reply]{m.Name, encoded, semaphore.NewWeighted(repliesAtOnce)}, err
+}
+
+// Call takes a struct with the request's other fields, and gives the reply to use. Other large replies may wait until that returns.
+func (f *Fanout[Reply]) Call(ctx context.Context, t Transport, to Peer, own any, use func(Reply)) error {
+	first, err := fieldsOf(own)
+	if err != nil {
+		return err
+	}
+	if first.count+f.shared.count > mostFields {
+		return errNoFields
+	}
+	head := append([]byte{emptyMap + first.count + f.shared.count}, first.encoded...)
+	decode := func(body []byte, err error) error {
+		var reply Reply
+		if err == nil {
+			err = Decoder.Unmarshal(body, &reply)
+		}
+		if err == nil {
+			use(reply)
+		}
+		return err
+	}
+	direct, isHTTP := t.(HTTPTransport)
+	if !isHTTP {
+		return decode(t.RoundTrip(ctx, to, f.method, slices.Concat(head, f.shared.encoded)))
+	}
+	resp, err := direct.Open(ctx, to, f.method, "", newSplitBody(head, f.shared.encoded))
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.ContentLength > maxShortReply {
+		room := min(resp.ContentLength, repliesAtOnce/2) // One node that stalls in its reply must not hold up all others.
+		err = f.replies.Acquire(ctx, room)
+		if err != nil {
+			return err
+		}
+		defer f.replies.Release(room)
+	}
+	return decode(direct.readReply(ctx, f.method, resp))
+}
+
+// fields are those of a struct, encoded.
+type fields struct {
 	count   byte
 	encoded []byte
 }
@@ -26,38 +84,15 @@ const emptyMap, mostFields = 0xa0, 23
 
 var errNoFields = errors.New("a request in parts must be a struct of few fields")
 
-// FieldsOf encodes those of a struct.
-func FieldsOf(part any) (Fields, error) {
+func fieldsOf(part any) (fields, error) {
 	encoded, err := Marshal(part)
 	if err != nil {
-		return Fields{}, err
+		return fields{}, err
 	}
 	if encoded[0] < emptyMap || encoded[0] > emptyMap+mostFields {
-		return Fields{}, errNoFields
+		return fields{}, errNoFields
 	}
-	return Fields{encoded[0] - emptyMap, encoded[1:]}, nil
-}
-
-// CallWith is Call for the request that has the fields of the struct own, and some that other calls share. No field may be in both.
-func (m Method[Request, Reply]) CallWith(ctx context.Context, t Transport, to Peer, own any, shared Fields) (reply Reply, _ error) {
-	first, err := FieldsOf(own)
-	if err != nil {
-		return reply, err
-	}
-	if first.count+shared.count > mostFields {
-		return reply, errNoFields
-	}
-	head := append([]byte{emptyMap + first.count + shared.count}, first.encoded...)
-	var body []byte
-	if direct, isHTTP := t.(HTTPTransport); isHTTP {
-		body, err = direct.roundTrip(ctx, to, m.Name, newSplitBody(head, shared.encoded))
-	} else {
-		body, err = t.RoundTrip(ctx, to, m.Name, slices.Concat(head, shared.encoded))
-	}
-	if err == nil {
-		err = Decoder.Unmarshal(body, &reply)
-	}
-	return reply, err
+	return fields{encoded[0] - emptyMap, encoded[1:]}, nil
 }
 
 // splitBody is the body of a request in two pieces. Like a bytes.Reader, it has a known length and can be sent again.

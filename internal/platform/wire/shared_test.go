@@ -5,7 +5,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,15 +34,49 @@ func TestARequestInPartsArrivesWhole(t *testing.T) {
 	defer server.Close()
 
 	want := request{large: large{Text: strings.Repeat("x", 100_000)}}
-	shared, err := FieldsOf(want.large)
+	shared, err := echo.Fanout(want.large)
 	require.NoError(t, err)
 	direct := HTTPTransport{Client: server.Client()}
 	for i, transport := range []Transport{direct, indirect{direct}} {
 		want.Number = i + 1
-		got, err := echo.CallWith(t.Context(), transport, Peer{URL: server.URL}, struct{ Number int }{want.Number}, shared)
+		var got request
+		err := shared.Call(t.Context(), transport, Peer{URL: server.URL}, struct{ Number int }{want.Number}, func(r request) { got = r })
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 	}
-	_, err = FieldsOf([]int{1})
+	_, err = echo.Fanout([]int{1})
 	require.ErrorIs(t, err, errNoFields)
+}
+
+// replying answers every request with the same bytes.
+type replying []byte
+
+func (body replying) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	writeReply(w, r, http.StatusOK, body)
+	return w.Result(), nil
+}
+
+func TestLargeRepliesOfAFanoutTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body, err := Marshal(make([]byte, repliesAtOnce/3-100))
+		require.NoError(t, err)
+		fanout, err := Method[Empty, []byte]{Name: "large"}.Fanout(Empty{})
+		require.NoError(t, err)
+		transport := HTTPTransport{Client: &http.Client{Transport: replying(body)}}
+		var begun atomic.Int64
+		var calls sync.WaitGroup
+		for range 5 {
+			calls.Go(func() {
+				_ = fanout.Call(t.Context(), transport, Peer{URL: "http://node"}, Empty{}, func([]byte) {
+					begun.Add(1)
+					time.Sleep(time.Second)
+				})
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, begun.Load())
+		calls.Wait()
+		require.EqualValues(t, 5, begun.Load())
+	})
 }

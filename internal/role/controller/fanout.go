@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -34,10 +35,10 @@ func (c *controller) measuringPriority() schedule.Priority {
 	return schedule.Query
 }
 
-// measuring is a request, and its summaries as they are sent to every aggregator.
+// measuring is a request, and the fanout that has its summaries.
 type measuring struct {
 	pull.ShardMeasureRequest
-	summaries wire.Fields
+	fanout *wire.Fanout[pull.MeasureReply]
 }
 
 // measure returns each candidate's size over all shards, and notes on what could not be measured.
@@ -46,7 +47,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	if len(candidates) == 0 {
 		return pull.MeasureReply{}, nil
 	}
-	encoded, failure := wire.FieldsOf(struct{ Summaries []*plan.Summary }{candidates})
+	fanout, failure := pull.ShardMeasure.Fanout(struct{ Summaries []*plan.Summary }{candidates})
 	if failure != nil {
 		return pull.NewMeasurement(len(candidates)).Reply(), []string{"nothing could be measured: " + failure.Error()}
 	}
@@ -54,11 +55,8 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
 		ask := func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-			reply, err := measureWithRetry(ctx, t, catalog, to, measuring{pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, encoded})
-			if err == nil {
-				total.Add(reply)
-			}
-			return wire.Empty{}, err
+			request := measuring{pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, fanout}
+			return wire.Empty{}, measureWithRetry(ctx, t, catalog, to, request, total.Add)
 		}
 		timeout := pull.MeasureTime + pull.PatientMeasureTime + 2*slackFor(candidates)
 		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), timeout, ask) {
@@ -85,23 +83,30 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	return sum, notes
 }
 
-// measureWithRetry asks one aggregator to measure its shards.
+// measureWithRetry asks one aggregator to measure its shards. It calls add once, unless it fails.
 //
 // If it runs out of time for some agents, the shards are measured again with more. The slowest agent to
 // measure is the one with the most series, which is the one that a plan is least likely to fit.
-func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catalog, to wire.Peer, request measuring) (pull.MeasureReply, error) {
+func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catalog, to wire.Peer, request measuring, add func(pull.MeasureReply)) error {
 	began := time.Now()
-	reply, err := measureAt(ctx, t, to, request)
-	ranOutOfTime := err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime
-	if !ranOutOfTime {
-		return reply, err
+	var unfinished *pull.MeasureReply
+	err := measureAt(ctx, t, to, request, func(reply pull.MeasureReply) {
+		if reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime {
+			unfinished = &reply
+			return
+		}
+		add(reply)
+	})
+	if unfinished == nil {
+		return err
 	}
 	request.Patient = true
 	again, err := measureElsewhere(ctx, t, catalog, to.ID, request)
-	if err == nil && again.LeftOut <= reply.LeftOut {
-		return again, nil
+	if err != nil || again.LeftOut > unfinished.LeftOut {
+		again = *unfinished
 	}
-	return reply, nil
+	add(again)
+	return nil
 }
 
 // measureElsewhere has each shard measured by its next aggregator that is up, or else by the same one again.
@@ -126,11 +131,7 @@ func measureElsewhere(ctx context.Context, t wire.Transport, catalog *plan.Catal
 	ask := func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
 		own := request
 		own.Shards = shardsOf[to.ID]
-		reply, err := measureAt(ctx, t, to, own)
-		if err == nil {
-			total.Add(reply)
-		}
-		return wire.Empty{}, err
+		return wire.Empty{}, measureAt(ctx, t, to, own, total.Add)
 	}
 	for _, a := range askEach(ctx, catalog, shardsOf, len(request.Summaries), request.Time()+slackFor(request.Summaries), ask) {
 		if a.err != nil {
@@ -145,18 +146,22 @@ func slackFor(candidates []*plan.Summary) time.Duration {
 	return measureSlack + time.Duration(len(candidates)/5000)*time.Second
 }
 
-func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request measuring) (pull.MeasureReply, error) {
+func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request measuring, add func(pull.MeasureReply)) error {
 	ctx, cancel := context.WithTimeout(ctx, request.Time()+slackFor(request.Summaries))
 	defer cancel()
 	own := struct {
 		Shards  []int
 		Patient bool
 	}{request.Shards, request.Patient}
-	reply, err := pull.ShardMeasure.CallWith(ctx, t, to, own, request.summaries)
-	if err == nil && len(reply.Sizes) != len(request.Summaries) {
-		err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(request.Summaries))
-	}
-	return reply, err
+	var malformed error
+	err := request.fanout.Call(ctx, t, to, own, func(reply pull.MeasureReply) {
+		if len(reply.Sizes) != len(request.Summaries) {
+			malformed = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(request.Summaries))
+			return
+		}
+		add(reply)
+	})
+	return cmp.Or(err, malformed)
 }
 
 // prepare is the first phase of an install. It returns a node's veto, or else a note on those that were not heard.
@@ -167,7 +172,7 @@ func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *pl
 			request.Keep = append(request.Keep, g.Number)
 		}
 	}
-	shared, err := wire.FieldsOf(request)
+	fanout, err := pull.ShardPrepare.Fanout(request)
 	if err != nil {
 		return "the plan cannot be sent: " + err.Error(), nil
 	}
@@ -179,7 +184,7 @@ func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *pl
 	}
 	var unheard []answer[wire.Empty]
 	for _, a := range askEach(ctx, catalog, shardsOf, len(p.Summaries), timeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-		return pull.ShardPrepare.CallWith(ctx, t, to, struct{ Shards []int }{shardsOf[to.ID]}, shared)
+		return wire.Empty{}, fanout.Call(ctx, t, to, struct{ Shards []int }{shardsOf[to.ID]}, func(wire.Empty) {})
 	}) {
 		// Invalid is a node that could never run the plan, for instance because it is an older version.
 		if wire.Is(a.err, wire.OverBudget) || wire.Is(a.err, wire.Invalid) {
