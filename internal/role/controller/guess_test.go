@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
@@ -154,5 +155,26 @@ func TestAGuessedPlanThatAgentsCannotKeepUpWithGoesToRaw(t *testing.T) {
 		require.Len(c, problems, 1)
 		require.Contains(c, problems[0].Message, "later")
 		require.Contains(c, problems[0].Message, "cores")
+	})
+}
+
+func TestAGuessedSummaryWhoseCellsCostMoreThanAskingIsGivenUp(t *testing.T) {
+	servingOnDisks(t, 1<<40, func(c *cluster) {
+		c.stop("e0", "e1")
+		c.addEngine("e0", 1<<40, 1<<40)
+		c.addEngine("e1", 1<<40, 1<<40)
+		time.Sleep(5 * time.Second)
+		c.script(func() { c.absent = []string{"later"} })
+		require.True(c, ask(c, admin.InstallMethod, admin.PlanRequest{Owner: "red", Queries: []plan.Query{
+			{Name: "later", Expr: "sum by (k) (later)", Filters: []string{"service"}, Pinned: []string{"service"}},
+			{Name: "values", Expr: "count by (k) (other)", DropDown: true},
+		}}).Fits)
+		time.Sleep(10 * time.Second)
+		require.Contains(c, c.served(plan.Large), "later")
+		c.script(func() { c.absent, c.groups["later"] = nil, 100_000 })
+		time.Sleep(30 * time.Second)
+		require.NotContains(c, c.served(plan.Large), "later")
+		require.NotEmpty(c, c.planOf(plan.Large, plan.Active).Asked)
+		require.Empty(c, c.status().Problems)
 	})
 }

@@ -95,7 +95,7 @@ func (c *controller) findOverruns(ctx context.Context, track plan.Track, g *rule
 }
 
 // holds reports whether a generation may stay, now that some summaries are larger than was guessed. It may if its engines have room
-// for them, and if an install of its queries today would be admitted and would serve as many.
+// for them, and if an install of its queries today would be admitted, and would store and serve as many.
 func (c *controller) holds(ctx context.Context, track plan.Track, from *rules.Installed, larger map[*plan.Summary]summary.Size) (bool, error) {
 	ctx, end, err := c.beginPlan(ctx, c.planning[track])
 	if err != nil {
@@ -125,23 +125,31 @@ func (c *controller) holds(ctx context.Context, track plan.Track, from *rules.In
 		}
 	}
 	report, err := planOf(planner.Select(all, func(query int) bool { return reads[query] }))
-	if err != nil || report.Fits && countPlanned(report.Queries) == len(report.Queries) && from.Use.Plus(report.Use).All.Fit() {
+	if err != nil || report.Fits && countServed(report.Queries, planner.FromSummary) == len(report.Queries) && from.Use.Plus(report.Use).All.Fit() {
 		return err == nil, err
 	}
 	report, err = planOf(all)
 	if err != nil {
 		return false, err
 	}
-	return report.Fits && countPlanned(report.Queries) >= countPlanned(outlineOf(from).Queries), nil
+	// A plan that fits by asking agents says nothing of one that stores the same queries.
+	was := outlineOf(from)
+	before := slices.Concat(was.Queries, was.DropDowns)
+	storesAsMany := countServed(report.Queries, planner.FromSummary) >= countServed(before, planner.FromSummary)
+	return report.Fits && storesAsMany && countPlanned(report.Queries) >= countPlanned(before), nil
 }
 
 // errEngineLost puts a check off, so that the loss of an engine sends no query to raw.
 var errEngineLost = errors.New("an engine is down, so it is checked later")
 
 // countPlanned counts the queries of which no request reads the raw store.
-func countPlanned(rows []planner.QueryReport) (count int) {
+func countPlanned(rows []planner.QueryReport) int {
+	return countServed(rows, planner.FromSummary) + countServed(rows, planner.FromAgents)
+}
+
+func countServed(rows []planner.QueryReport, served planner.Served) (count int) {
 	for _, q := range rows {
-		if q.Served == planner.FromSummary || q.Served == planner.FromAgents {
+		if q.Served == served {
 			count++
 		}
 	}
@@ -151,6 +159,7 @@ func countPlanned(rows []planner.QueryReport) (count int) {
 // outline is the part of a generation's report that says what was guessed, and what is served.
 type outline struct {
 	Queries   []planner.QueryReport `json:"queries"`
+	DropDowns []planner.QueryReport `json:"drop_downs"`
 	Summaries []struct {
 		Basis string `json:"basis"`
 	} `json:"summaries"`

@@ -10,7 +10,8 @@ as long as the history. Nothing at all noticed a plan that agents could not keep
 | Have engines report each summary's groups | It shows nothing of the agents' work: `sum(x)` has one group, whatever its series. |
 | Measure again, and plan again only if the plan is wrong for the result | Chosen. The leader already measured some guessed summaries for their scrape interval, and one measurement now serves both. |
 
-The plan is wrong if its engines have no room for the measured groups, or if the same queries would today be refused or served less.
+The plan is wrong if its engines have no room for the measured groups, or if the same queries would today be refused, served less or stored less.
+The last was missing at first. On 125 hosts a fresh plan fitted by asking agents, so a guessed one with three times its cells stayed, and fell two minutes behind.
 That takes a whole plan, so it is tried only when a summary is over its guess and has grown by a quarter since the last try.
 A query that fits nowhere goes to raw, as one that has grown does. It is not taken back: it is active, and its owner's rules may be running.
 
