@@ -23,6 +23,7 @@ still in memory 200 ms later, and no coarse steps. Its key was the exact list of
 
 The 24 turns were for agents with a core to themselves. A host that gives 5% of a core takes a minute for its day, so an aggregator with 375 needs 94 calls under way to end in four minutes. History now has 96 turns of its own,
 and still only 2 while live panes are being pulled. That figure is arithmetic: the rig has no such hosts.
+**Only the first pass has them so far.** The fine steps have a lower priority, and still 24 turns. [A patch](../unmerged/turns-for-the-fine-pass.md) for that halves the time to every step.
 
 Engines can ask a shard for a dozen swaths at once. By arithmetic each merge holds about 18 MB at the fleet's size, and each of its calls a reply. So a shard evaluates three at once, in order of arrival, with 16 agents each.
 The places are for each plan, and repairs need none. One limit for the whole shard would let a slow plan hold up all others.
@@ -42,3 +43,8 @@ The engines' own cuts are those from before they asked for swaths.
 
 **The files gain nothing that this rig shows.** Its simulated agents send blank panes, so a shard's whole day fits in memory. They matter where it does not, which only tests show:
 with memory cleared after each of 18 requests, a swath is one call.
+
+## Wrong guesses
+
+The turns seemed to allow 10 s where every step took 61, so something else had to bind. Neither 96 turns while live panes are pulled (64 s) nor 8 swaths of 24 agents (67 s) helped.
+A log of each evaluation then showed that the fine pass never had the new turns.
