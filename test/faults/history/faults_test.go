@@ -141,6 +141,11 @@ func muted(w *world, n *rig.Node) harm    { return partitioned(w, n, w.Network.D
 func deafened(w *world, n *rig.Node) harm {
 	h := partitioned(w, n, func(these, others rig.Nodes) error { return w.Network.Bar(others, these) })
 	h.down, h.cutFromRaw = nil, nil
+	if n.Role == "agent" {
+		// It is called only over the links that it has opened, so those are cut.
+		h.begin = func() { w.Must(w.Network.Part(rig.Nodes{n}, w.all("aggregator"))) }
+		return h
+	}
 	// Engines call each other only for the summaries that they lack, so no packet need be dropped.
 	h.mend = func() { w.Must(w.Network.Heal()) }
 	return h
