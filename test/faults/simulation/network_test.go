@@ -239,9 +239,9 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 				outcomes <- out
 				return
 			}
-			serving = callee.processor.charge(serving, callee.identity.Role, method, body)
+			charged := callee.processor.charge(serving, callee.identity.Role, method, body)
 			var start []byte
-			reply, err := serve(wire.WithAhead(serving, func(part []byte) error { start = append(start, part...); return nil }), callee)
+			reply, err := serve(wire.WithAhead(charged, func(part []byte) error { start = append(start, part...); return nil }), callee)
 			if start != nil {
 				reply = append(start, reply...)
 				if n.travel(hungUp, dice, to, l.id) {
