@@ -78,3 +78,13 @@ Two things were still missing. Both were found by reading.
   breaks it off when a served pane needs other samples.
 
 Giving all older samples the spare cores was rejected. The stand-ins for long windows are live work, so they would have starved the very reads that end them.
+
+## A busy agent fetched its own writes
+
+The script with 200 agents on one core still failed, so every read of the store was logged. Two minutes after their backfills, agents were still reading a few minutes each, about 200 times in 30 s.
+A starved agent got an aggregator's call before its own write's receipt. It waited half a second, and then fetched that record from the store, with the labels of all 1,500 series.
+Meanwhile it said that it was fetching, which brought a stand-in. It now waits up to 15 s for the receipt, and such reads fell from about 730 in a run to 73.
+
+**That did not move the script's score,** which was 111 of 150 both times. All agents had been sent their last 30 minutes after 25 s, and the first fresh pane came after 90.
+Their core was full throughout. In the first minute, fetches took 30% of it, the senders' writes 17%, collecting garbage 16%, and starting the processes a tenth.
+Then one agent's older samples and long windows compete with another's short ones, which no agent can know of. Real agents have a core each. The order of refills was not measured apart from the machine's load.

@@ -34,6 +34,32 @@ A request for drawing now waits 100 ms in all. The other option was to go on ask
   Long and short windows read at the same priority. With a day of history, short windows would probably pass 60 s.
 - **The second in which panes become late or fresh.** A few requests then try the store, and take 600 to 1,000 ms.
 
+## The combined run, rehearsed
+
+It ran once with 48 thinned hosts, a day of history and 24 queries a second, on four cores that simulations shared. It took 30 minutes. The build had forecasts and the order of refills, and none of the later changes.
+The values of all 36,319 answers were compared, in 56 s, and none was wrong.
+
+| Outage, of 10 minutes and during a rollout | Refused | p99 | Short windows are fresh after the backlog | Pages |
+|---|---|---|---|---|
+| The bucket | **959 of 19,720** | **2,522 ms** | 13 s | 59 s |
+| A region is cut off | 0 of 15,999 | 89 ms | At once | 85 s, and the fleet's alert at 149 s |
+
+**That misses the target of no refusal.** The refusals began when the outage was five minutes old, and all 20 that were printed were graphs of five minutes. Such a graph then has no step with a pane,
+and a dated answer is never made empty. Each also waited 2.5 s for the silent store, which made the p99. They are now refused at once, and the run counts them apart. It was not run again.
+
+## The four scripts
+
+Each row has every run that ended, in order, on successive builds. Tests or a whole CI shared the machine in all of them, and compilers or tests shared the four cores in most.
+
+| Script | Runs |
+|---|---|
+| The bucket's outage blinds on-call | Passed twice, with a median of 0.02 s |
+| A cut-off region passes for a fall in traffic | Passed twice |
+| Dashboards keep summaries down | Passed twice, with 30 of 30 probes fresh |
+| Emptied agents, which needs 135 fresh probes of 150 | **Failed five times.** 69 before the order of refills. 108 and 111 with it. 111 and 87 with the wait below. One was profiled, and two logged every read. |
+
+So none has passed three times running. [What holds emptied agents up](../decisions/stand-ins-yield-to-fetches.md#a-busy-agent-fetched-its-own-writes) is their one shared core.
+
 ## Not run
 
-The combined run on 1,000 hosts with a day of history, and any scenario more than once on one build.
+The combined run at its full size, or with over 255 nodes. A full scenario with every value compared. Any scenario more than once on one build.
