@@ -23,6 +23,9 @@ These were fitted to one minute's profiles of that cluster, with an earlier prof
 | An agent's series and groups, where sheets serve | A quarter of the benchmark's | All of it |
 | A cell that an aggregator sends | Its value | Its value and its key |
 
+The first version charged these for all declared groups. That refused the simulation's query of 20 million declared groups, and would have refused any user's generous ceiling
+that an earlier release admitted. On a running cluster they are now charged for the measured groups.
+
 ## The price of asking
 
 For a measured summary it is now the requests' wait, at the rate at which reads are priced, and the agents' work for one open dashboard. A summary under 0.02 cores in all is simply stored, so small clusters ask no more than they did.

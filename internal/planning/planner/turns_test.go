@@ -70,3 +70,11 @@ func TestAPlanWhoseCellsAnAggregatorCannotKeepUpWithIsRefused(t *testing.T) {
 	require.Equal(t, plan.Aggregator, r.Refusal.Tier)
 	require.Equal(t, Processor, r.Refusal.Resource)
 }
+
+func TestADeclaredCeilingTakesNoTimeUntilItsGroupsCome(t *testing.T) {
+	queries, topology := exprs(`topk(1, sum by (a) (x))`), laptop()
+	queries[0].Groups, queries[0].GroupsPerAgent, queries[0].History = 20_000_000, 100, 10*minute
+	r := Plan(queries, topology, measure(queries, topology, func(*plan.Summary) (float64, float64) { return 10, 10 }), nil)
+	require.True(t, r.Fits, r.Reason)
+	require.False(t, Plan(queries, topology, Measured{}, nil).Fits, "with no cluster, the declared size is all that is known")
+}
