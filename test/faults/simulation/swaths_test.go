@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -36,7 +37,9 @@ func (s *story) installHours(of ...shape) {
 	}
 	s.installQueries(s.rng, queries)
 	_, _, engine := s.process(s.all("engine")[0])
-	_, err := engine.Wait(s.ctx)
+	waiting, cancel := context.WithTimeout(s.ctx, 10*time.Minute)
+	defer cancel()
+	_, err := engine.Wait(waiting)
 	require.NoError(s.t, err)
 }
 
@@ -44,15 +47,27 @@ func TestAnAgentIsCalledOnceForEachSwath(t *testing.T) {
 	tell(t, func(s *story) {
 		s.grow("engine", 2)
 		s.writeHours(1)
-		// Calls of the first pass may be repeated, since the agent refuses them until it has the plan.
-		isFine := func(want pull.Want) bool { return isLong(want) && !want.Coarse }
+		// An agent refuses calls until it has the plan. So history is held back until a live pane has brought it that.
+		s.writeOne(s.all("agent")[0], sample{0, time.Now().Truncate(interval * time.Millisecond).UnixMilli()})
+		time.Sleep(20 * time.Second)
+		var prepared time.Time
+		type pass struct {
+			class    pull.Class
+			isCoarse bool
+		}
 		var mu sync.Mutex
 		var calls []pull.PanesRequest
 		s.meddle(func(m message) fate {
 			mu.Lock()
 			defer mu.Unlock()
 			var request pull.PanesRequest
-			if m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isFine) {
+			var prepare pull.PrepareRequest
+			switch {
+			case m.method == pull.AgentPrepare.Name && wire.Decoder.Unmarshal(m.body, &prepare) == nil && !prepare.DryRun:
+				prepared = time.Now()
+			case slices.ContainsFunc(pulled(m).Wants, isLong):
+				return fate{loseRequest: prepared.IsZero() || time.Since(prepared) < 5*time.Second}
+			case m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isLong):
 				calls = append(calls, request)
 			}
 			return fate{}
@@ -62,18 +77,20 @@ func TestAnAgentIsCalledOnceForEachSwath(t *testing.T) {
 		s.graph(shapes[0], 20*time.Second)
 
 		_, _, engine := s.process(s.all("engine")[0])
-		p, evaluated := engine.Active(), map[pull.Class]pane.Spans{}
+		p, evaluated := engine.Active(), map[pass]pane.Spans{}
 		mu.Lock()
 		defer mu.Unlock()
 		for _, call := range calls {
-			want := call.Wants[slices.IndexFunc(call.Wants, isFine)]
+			want := call.Wants[slices.IndexFunc(call.Wants, isLong)]
 			if summary := p.Summary(want.Key); summary != nil && summary.HasCoarse() {
-				of := pull.ClassOf(summary)
+				of := pass{pull.ClassOf(summary), want.Coarse}
 				require.Empty(s.t, evaluated[of].Intersect(pane.Set(want.Span)), "a second call for the same times")
 				evaluated[of] = evaluated[of].Union(pane.Set(want.Span))
 			}
 		}
-		require.Greater(s.t, evaluated[pull.Minutes].Length(), (9 * time.Hour).Milliseconds())
+		for _, isCoarse := range []bool{true, false} {
+			require.Greater(s.t, evaluated[pass{pull.Minutes, isCoarse}].Length(), (9 * time.Hour).Milliseconds())
+		}
 	})
 }
 
