@@ -74,10 +74,41 @@ Neither was seen to go wrong. Both were found by reading.
 
 ## Measured
 
-One run each, with seed 7, on a busy machine. `far` had 4 cores, and `scaled` 8. Each row has only what it names.
+One run each, with seed 7, on a busy machine. `far` had 4 cores, and `scaled` 8, which other tests shared. The rows that name fa30e3c4 are [the earlier ones](../measurements/history-on-one-machine.md).
 
-| | Day graphs | Every step | Calls to an agent | Into the fullest engine |
-|---|---|---|---|---|
-| `far`, before | 87 s | 373 s | 429 | 46 MB |
-| `far`, swaths alone | 19 s | 103 s | 60 | 48 MB |
-| `scaled`, swaths, roots and confirming beside the calls | 38 s | 175 s | 58 | 170 MB |
+| | Day graphs | Every step | Calls to an agent | Into the fullest engine | A real agent | Aggregators |
+|---|---|---|---|---|---|---|
+| `far`, just before | 87 s | 373 s | 429 | 46 MB | 6.9 core-s | 127 |
+| `far`, swaths alone | 19 s | 103 s | 60 | 48 MB | 7.1 | 40 |
+| `far`, with [the shard's changes](a-shard-keeps-each-evaluation.md), another seed | 11 s | 61 s | 58 | | | 28 |
+| Its target | 20 s | 80 s | 150 | | 3 | |
+| `scaled`, fa30e3c4, on 4 cores | 139 s | 560 s | 504 | 330 MB | 6.9 | 535 |
+| `scaled`, swaths, roots and [confirming beside the calls](confirming-beside-the-calls.md) | 38 s | 175 s | 58 | 170 MB | 8.2 | 224 |
+| `scaled`, and the shard's files and pace | 40 s | 179 s | 57 | 168 MB | 7.9 | 226 |
+| Its target | 30 s | 120 s | 150 | | 3 | |
+
+Roots were not timed alone. Their own gain is the bytes: 330 to 170 MB. Swaths made an agent's day no cheaper.
+All 595 answers of the first `scaled` run were checked, and were right. The 99th percentile of their lag was 23 s. The second run was stopped before its check.
+
+### What bounds `scaled` now
+
+| Bound | Least time |
+|---|---|
+| The fullest engine's link: 170 MB at 1.32 MB/s | 128 s, of which 20 s for the first pass |
+| All nodes' 770 core-seconds on 8 cores | 96 s |
+| 58 calls to 375 agents, at 2,000 a second | 11 s |
+
+**So `scaled` misses its targets, and 120 s is under its roofline.** The planner puts the summaries of one metric on one pair of engines, and two such pairs each take about a third of all bytes.
+The second pass also brings the coarse panes again, a seventh of the total. The other 50 s are mostly the start of each pass, in which nothing reaches an engine.
+[A patch for that](../unmerged/swaths-newest-first.md) is written.
+
+### Under overload it is much worse
+
+One rebuild beside 20 dashboard queries a second took 49 and 430 s, and brought 516 MB into the fullest engine. The panels' p99 was 259 ms, against 36 and 126 ms in the 10 s after and before.
+The machine's load average was near 400, a long simulation shared the cores, and shards moved all the time, as their rounds took over 3 s. Its answers were not checked.
+
+We take the bytes to come from the moves: a pull whose shard has moved does without its root, and gets a rival. That was not traced. It does not show the target for dashboards as met, nor that for a moved shard.
+
+### Not measured
+
+With swaths: a bucket, a killed aggregator, a restore, repairs at scale, and the bytes at the fleet's size. `compare run` has `--bucket` and `--rollouts killed` for the first two.
