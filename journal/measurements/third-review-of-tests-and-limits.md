@@ -18,6 +18,8 @@ The manual's range of 5 to 60 s came after 0.4.1, so it excuses nothing that 0.4
 | In that case a series also lacks rounds that a replica has (`drawCrossed` 266, 292 and 350), or that both have (91). | **Wrong** | That same sentence |
 
 [The round's page](../round-of-0.5.md) has the state of each.
+After most of the fixes, on 7ae0ec30, we ran 4,000 fresh seeds each of `drawAgreeing` and `drawUnsteady`, from 810000. Four worlds had a stray label, and all four have since been fixed.
+No scan of ours followed the last fixes.
 
 ## Changed tests
 
@@ -29,6 +31,12 @@ The manual's range of 5 to 60 s came after 0.4.1, so it excuses nothing that 0.4
 | 67ac1f50: the judge of labels takes in rules that are out of phase, compares with a steady series, and needs a sound replica. | Accepted. See below. |
 | 67ac1f50: two tests allow the new grades `every` and `offset`. | Accepted. Every other grade is still forbidden. |
 | 7482c941: a marked test wanted one verdict on a plan with and without its data (5.9). Tests of a later measurement replace it. | Accepted, once they had a case of agents that cannot keep up. The argument stands: the only verdict that passes is to refuse all, and `terrace up --queries` must work on an empty folder. |
+| 3e04c8c4: where work takes time, the simulation no longer forces planned queries onto all agents. It also charges writes inside their gate, and limits a backlog. | Accepted. The first followed a failing seed, but the product never takes that route, and other worlds still force it. The others are stricter. The worst seed used 0.74 of the new limit, and runs differ by up to half, so it may fail now and then. |
+| f517a581: a graph whose whole range lies within an outage of the bucket may be refused. | Accepted, since the contract gives it no step. It is a miss of the target that no planned request for drawing is refused. |
+| d5357963: the tests of an engine's pace, its batches and a merger's positions are deleted with their mechanisms. | Accepted. Their successors check the outcomes. |
+| 73a06dd5: the new test of one call for each swath counts only the second pass. | **Weaker.** Nothing shows it for the first pass, which day graphs wait for. To count the calls that an agent answers would be as strict. |
+| 3d9b9b53: agents open their links, and no fault test changed. | **Weaker.** To deafen an agent then cut nothing, so the fault of backlogs under a stand-in had none. e69d6a19 cuts its links, and demands a dropped packet. |
+| 3d9b9b53: the tests of rights no longer call an agent's port. | Accepted. There is none, and a test has an agent refuse to link to another role. |
 
 **The judge of labels.** We ran stricter forms of it on 1,500 fresh seeds, from 500000.
 

@@ -29,9 +29,10 @@ it mounted volumes with a kubelet's symbolic links, and ran each agent in a read
 | A token is revoked. | Only the agent that had no newer token was shut out. |
 | A team, the admin, and a raw node with its signer are revoked. | The team's and the admin's old keys got 403, with misleading advice. An enrolled agent with a token went on writing. |
 | `revoked.json` is damaged. | The node kept its list. |
-| `revoked.json` is deleted, or an older one is copied over it. | **The revoked key worked again,** though the page says that a revocation cannot be undone. |
+| `revoked.json` is deleted, or an older one is copied over it. | **The revoked key worked again,** though the page says that a revocation cannot be undone. 891df162 fixes that. |
+| The move to a new authority | An agent with a new token wrote at every step. One without, an old token and the old admin were shut out at the end. |
 
-The move to a new authority was not tried.
+All of this ran before agents opened their own links, and we did not try the two fixes on this page again.
 
 ## Teams' keys
 
