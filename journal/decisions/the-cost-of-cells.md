@@ -41,4 +41,35 @@ whose p99 was 607 ms on four shared cores, beside 164 ms for the teams' stored p
 
 At 40,000 hosts, a summary of 600,000 groups now keeps its 32 widest services and asks about 68 agents for any other. Those 32 have most of the pods, so the saving there is far under that on 250 hosts, where no service is wide.
 
+## Runs
+
+All had four cores of a busy machine, full hosts, ten minutes of history, one aggregator and two engines, and each is one run:
+
+    terrace-fleet run --hosts 125 --company 500 --owners 0 --own 0.6 --teams 0.3 --history 10m --rate 30 --aggregators 1
+
+| Run | Outcome |
+|---|---|
+| With turns and the first price of asking, the old estimates, and engines short of disk | Whole after 342 s, service dashboard included. All 2,744 answers were right. An agent took 196 ms a minute, the aggregator 0.25 cores, each engine 0.16, and the controllers 0.28 and at most 322 MiB. The p99 was 596 ms, and answers were 29.5 s behind at p99. |
+| The final prices, ample disk, and the cores shared with other tests | Stopped at 1% of the history after over three minutes. The aggregator was at its ceiling with a full cache, and agents sent six times their steady traffic. |
+| The same on 60 hosts | Active within about two minutes of being staged, and stopped at 39% to free the machine. |
+| With 500 owners | Stopped after about 20 installs in three minutes. Each install measures every agent, beside a fold's measurement of 0.2 s an agent. |
+
+So **the final prices have not been run to the end,** nor has any fault, edit, or 250 hosts. The gains of turns and of asking were not timed apart: the tables of cells and partitions are the planner's own.
+
+The final estimates for 125 hosts, beside one minute of the first run. They were fitted to that minute, and its plan asked for more, so this is no independent check.
+
+| | Estimated | Measured |
+|---|---|---|
+| A mean agent's evaluation, ms a minute | 63 | About 50, and 15 of garbage |
+| The aggregator, cores | 0.22 | 0.23 |
+| An engine, cores | 0.11 | 0.13, with requests |
+| Into the aggregator, MB a second | 1.9 | 1.3 |
+| From it to one engine, MB a second | 0.45 | 0.29 |
+
+**The next limits,** argued from the second run's profiles. A staged generation's first pull is of all its recent panes at once. With two generations those overflow the aggregator's cache of each agent's panes, so a late host has its whole shard asked again.
+An agent then evaluates its whole round for each such call, since so long a round is too large to keep. And about 1,000 summaries of shared metrics go to every agent, half of them for lists of services that it does not run.
+
+**`plan check` with no cluster,** for 10,000 made-up panels of 500 services: 10 processor-seconds if six in ten shapes are by host, and 15 if all are. Both fit. That was before the final prices.
+The first took 12 s before this work, and fitted too. So the report of a refusal after 80 s, whose files were not kept, was not reproduced. The second was not run on the old planner.
+
 **Not built:** keeping one service's summary while it is viewed, which needs a rollout for each first view; and coarser panes for tables, which would put them over 30 s behind.
