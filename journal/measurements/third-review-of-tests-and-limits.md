@@ -34,9 +34,12 @@ No scan of ours followed the last fixes.
 | 3e04c8c4: where work takes time, the simulation no longer forces planned queries onto all agents. It also charges writes inside their gate, and limits a backlog. | Accepted. The first followed a failing seed, but the product never takes that route, and other worlds still force it. The others are stricter. The worst seed used 0.74 of the new limit, and runs differ by up to half, so it may fail now and then. |
 | f517a581: a graph whose whole range lies within an outage of the bucket may be refused. | Accepted, since the contract gives it no step. It is a miss of the target that no planned request for drawing is refused. |
 | d5357963: the tests of an engine's pace, its batches and a merger's positions are deleted with their mechanisms. | Accepted. Their successors check the outcomes. |
-| 73a06dd5: the new test of one call for each swath counts only the second pass. | **Weaker.** Nothing shows it for the first pass, which day graphs wait for. To count the calls that an agent answers would be as strict. |
+| 73a06dd5: the new test of one call for each swath counts only the second pass. | **Weaker,** since day graphs wait for the first pass. 10b1eeb1 checks both again, and demands nine hours of each. |
 | 3d9b9b53: agents open their links, and no fault test changed. | **Weaker.** To deafen an agent then cut nothing, so the fault of backlogs under a stand-in had none. e69d6a19 cuts its links, and demands a dropped packet. |
 | 3d9b9b53: the tests of rights no longer call an agent's port. | Accepted. There is none, and a test has an agent refuse to link to another role. |
+| d469f0de and 31395f7b: the archive's tests take its new types, and that of background calls expects 96 turns for 24. | As strict. It compares with the product's constant, so it no longer pins the number. |
+| 92f3582b: three tests of the planner get other sizes or budgets, as its estimates changed. | Accepted. Two keep their assertions. The third now expects 600,000 groups to store only wide services, and keeps its former outcome as a smaller case. |
+| 933b8b5e, 67164123 and 6405c53c: a renamed variable, a longer message and a renamed call | Mechanical |
 
 **The judge of labels.** We ran stricter forms of it on 1,500 fresh seeds, from 500000.
 
