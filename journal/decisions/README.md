@@ -72,6 +72,8 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Discovering pods](discovering-pods.md)
 - [The agents' chart, and an image without Docker](the-agents-chart.md)
 - [HA pairs: replicas that are both short, holes of slow targets, and recorded counters](pairs-crossed-and-slow-faults.md)
+- [Agents only dial out](agents-only-dial-out.md)
+- [HA pairs: a changing label follows its group's rounds at any interval (29.3)](pairs-labels-at-any-interval.md)
 
 ## Summaries and their bounds
 
@@ -100,6 +102,10 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Keeping results as finished JSON, and forwarding whole queries](rendered-parts.md)
 - [Wide graphs between machines](wide-graphs.md)
 - [Rounding only for drawing](rounding-only-for-drawing.md)
+- [A new plan's history comes in swaths](history-in-swaths.md)
+- [Confirming agents' copies beside the calls](confirming-beside-the-calls.md)
+- [A shard keeps each evaluation of history, and paces them](a-shard-keeps-each-evaluation.md)
+- [The calls of a round](calls-of-a-round.md)
 
 ## Planning
 
@@ -119,6 +125,9 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Summaries follow metrics](summaries-follow-metrics.md)
 - [A plan from the release is made again](plans-across-an-upgrade.md)
 - [A slow edit is set aside for a fold](slow-edits.md)
+- [Small summaries take turns, and are never split on agents](small-summaries-take-turns.md)
+- [What a controller takes for 500 teams](the-controllers-memory.md)
+- [Placing by the cost of cells](the-cost-of-cells.md)
 
 ## Queries from raw samples
 
@@ -127,6 +136,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Queries run on the raw nodes](queries-on-raw-nodes.md)
 - [Keeping raw queries in their place](raw-query-limits.md)
 - [One snapshot for a query's selectors](one-snapshot.md)
+- [The drill-down (24.3)](the-drill-down.md)
 
 ## Overload and limits
 

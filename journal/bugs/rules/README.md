@@ -33,3 +33,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Four seeds in which alerts differed from Prometheus's](seeds-in-which-alerts-differ.md)
 - [A late end was stored at the wrong time for a moment](a-late-end-was-stored-at-the-wrong-time.md)
 - [Removed rules left a marker to each other (29.6)](removed-rules-left-a-marker-to-each-other.md)
+- [An incident behind a replay did not page](an-incident-behind-a-replay-did-not-page.md)
