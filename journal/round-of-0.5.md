@@ -2,23 +2,22 @@
 
 The goal is a day's dashboards on the whole fleet, also through large failures. This page has the state of each bug, and each target beside what was measured.
 Ids up to 21 are explained in [the ledger of 0.4.0](bugs-of-0.4.md), and part 22 in [the suspicions and closings](measurements/suspicions-and-closings-of-0.5.md).
-Two of the round's four parts are done. They borrowed no cluster, and **did no work on speed,** since wrong answers were still open. Their figures are from a busy machine, and none is a benchmark.
+Three of the round's four parts are done. Speed work began only an hour into the third, when the last known wrong answer was ended.
+**No cluster has been borrowed,** since the targets that must be met on one machine first are not. Figures are of single runs on a busy machine, unless they say otherwise.
 
 ## What is open, worst first
 
-These give a wrong answer, so they come before speed work. None is known to lose data. The ids of parts 28 and 29 are new.
+No open bug is known to lose data or give a wrong answer. The ids of parts 28 and 29 are new.
 
-| Id | What happens | Test | Next step |
-|---|---|---|---|
-| 3.5, the rest | One replica has a late queue while the other owes a series of a slower group. A few rounds then mix both. It was one world in 24,000. | `TestALateQueueMixesNoRoundWhileTheOtherReplicaOwesASlowerGroup` | The election ranks `owing` no higher than `short`. [Entry](decisions/pairs-borrow-the-interval.md) |
-| 29.3, the rest | At intervals of minutes, a label that changes at a join shows a round early or late. Before the last fix it was 179 of 4,000 worlds. Also in 0.4.1. | Seeds 43 and 2991, in `test/system/pairs/open_test.go` | Store each round's group with its beat. [Entry](decisions/pairs-takeovers-and-edges.md#what-is-left) |
-| 29.6 | A rule moves to another group, that group is removed, and a restore follows. The series lacks its last marker. It was one seed in 500. | `TestARemovedRulesSeriesEndsThoughARestoreFollows` | Not traced |
+1. **The fleet has not run.** History's times are near their targets on one machine, but its processor times are not, and the combined run of failures has only been rehearsed.
+2. **500 teams miss their targets,** and the last planner has never built their plan to the end.
+3. **A rollout beside dashboards took 430 s for 175** in its one run, on a machine that was overloaded twelve times over. Shards moved about 1,000 times. It is not traced, and a fleet's rollout moved shards too.
+4. **Emptied agents (25.4)** failed their script five times of five on a busy machine.
+5. **HA pairs and alerts probably have more rare flaws.** Each fresh scan of pairs found some: one world in 750, then in 8,000, then in 3,000. None was made after the last fix.
+   The merge has had some twenty fixes in two parts, several of which brought a new flaw, so it is a candidate for replacing. We expect a lost round if both replicas are short at intervals of over 8 minutes, but no world draws that.
+   Each of two runs of the rules' 500 seeds found a lost page. Both are fixed, and the 500 were not run again.
 
-The first needs two faults at once, and the second slow intervals. The contract excuses neither, and [the review](measurements/second-review-of-tests-and-limits.md#flaws-of-slow-pairs) calls such flaws wrong answers.
-Three more flaws of pairs have no marked test and no ruling: rule groups that are out of phase (seeds 776, 979 and 2468), holes at intervals of 10 to 30 minutes (`drawUnsteady` 73, 1572 and 1930), and the old history of a slow pair that stopped before the upgrade.
-
-**The merge of pairs has not converged.** About ten fixes went in during the second part, and each stricter judge or wider scan found rarer flaws, mostly at intervals of minutes.
-The rule for edges made reads of series that churn six times dearer in one test, and grading costs 1.2 to 1.5 µs a sample. Either the contract takes the manual's range of 5 to 60 s, or the merge needs the stored groups above.
+Four more wrong answers were found after speed work had begun: two worlds of pairs, a grade that changed the past untold, and the second lost page. Each went first for its owner, and was fixed within 20 minutes.
 
 These are *choices*: a fix exists, and the review agrees that they lie outside their ids. Each is stated in the manual.
 
@@ -26,8 +25,7 @@ These are *choices*: a fix exists, and the review agrees that they lie outside t
 - An export's loss to a receiver that also refuses probes, and its streaks past 10,000 refusals.
 - Ties in comparisons and roundings of a sum of one series (limit D).
 
-A last review found two changed tests weaker, and both were tightened without another review. `TestOneStepAboveSummariesStopsAtItsTimeout` allows 5 s of waiting where it allowed 2.
-`TestEmptiedAgentsThatAreFetchingDoNotEachBringAStandIn` no longer counts stand-ins that begin as the agents answer.
+[A third review](measurements/third-review-of-tests-and-limits.md) covers the tests that changed since. It found two weaker, and both were mended.
 
 Going back to 0.4.1 discards the copy of an agent that holds drafts, so its samples since the backup are lost. That was found by reading, and the manual says so.
 
@@ -58,9 +56,11 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | 21.2, 21.3, 21.26, 22.19 | Fixed | [One rule for missing data](decisions/one-rule-for-missing-data.md) |
 | 4.11 | Fixed, if engines may use Alertmanager's silences. The rest stands as a limit. | [Vouchers](decisions/vouchers-in-alertmanager.md) |
 | 17.5 | Fixed for a jump that an engine sees, in a fleet with `up`. It was tried only in the ruler's test world. | [One rule for missing data](decisions/one-rule-for-missing-data.md) |
-| 3.5, 3.6, 20.8, 29.3 | Fixed for late queues, takeovers, lost requests, quick changes of leader, long gaps, and labels at intervals of up to a minute. **Two cases are open:** see above. | [Grades](decisions/pairs-grade-short-rounds.md), [edges](decisions/pairs-takeovers-and-edges.md) |
+| 29.6, and two lost pages | Fixed | [Markers](bugs/rules/removed-rules-left-a-marker-to-each-other.md), [a late end](bugs/rules/a-late-end-was-stored-at-the-wrong-time.md), [a replay](bugs/rules/an-incident-behind-a-replay-did-not-page.md) |
+| 3.5, 3.6, 20.8 | Fixed, also for holes at slow intervals and a recorded counter that fell. Where no replica has the whole target, a mixed round stands as limit E. | [Grades](decisions/pairs-grade-short-rounds.md), [crossed faults](decisions/pairs-crossed-and-slow-faults.md) |
+| 29.3 | Fixed in every known world, at any interval and phase. The judge now asks for one sound replica, which the review accepted. Pairs that 0.4.1 stored have no grades, and gain less. | [Labels](decisions/pairs-labels-at-any-interval.md) |
 | 3.7, 18.4 | Fixed. An import is right if the pair has written before it. | The same |
-| 3.9 | Fixed at any interval. A slow pair's first rounds stand as limit E. | [What elections miss](decisions/pairs-record-what-elections-miss.md) |
+| 3.9 | Fixed at any interval, also for a pair that stopped before the upgrade. A slow pair's first rounds stand as limit E. | [What elections miss](decisions/pairs-record-what-elections-miss.md) |
 | 3.10 | Named in status and answers, after about 7 minutes. That two pairs cannot be merged stands as limit E. | The same |
 | 14.7 | Stands as limit E. A test tries every moment for the change. | The same |
 
@@ -68,11 +68,11 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 
 | State | Ids |
 |---|---|
-| Fixed | 1.16, 6.8 (both with unit tests only), 21.1, 21.22 to 21.24, 22.9, 25.1 (for an outage of the bucket), 25.2, 25.3, 5.12, 24.2, 26.1, backing off at `SlowDown`, and the silent region's warning that counted hosts which were only behind |
+| Fixed | 1.16, 6.8 (both with unit tests only), 21.1, 21.22 to 21.24, 22.9, 25.1 (for an outage of the bucket), 25.2, 25.3, 5.12, 24.2, 24.3 (for the reported join), 26.1, 26.2, 29.5, backing off at `SlowDown`, and the silent region's warning that counted hosts which were only behind |
 | Closed | 2.12, 8.7, 22.3 to 22.5, 22.10, 22.11, 22.15, and 22.13 as likely intended. 22.17 and 22.18 did not show on the new ruler, which is no proof for 22.18. |
-| Fixed in part | 1.18: the wait is at most 20 s, but a replay can still be slow. 5.11: no refusals, but graphs still leave summaries. 23.4: other hosts no longer wait, but a first refusal still costs 2 to 3 requests a sample. 5.8: two slow builds at once still hold up a third. 5.13: not on agents. 6.5: only the census. What is left of those three has no marked test. |
-| Open, with a marked test | 5.9, 5.11, 6.6, 6.7, 8.8, 29.5 (an emptied engine names no cut-off region until its first round), and a pair's recorded counter that falls at slow intervals |
-| Open, with no marked test | 1.18, 8.2 to 8.5, 22.12 (not reproduced), 22.14, 24.3, 25.4, 26.2 |
+| Fixed in part | 1.18: the wait is at most 20 s, but a replay can still be slow. 5.11: no refusals, but graphs still leave summaries. 23.4: other hosts no longer wait, but a first refusal still costs 2 to 3 requests a sample. 5.8: two slow builds at once still hold up a third. 5.9: a guess is measured once data comes, unless no agent can be. 5.13: not on agents. 6.5: only the census. What is left of those three has no marked test. |
+| Open, with a marked test | The rests of 5.9 and 5.11; 6.6, 6.7, 8.8 |
+| Open, with no marked test | 1.18, 8.2 to 8.5, 22.12 (not reproduced), 22.14, 25.4; rollouts while shards move; panes that stand still while many nodes flap; 500 owners' installs that each measure the fleet |
 
 ## Targets
 
@@ -89,7 +89,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 
 | Target | Measured |
 |---|---|
-| 500 fresh seeds with edits and lost regions, and no allowance | **Missed.** 499 of 500 from seed 730000, on 35d7191b. The other is 29.6. Three earlier runs had 498, 489 and 497, with stricter checks in the last two. |
+| 500 fresh seeds with edits and lost regions, and no allowance | **Not shown.** From seed 730000, 499 of 500 passed on 227d986b, and 405 of 406 on a10280ba. Each failure was a lost page that comes in some processes only, and is fixed. |
 | Every script on rules passes, or has a checked successor | 43 of 43, with three successors. One of those allows 70 s where its original allowed 30. |
 | Pages with 4 of 400 hosts late | A host's after 15 s. A fleet-wide one after 130 s, or 135 s with `for: 2m`. One run. |
 | 5,000 rules on 250 full hosts, 1% late | Engines take 11 to 13 s a minute, against 5 to 6 in 0.4.1, and raw nodes 12 to 15 against 7 to 9. No sampled point of 600 differs, against 40 of 360. One run. |
@@ -105,7 +105,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | The scripts of closed bugs pass | 15 of 16. The other reads a counter plainly, which was meant to change. |
 | No more false resets, tears or doubles in 400 fresh mixes | Resets 35 for 35, tears 604 for 675, and doubles 130 for 136, on the seeds where the causes were found. No fresh mixes were run on the last code. |
 | Two real Prometheus servers, no worse than 0.4.1 | No flaw in 66,227 samples, on a folder and on MinIO, where 0.4.1 had 1,805. The last two fixes came after that run. |
-| Each kind of flaw that the script still finds is traced | Not done |
+| Each kind of flaw that the script still finds is traced | Not done for the script. The seeded worlds' flaws are: 8,000 that were tuned on have none. |
 
 ### Large failures
 
@@ -114,23 +114,25 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Target | Measured |
 |---|---|
 | `query` is untangled | It is three packages, and `request` has 41 methods for 132. [Entry](decisions/query-in-three-parts.md) |
-| No planned request for drawing is refused | None was, in any scenario |
+| No planned request for drawing is refused | None was in the six. **Missed** in the combined run's rehearsal, 959 of 19,720: a graph that is shorter than the bucket's outage has no step, and the contract forbids an empty answer. |
 | Their p99 stays under 300 ms | Bucket 43 ms, lost region 294, a third of servers 20, emptied agents 112, replaced pods 33. A cut-off region **missed** with 457, and had 276 after a fix, in a run with a rollout. |
 | Short windows are fresh within 60 s of the backlog's end | After 4 s for the bucket, and at once for the others |
 | Pages come when the manual says | After 60 to 70 s, with none false |
-| Every answer is checked | **Missed.** All had their timing and claims judged, and a tenth their values. None was wrong. |
-| A cut-off region is named within 45 s | After 21 to 25 s on real processes, but for 29.5 |
-| The four scripts pass three times running | **Not shown.** That of emptied agents (25.4) passed three runs side by side on an otherwise quiet machine, with 149, 140 and 137 fresh probes of the 135 that it needs. Beside them, the build before the fix had 134, 114 and 135. On an overloaded machine it failed three times, with 33 to 94. The other three scripts were not run again. |
-| Work has a cost in the simulation | It has, but the test also passes without the new yielding, so it is no evidence for that. |
+| Every answer is checked | The scenarios now demand it, and the rehearsal compared all 36,319. The six had a tenth of their values compared, and were not run again. None was wrong. |
+| A cut-off region is named within 45 s | After 21 to 25 s on real processes |
+| The four scripts pass three times running | **Missed.** Three passed twice, and their third round was stopped. That of emptied agents (25.4) passed three times on a quiet machine, and since then failed five on a busy one, with 69 to 111 fresh probes of the 135 that it needs. |
+| Work has a cost in the simulation | Without yielding, 19 of 60 seeds fail, and with it none. They fail on the backlog of writes, and not on late panes. |
+| Hosts that are gone stop costing reads | At most 5 reads in a day, from 709. [Entry](decisions/forecasts-of-gone-hosts.md) |
+| A tester fails to collapse the cluster | [Seven other ways](measurements/trying-kubernetes-keys-and-collapses.md#other-ways-to-collapse-a-cluster) did not. In one, short windows stood still for 171 s. |
 | The console and status say nothing false | The eight reported cases are fixed. |
-| Left | The combined run; refills and hosts that are gone; a tester who tries to collapse the cluster |
+| The combined run | **Not run.** It was rehearsed with 48 hosts. `TERRACE_TEST_LONG=1 go test ./test/faults/outages -v -timeout 0 -run Combined -combined 1000` needs an idle machine, and by estimate 80 to 100 GiB and 45 to 70 minutes. |
 
 ### The test loop, code and docs
 
 | Target | Measured |
 |---|---|
 | `go test ./...` under 10 minutes on two cores | 9 min 2 s, from 29 minutes. One run, with dependencies compiled, before the last tests were added. About 185 tests became long, and a small machine's CI no longer runs most of those. |
-| CI under 30 minutes | 1519 s on 32 cores, in [one run](decisions/test-loop.md#the-schedule-on-32-cores) whose history checker failed on a bug that is now fixed. |
+| CI under 30 minutes | **Missed** at 6187af99, with 36 minutes on 32 cores, since a fix had made the pairs' tests slow. That cause is mended. [An earlier run](decisions/test-loop.md#the-schedule-on-32-cores) took 25. |
 | Stages, timings, logs, and the four holes | Done. The race detector covers the quick tests of `internal`, and found no race. Only the stages of history, upgrades and the ledger have cores of their own. |
 | The README under 800 words; 0.4.1 named; the journal sorted | Done |
 | The splits | `disk` is out of `agent`, `segment` out of `samplelog`, and the collector out of `Engine`. [`tail` is not](unmerged/tail-out-of-samplelog.md). The times of 50 hours derive from one constant. |
@@ -141,21 +143,59 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Target | Measured |
 |---|---|
 | Agents discover their node's pods | They equal a real Prometheus's on a real API server, through churn, a cut and a restart. [Entry](decisions/discovering-pods.md) |
-| A chart, and an image without Docker | Installed on that server, and run as processes. No container was run, and no tester has followed the page. [Entry](decisions/the-agents-chart.md) |
-| Enrolment, teams' keys and costs, scoped reads, a year of SLOs, rolling upgrades | Not started |
+| A chart, and an image without Docker | Installed on that server, and run as processes. No container was run. [A tester](measurements/trying-kubernetes-keys-and-collapses.md) followed the page. [Entry](decisions/the-agents-chart.md) |
+| Hosts enrol and renew, and keys can be revoked | With a token, and with a pod's account on that server. Every call is tried with every credential. The tester found that an old list lifted a revocation, which is fixed. [Entry](decisions/hosts-enrol-themselves.md) |
+| A team's own certificate | The tester found that a team could write a sender's series, which is fixed. [Entry](decisions/teams-own-keys.md) |
+| Each team's cost | For 502 owners, and the shares add up. [Entry](decisions/owners-costs.md) |
+| Scoped reads; a year of SLOs | With the real prom-label-proxy. A year's graph of 100 series took 1.5 s, on a folder. **No tester has followed these two pages,** nor that of costs or of rolling. |
+| Adjacent releases roll | One run of its test: 10,658 answers right, and none wrong. That was before agents opened their links, and CI does not run it. [Entry](decisions/adjacent-releases-roll.md) |
 | The fleet's script is rehearsed | With 8 hosts, no step failed and no answer was wrong. [Entry](measurements/rehearsing-the-fleets-script.md). The targets for history that must come before a fleet are not met. |
 
-### Not started
+### History
 
-History has [its rig](measurements/history-on-one-machine.md), on which 0.4.1 takes 88 and 372 s for the deep shape, and 139 and 560 s for the scaled one.
-[The design](decisions/history-in-swaths.md) and [a shard's side of it](decisions/a-shard-keeps-each-evaluation.md) are written. Confirming beside the calls comes first: its tests are in place, and the prototype gained 4.5 times by it.
+[Swaths](decisions/history-in-swaths.md), [confirming beside the calls](decisions/confirming-beside-the-calls.md) and [a shard's files](decisions/a-shard-keeps-each-evaluation.md) have each change's gain.
 
-| Issue | Targets | At 0.4.1 |
+| Target | At 0.4.1 | Measured |
 |---|---|---|
-| History | Deep shape: day graphs in 20 s and every step in 80 s. Scaled shape: 30 and 120 s. 150 calls to an agent. 3 core-s for a host's day, and 20 for a shard's merge. 2 GB into the fullest engine. | 128 and 456 s; 172 and over 720 s; 515; 5.9 and 48; about 6 GB |
-| 500 teams | All of it builds on 250 hosts, with p99 under 100 ms and under 30 s behind. An agent takes 80 ms a minute, and a controller under 1 GiB. An edit is served in 10 s. Unplanned graphs take 300 ms for a service, and 5 s for the fleet. | Never built whole; 1,129 ms; 3.7 GiB |
-| The agent's link, and cost | No open port. An agent costs half of vmagent, and the servers no more than VictoriaMetrics. p99 under faults is a fifth of its recording rules', and held-out queries are 2.5 times as fast. | 54 to 58 ms against 65 to 82; 63 to 76 against 30 to 40; 65 to 74 against 244 to 287; 1.5 to 2.1 times |
-| The whole fleet | Day graphs in 2 minutes and every step in 8. p99 under 100 ms, also with 500 teams. 10,000 queries a second. 25 cores and 150 GiB. Acknowledgements in 1 s. The whole history checker and the soak pass. | 13 minutes and never; most failed; 5,000; 38 and 306; 1.7 s |
+| Deep shape: day graphs in 20 s, and every step in 80 | 88 and 372 s | 11 and 61 s |
+| Scaled shape: 30 and 120 s | 139 and 560 s | **Missed:** 38 and 175 s. The fullest engine's 170 MB alone take 128 s at the rig's rate. |
+| 150 calls to an agent | 427 and 504 | 58 |
+| 3 core-s for a host's day | 5.7 to 6.9 | **Missed, and worse:** 7.1 to 8.6 on a real agent, and 4.3 in [a benchmark](measurements/merging-and-evaluating-history.md) |
+| 20 core-s for a shard's merge | 48 | **Missed:** 47 in a new benchmark, which had 53 before its changes. Dense rows are not built. |
+| 2 GB into the fullest engine | About 6 | Not measured at the fleet's size. In the scaled shape it halved. |
+| Dashboards' p99 within 1.5 times its usual | | **Missed** in the one run, with 259 ms for 36 to 126 |
+| A killed aggregator costs a fifth more; on a bucket | | The rig has both, and neither was timed. |
+| The values of all kinds are checked in four regions | | [A tester](measurements/trying-history-in-swaths.md) compared 18,790 answers under 290 faults, on folders and MinIO, with at most 12 hosts. None was wrong. |
+
+Two patches were not ready: [more turns for the fine pass](unmerged/turns-for-the-fine-pass.md), which took the deep shape from 52 s to 26, and [busier links](unmerged/swaths-newest-first.md).
+Without the first, hosts that give 5% of a core miss four minutes, by arithmetic.
+
+### 500 teams, and the drill-down
+
+| Target | At 0.4.1 | Measured |
+|---|---|---|
+| All builds on 250 hosts, with p99 under 100 ms and under 30 s behind | Never built | **Missed.** On 125 hosts and 4 cores, with one owner, it built in 342 s, with a p99 of 596 ms and 29.5 s behind. All 2,744 answers were right. That was before the planner's last prices. |
+| An agent takes 80 ms a minute | 1,129 | **Missed:** 196 in that run. [Entry](decisions/small-summaries-take-turns.md) |
+| A controller takes under 1 GiB | 3.7 | 915 MiB, among scripted nodes. [Entry](decisions/the-controllers-memory.md) |
+| Calls do not grow with the mergers | 170,400 a round | 20,235, by a count with scripted mergers. They still grow as engines times shards. [Entry](decisions/calls-of-a-round.md) |
+| Estimates are within a factor of two | | Within 1.6 of the one run that they were fitted to, so not checked. [Entry](decisions/the-cost-of-cells.md) |
+| `plan check` of 10,000 panels in 30 s | 80 s | 10 to 15 core-s for made-up panels. The 80 s were not reproduced. |
+| The ratio that was drawn old | | Traced, and no wrong answer. Its operands were in two bundles, and now are not. |
+| Installing a query never slows it | 5.7 to 6.4 s for the join | 0.8 to 0.9 s, against 0.6 to 0.7 when it is not installed. [Entry](decisions/the-drill-down.md) |
+| Not measured or not built | | An edit in 10 s; the sums for the fleet; one estimate for all routes; naps |
+
+### The agent's link, and cost
+
+| Target | Measured |
+|---|---|
+| Agents need no open port | [Met](decisions/agents-only-dial-out.md), with a firewall that drops every connection to them. Restarting all aggregators started no stand-in, with 9 agents. Failover's time and a link's memory were not measured. |
+| An agent costs half of vmagent, and servers no more than VictoriaMetrics | Not started. At 0.4.1: 54 to 58 ms against 65 to 82, and 63 to 76 against 30 to 40. |
+| Fewer calls, live panes by rows, caches as bytes, quicker takeovers, and the bucket's bill | Not started |
+
+### The whole fleet
+
+Not started. The targets are day graphs in 2 minutes and every step in 8, a p99 under 100 ms also with 500 teams, 10,000 queries a second, 25 cores and 150 GiB, and acknowledgements in 1 s.
+At 0.4.1 those were 13 minutes and never, most failed, 5,000, 38 and 306, and 1.7 s. The whole history checker and the soak are still to run.
 
 ## Formats that changed since 0.4.1
 
@@ -163,16 +203,18 @@ History has [its rig](measurements/history-on-one-machine.md), on which 0.4.1 ta
 |---|---|---|
 | Object log and backups | 3 | 4e523a60 |
 | Sample log | Checkpoints 3, records 2 | 9483691f |
-| Replicas | 2, with drafts and grades | 9483691f, 771bac85 |
+| Replicas | 2, with drafts, grades and timetables | 9483691f, 771bac85, 67ac1f50 |
+| Archive | 3 | d469f0de |
 | Agent samples | 3, once they hold a draft | 9483691f |
 | Agent journal | 5 | 3d33b313 |
 | Plans, and the names of the calls for panes | 7 | 12495abd |
 | Catalog records | Still 6, with the added versions of rules | af17af27 |
 | Pane blocks, and saved panes | 7 and 5 | 44f7f467 |
 | Certificates | 2 | 25d969be |
+| `revoked.json` | 1 | 09f5a073 |
 | An export's state files `held`, `progress` and `withheld` | 1 | 5742d12d, fce9d11d |
 
 Older scripts that call `terrace certs` for new agents need `--sources`, and those that query a raw node after a restore need `draw=true`.
 Those that start `terrace raw` on an empty folder need `TERRACE_NEW_STORE=true`.
-The object log, the agent's journal and the grades of replicas gained fields after those commits, under the same unreleased versions.
+The object log, the sample log's checkpoint, the catalog's records, certificates, the agent's journal and the grades of replicas gained fields after those commits, under the same unreleased versions.
 The `terrace` object has a new field, `left_out`.
