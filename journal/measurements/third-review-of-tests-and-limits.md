@@ -16,6 +16,8 @@ The manual's range of 5 to 60 s came after 0.4.1, so it excuses nothing that 0.4
 | A pair slower than hourly that stopped before the upgrade counts twice. | **Wrong** | "Senders that differ in it alone count once." 0.4.1 listed it as a bug, and the stored rounds have every fact that is needed. |
 | Both replicas have a late queue at once, and a round mixes them. | Outside the promises | No replica has the whole target, so only hiding acknowledged samples could show one. The manual states that each series then comes from whichever has it. |
 | In that case a series also lacks rounds that a replica has (`drawCrossed` 266, 292 and 350), or that both have (91). | **Wrong** | That same sentence |
+| In that case a changing label loses rounds that both replicas have, in 87 of the first 300 seeds of `drawCrossed`. The gap is mostly 45 s at an interval of 15 s, or 60 s at 10 s. | **Wrong, and open:** `TestALabelThatTwoShortReplicasBothHaveLosesNoRound` | That same sentence. `count_over_time` is short. |
+| In that case a filled-in series has a gap of under two intervals, in 10 of those seeds. We traced two. | Outside the promises | Another replica fills in "from one interval after the leader's last", and the bound of one and a half needs a sound replica. |
 
 [The round's page](../round-of-0.5.md) has the state of each.
 After most of the fixes, on 7ae0ec30, we ran 4,000 fresh seeds each of `drawAgreeing` and `drawUnsteady`, from 810000. Four worlds had a stray label, and all four have since been fixed.
