@@ -32,14 +32,25 @@ it mounted volumes with a kubelet's symbolic links, and ran each agent in a read
 | `revoked.json` is deleted, or an older one is copied over it. | **The revoked key worked again,** though the page says that a revocation cannot be undone. 891df162 fixes that. |
 | The move to a new authority | An agent with a new token wrote at every step. One without, an old token and the old admin were shut out at the end. |
 
-All of this ran before agents opened their own links, and we did not try the two fixes on this page again.
+All of this ran before agents opened their own links. Afterwards an agent enrolled again by the page, and built live panes over its link. A revoked team was told why,
+and stayed out after the list was deleted and the engine was killed. `terrace host` still printed an address for the agent, at which it takes no calls.
 
 ## Teams' keys
 
 A team could not act as another owner, rebuild, set a share, drain or remove a node, or pass its share of the queries. Nor could it write another owner's series by a label, by `label_replace`,
 by a pattern, by a template, by racing it or by a rollback. Bad shares got clear errors.
 
-**A team could write into a series that a sender records.** The sender wrote 5, the team's rule 99, and a read had both. c551a843 refuses that.
+**A team could write into a series that a sender records.** The sender wrote 5, the team's rule 99, and a read had both. c551a843 refuses that, as a second trial showed.
+
+## Scoped reads, a year of SLOs, and costs
+
+These ran on one small cluster with certificates, with two teams' series on one host.
+
+| Page | Outcome |
+|---|---|
+| Scoped reads, with the real proxy | The planned query had only its team's value, from summaries. A drop-down had only its team's service. Metadata, costs, metrics and the console got 404. |
+| A year of SLOs | The second Terrace got only the recorded metric, with the right values. With certificates the export also needs `--certs`, as its warning says. We did not draw a year, or try the alert. |
+| Costs, by the API | The owners' parts added up to each of the five totals. We did not open the console, or scrape the metrics. |
 
 ## Other ways to collapse a cluster
 
