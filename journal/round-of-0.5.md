@@ -2,12 +2,15 @@
 
 The goal is a day's dashboards on the whole fleet, also through large failures. This page has the state of each bug, and each target beside what was measured.
 Ids up to 21 are explained in [the ledger of 0.4.0](bugs-of-0.4.md), and part 22 in [the suspicions and closings](measurements/suspicions-and-closings-of-0.5.md).
-Three of the round's four parts are done. Speed work began only an hour into the third, when the last known wrong answer was ended.
+Three of the round's four parts are done. Speed work began only an hour into the third, when no wrong answer was known to be open.
 **No cluster has been borrowed,** since the targets that must be met on one machine first are not. Figures are of single runs on a busy machine, unless they say otherwise.
 
 ## What is open, worst first
 
-No open bug is known to lose data or give a wrong answer. The ids of parts 28 and 29 are new.
+**One wrong answer is open, and comes before any more speed work.** While both replicas of a pair have a late queue, a series whose label changes loses rounds that both sent (29.3).
+It shows in 87 of the first 300 worlds of `drawCrossed`, mostly as a gap of 45 s at an interval of 15. `TestALabelThatTwoShortReplicasBothHaveLosesNoRound` is marked.
+The judge had flagged those worlds before speed work began, but as stray labels among mixed rounds, which are excused. The reviewer was asked only after the freeze.
+It is not traced. One guess, from reading: `withRescued` takes no sample that begins a series. No open bug is known to lose data. The ids of parts 28 and 29 are new.
 
 1. **The fleet has not run.** History's times are near their targets on one machine, but its processor times are not, and the combined run of failures has only been rehearsed.
 2. **500 teams miss their targets,** and the last planner has never built their plan to the end.
@@ -17,7 +20,7 @@ No open bug is known to lose data or give a wrong answer. The ids of parts 28 an
    The merge has had some twenty fixes in two parts, several of which brought a new flaw, so it is a candidate for replacing. We expect a lost round if both replicas are short at intervals of over 8 minutes, but no world draws that.
    Each of two runs of the rules' 500 seeds found a lost page. Both are fixed, and the 500 were not run again.
 
-Four more wrong answers were found after speed work had begun: two worlds of pairs, a grade that changed the past untold, and the second lost page. Each went first for its owner, and was fixed within 20 minutes.
+Four other wrong answers were found after speed work had begun: two worlds of pairs, a grade that changed the past untold, and the second lost page. Each went first for its owner, and was fixed within 20 minutes.
 
 These are *choices*: a fix exists, and the review agrees that they lie outside their ids. Each is stated in the manual.
 
@@ -58,7 +61,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | 17.5 | Fixed for a jump that an engine sees, in a fleet with `up`. It was tried only in the ruler's test world. | [One rule for missing data](decisions/one-rule-for-missing-data.md) |
 | 29.6, and two lost pages | Fixed | [Markers](bugs/rules/removed-rules-left-a-marker-to-each-other.md), [a late end](bugs/rules/a-late-end-was-stored-at-the-wrong-time.md), [a replay](bugs/rules/an-incident-behind-a-replay-did-not-page.md) |
 | 3.5, 3.6, 20.8 | Fixed, also for holes at slow intervals and a recorded counter that fell. Where no replica has the whole target, a mixed round stands as limit E. | [Grades](decisions/pairs-grade-short-rounds.md), [crossed faults](decisions/pairs-crossed-and-slow-faults.md) |
-| 29.3 | Fixed in every known world, at any interval and phase. The judge now asks for one sound replica, which the review accepted. Pairs that 0.4.1 stored have no grades, and gain less. | [Labels](decisions/pairs-labels-at-any-interval.md) |
+| 29.3 | Fixed in every known world with a sound replica, at any interval and phase. **Open where both are short:** see above. The judge now asks for one sound replica, which the review accepted. Pairs that 0.4.1 stored have no grades, and gain less. | [Labels](decisions/pairs-labels-at-any-interval.md) |
 | 3.7, 18.4 | Fixed. An import is right if the pair has written before it. | The same |
 | 3.9 | Fixed at any interval, also for a pair that stopped before the upgrade. A slow pair's first rounds stand as limit E. | [What elections miss](decisions/pairs-record-what-elections-miss.md) |
 | 3.10 | Named in status and answers, after about 7 minutes. That two pairs cannot be merged stands as limit E. | The same |
@@ -72,7 +75,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Closed | 2.12, 8.7, 22.3 to 22.5, 22.10, 22.11, 22.15, and 22.13 as likely intended. 22.17 and 22.18 did not show on the new ruler, which is no proof for 22.18. |
 | Fixed in part | 1.18: the wait is at most 20 s, but a replay can still be slow. 5.11: no refusals, but graphs still leave summaries. 23.4: other hosts no longer wait, but a first refusal still costs 2 to 3 requests a sample. 5.8: two slow builds at once still hold up a third. 5.9: a guess is measured once data comes, unless no agent can be. 5.13: not on agents. 6.5: only the census. What is left of those three has no marked test. |
 | Open, with a marked test | The rests of 5.9 and 5.11; 6.6, 6.7, 8.8 |
-| Open, with no marked test | 1.18, 8.2 to 8.5, 22.12 (not reproduced), 22.14, 25.4; rollouts while shards move; panes that stand still while many nodes flap; 500 owners' installs that each measure the fleet |
+| Open, with no marked test | 1.18, 8.2 to 8.5, 22.12 (not reproduced), 22.14, 25.4; rollouts while shards move; panes that stand still while many nodes flap; 500 owners' installs that each measure the fleet; with the planted bug of `TestAGenerationsNumberIsUsedTwice/an_agent`, seed 1 once spun for its whole 5 minutes, which may be a retry without a pause |
 
 ## Targets
 
@@ -147,7 +150,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Hosts enrol and renew, and keys can be revoked | With a token, and with a pod's account on that server. Every call is tried with every credential. The tester found that an old list lifted a revocation, which is fixed. [Entry](decisions/hosts-enrol-themselves.md) |
 | A team's own certificate | The tester found that a team could write a sender's series, which is fixed. [Entry](decisions/teams-own-keys.md) |
 | Each team's cost | For 502 owners, and the shares add up. [Entry](decisions/owners-costs.md) |
-| Scoped reads; a year of SLOs | With the real prom-label-proxy. A year's graph of 100 series took 1.5 s, on a folder. **No tester has followed these two pages,** nor that of costs or of rolling. |
+| Scoped reads; a year of SLOs | With the real prom-label-proxy. A year's graph of 100 series took 1.5 s, on a folder. The tester followed these pages, and that of costs. **Nobody has followed the page on rolling.** |
 | Adjacent releases roll | One run of its test: 10,658 answers right, and none wrong. That was before agents opened their links, and CI does not run it. [Entry](decisions/adjacent-releases-roll.md) |
 | The fleet's script is rehearsed | With 8 hosts, no step failed and no answer was wrong. [Entry](measurements/rehearsing-the-fleets-script.md). The targets for history that must come before a fleet are not met. |
 
