@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -52,7 +53,8 @@ type Host struct {
 
 // HostAgent is one writer of a source.
 type HostAgent struct {
-	ID  string `json:"id"`
+	ID string `json:"id"`
+	// URL is only a name, which tells clones apart. No node connects to an agent.
 	URL string `json:"url"`
 	// Wrote is when it last wrote the source.
 	Wrote int64 `json:"wrote"`
@@ -93,7 +95,8 @@ func (h Hosts) writeHost(text *bytes.Buffer, host Host) {
 	}
 	fmt.Fprintf(text, "%q\n  State:       %s\n  Last sample: %s\n", host.Source, host.State, last)
 	for _, a := range host.Agents {
-		fmt.Fprintf(text, "  Agent:       %s at %s, last write %s", a.ID, a.URL, ago(a.Wrote))
+		name := strings.TrimPrefix(strings.TrimPrefix(a.URL, "https://"), "http://")
+		fmt.Fprintf(text, "  Agent:       %s (named %s), last write %s", a.ID, name, ago(a.Wrote))
 		if a.Late {
 			text.WriteString("; late, so a stand-in answers for it")
 		}
