@@ -20,3 +20,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [The upgrade test failed on overloaded cores](upgrade-on-overloaded-cores.md)
 - [A variance that Prometheus does not repeat](a-variance-that-prometheus-does-not-repeat.md)
 - [The test of shapes swapped two series in one process of six](shapes-swapped-two-series.md)
+- [The ledger took two NaNs for one](the-ledger-took-two-nans-for-one.md)

@@ -33,7 +33,9 @@ func fingerprintOf(s series.Sample) fingerprint {
 	case h == nil:
 		return fingerprint{strconv.FormatUint(math.Float64bits(s.F), 16), fmt.Sprint(s.F)}
 	}
-	exact := fmt.Sprint(h.CounterResetHint == histogram.GaugeType, h.Schema, h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum, h.CustomValues)
+	// As in Prometheus, sums are compared by their bits, so two NaNs can differ.
+	sum := math.Float64bits(h.Sum)
+	exact := fmt.Sprint(h.CounterResetHint == histogram.GaugeType, h.Schema, h.ZeroThreshold, h.ZeroCount, h.Count, sum, h.CustomValues)
 	for side, buckets := range []histogram.BucketIterator[float64]{h.PositiveBucketIterator(), h.NegativeBucketIterator()} {
 		for buckets.Next() {
 			if buckets.At().Count != 0 {
@@ -42,6 +44,13 @@ func fingerprintOf(s series.Sample) fingerprint {
 		}
 	}
 	return fingerprint{exact, fmt.Sprint(h.Count, h.Sum)}
+}
+
+func TestFingerprintsTellApartWhatPrometheusDoes(t *testing.T) {
+	one, other := &histogram.FloatHistogram{Sum: math.NaN()}, &histogram.FloatHistogram{Sum: math.Float64frombits(0x7ff0000000000bad)}
+	if one.Equals(other) || fingerprintOf(series.Sample{H: one}) == fingerprintOf(series.Sample{H: other}) {
+		t.Error("two histograms whose sums are different NaNs pass for one")
+	}
 }
 
 // ledger is all that clients have sent and been told.
