@@ -29,6 +29,7 @@ These are *choices*: a fix exists, and the review agrees that they lie outside t
 - Ties in comparisons and roundings of a sum of one series (limit D).
 
 [A third review](measurements/third-review-of-tests-and-limits.md) covers the tests that changed since. It found two weaker, and both were mended.
+Two tests failed now and then by faults of their own, and reviewers accepted the fixes: [that of shapes](bugs/tests/shapes-swapped-two-series.md), and [the ledger](bugs/tests/the-ledger-took-two-nans-for-one.md).
 
 Going back to 0.4.1 discards the copy of an agent that holds drafts, so its samples since the backup are lost. That was found by reading, and the manual says so.
 
@@ -157,16 +158,17 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 ### History
 
 [Swaths](decisions/history-in-swaths.md), [confirming beside the calls](decisions/confirming-beside-the-calls.md) and [a shard's files](decisions/a-shard-keeps-each-evaluation.md) have each change's gain.
+The first four rows are of [three runs in turn](measurements/history-timed-in-turn.md) on an idle machine.
 
 | Target | At 0.4.1 | Measured |
 |---|---|---|
-| Deep shape: day graphs in 20 s, and every step in 80 | 88 and 372 s | 11 and 61 s |
-| Scaled shape: 30 and 120 s | 139 and 560 s | **Missed:** 38 and 175 s. The fullest engine's 170 MB alone take 128 s at the rig's rate. |
-| 150 calls to an agent | 427 and 504 | 58 |
-| 3 core-s for a host's day | 5.7 to 6.9 | **Missed, and worse:** 7.1 to 8.6 on a real agent, and 4.3 in [a benchmark](measurements/merging-and-evaluating-history.md) |
+| Deep shape: day graphs in 20 s, and every step in 80 | 78 to 88, and 356 to 374 s | 5 to 7, and 50 to 52 s |
+| Scaled shape: 30 and 120 s | 94 to 96, and 379 to 403 s | 22 to 24 s, and **missed** with 133 to 142 s. At the rig's rate, 170 MB into the fullest engine alone take 128 s. |
+| 150 calls to an agent | 423 to 438 | 51 to 65 |
+| 3 core-s for a host's day | 5.9 to 7.3 | **Missed, and worse:** 7.3 to 8.6 on a real agent, and 4.3 in [a benchmark](measurements/merging-and-evaluating-history.md) |
 | 20 core-s for a shard's merge | 48 | **Missed:** 47 in a new benchmark, which had 53 before its changes. Dense rows are not built. |
 | 2 GB into the fullest engine | About 6 | Not measured at the fleet's size. In the scaled shape it halved. |
-| Dashboards' p99 within 1.5 times its usual | | **Missed** in the one run, with 259 ms for 36 to 126 |
+| Dashboards' p99 within 1.5 times its usual | | **Missed** in the one run, with 259 ms for 36 to 126. A few light queries meanwhile had 10 to 17 ms, twice what they had before. |
 | A killed aggregator costs a fifth more; on a bucket | | The rig has both, and neither was timed. |
 | The values of all kinds are checked in four regions | | [A tester](measurements/trying-history-in-swaths.md) compared 18,790 answers under 290 faults, on folders and MinIO, with at most 12 hosts. None was wrong. |
 

@@ -26,6 +26,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [What the fixes of 0.4.0's bugs cost](what-the-fixes-cost.md)
 - [A new plan's history, on one machine](history-on-one-machine.md)
 - [The processor time of history, on a shard and on an agent](merging-and-evaluating-history.md)
+- [The new history, timed against the old](history-timed-in-turn.md)
 
 ## Fleets
 
