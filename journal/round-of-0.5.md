@@ -19,6 +19,7 @@ It is not traced. One guess, from reading: `withRescued` takes no sample that be
 5. **HA pairs and alerts probably have more rare flaws.** Each fresh scan of pairs found some: one world in 750, then in 8,000, then in 3,000. None was made after the last fix.
    The merge has had some twenty fixes in two parts, several of which brought a new flaw, so it is a candidate for replacing. We expect a lost round if both replicas are short at intervals of over 8 minutes, but no world draws that.
    Each of two runs of the rules' 500 seeds found a lost page. Both are fixed, and the 500 were not run again.
+6. **A pair's join once differed between a summary and the store,** seconds after a kill. It may have been a race in the test, and [that is not confirmed](bugs/tests/a-failover-and-a-pair-raced-their-tests.md).
 
 Four other wrong answers were found after speed work had begun: two worlds of pairs, a grade that changed the past untold, and the second lost page. Each went first for its owner, and was fixed within 20 minutes.
 
@@ -136,7 +137,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Target | Measured |
 |---|---|
 | `go test ./...` under 10 minutes on two cores | 9 min 2 s, from 29 minutes. One run, with dependencies compiled, before the last tests were added. About 185 tests became long, and a small machine's CI no longer runs most of those. |
-| CI under 30 minutes | **Missed** at 6187af99, with 36 minutes on 32 cores, since a fix had made the pairs' tests slow. That cause is mended. [An earlier run](decisions/test-loop.md#the-schedule-on-32-cores) took 25. |
+| CI under 30 minutes | **Missed** at 6187af99, with 36 minutes on 32 cores, since a fix had made the pairs' tests slow. That cause is mended, but a later run had used 18 minutes before its last 12 or so began. The race detector and the planted bugs take 10 each. [An earlier run](decisions/test-loop.md#the-schedule-on-32-cores) took 25. |
 | Stages, timings, logs, and the four holes | Done. The race detector covers the quick tests of `internal`, and found no race. Only the stages of history, upgrades and the ledger have cores of their own. |
 | The README under 800 words; 0.4.1 named; the journal sorted | Done |
 | The splits | `disk` is out of `agent`, `segment` out of `samplelog`, and the collector out of `Engine`. [`tail` is not](unmerged/tail-out-of-samplelog.md). The times of 50 hours derive from one constant. |
@@ -172,6 +173,7 @@ The first four rows are of [three runs in turn](measurements/history-timed-in-tu
 | A killed aggregator costs a fifth more; on a bucket | | The rig has both, and neither was timed. |
 | The values of all kinds are checked in four regions | | [A tester](measurements/trying-history-in-swaths.md) compared 18,790 answers under 290 faults, on folders and MinIO, with at most 12 hosts. None was wrong. |
 
+CI found that [a plan installed before its data could wait for ever](bugs/plans/a-staged-plan-waited-for-its-second-pass.md), which is fixed.
 Two patches were not ready: [more turns for the fine pass](unmerged/turns-for-the-fine-pass.md), which took the deep shape from 52 s to 26, and [busier links](unmerged/swaths-newest-first.md).
 Without the first, hosts that give 5% of a core miss four minutes, by arithmetic.
 

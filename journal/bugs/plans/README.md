@@ -29,3 +29,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [`terrace wait` and status passed a plan that served nothing](bug-wait-passes-unserved-plan.md)
 - [`terrace wait` returned too early](bug-wait-returns-early.md)
 - [An old disk brought back an aborted plan, and a repeated abort acted again](bug-old-disk-revives-aborted-plan.md)
+- [A staged plan waited for its own second pass](a-staged-plan-waited-for-its-second-pass.md)

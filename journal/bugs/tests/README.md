@@ -21,3 +21,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A variance that Prometheus does not repeat](a-variance-that-prometheus-does-not-repeat.md)
 - [The test of shapes swapped two series in one process of six](shapes-swapped-two-series.md)
 - [The ledger took two NaNs for one](the-ledger-took-two-nans-for-one.md)
+- [A failover and a pair raced their tests](a-failover-and-a-pair-raced-their-tests.md)

@@ -82,22 +82,23 @@ func asksForOldPanes(m message) bool {
 
 func TestOneMergeServesBothCopies(t *testing.T) {
 	longtest.Skip(t)
-	askLate(t, func(sinceLost time.Duration) bool { return sinceLost >= 500*time.Millisecond }, 0)
+	askLate(t, func(m message) bool { return m.method == pull.ShardPanes.Name }, func(sinceLost time.Duration) bool { return sinceLost >= 500*time.Millisecond }, 0)
 }
 
 // A pull that is failing over has passed its merger, and asks another. That one asks each of the four shards once at most.
 func TestAFailoverCostsAtMostOneMoreMerge(t *testing.T) {
 	longtest.Skip(t)
 	rested := false
-	askLate(t, func(sinceLost time.Duration) bool {
+	// Live panes get through. An engine whose own are late holds back its repairs, and then none would be failing over.
+	askLate(t, asksForOldPanes, func(sinceLost time.Duration) bool {
 		rested = rested || sinceLost >= 500*time.Millisecond
 		return rested && sinceLost < 500*time.Millisecond
 	}, 4)
 }
 
-// askLate loses one engine's pulls until mayEnd agrees, given the time since it last lost one of old panes.
+// askLate loses some of one engine's pulls until mayEnd agrees, given the time since it last lost one of old panes.
 // Mergers may then make at most so many calls for those panes.
-func askLate(t *testing.T, mayEnd func(sinceLost time.Duration) bool, calls int64) {
+func askLate(t *testing.T, loses func(message) bool, mayEnd func(sinceLost time.Duration) bool, calls int64) {
 	inRegion(t, func(s *story, _ *machine) {
 		require.Zero(s.t, s.count(fromEngineToShard, func() { s.rebuild(31 * time.Hour) }), "engines hear only from mergers")
 
@@ -105,7 +106,7 @@ func askLate(t *testing.T, mayEnd func(sinceLost time.Duration) bool, calls int6
 		second := s.all("engine")[1]
 		var lastLost atomic.Int64
 		s.meddle(func(m message) fate {
-			lost := m.from == second.id && m.method == pull.ShardPanes.Name
+			lost := m.from == second.id && loses(m)
 			if lost && asksForOldPanes(m) {
 				lastLost.Store(time.Now().UnixMilli())
 			}

@@ -88,7 +88,7 @@ remote_write:
 		return at.Sub(scraping) >= 20*time.Second
 	})
 	for _, expr := range []string{total, joined} {
-		requireServed(t, c, expr, at)
+		requireServedOfPair(t, c, expr, at)
 		require.InEpsilon(t, targets*routes, c.Value(expr, at, "summary"), 0.2, expr)
 	}
 	stored := c.Stored("requests_total")

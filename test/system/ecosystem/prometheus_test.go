@@ -3,6 +3,9 @@ package ecosystem
 import (
 	"encoding/json"
 	"fmt"
+	"math"
+	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -43,18 +46,55 @@ func settledPane(t *testing.T, c *cluster.Cluster, expr string) (at time.Time) {
 // requireServed checks that summaries and raw give promtool the same answer at a grid time.
 func requireServed(t *testing.T, c *cluster.Cluster, expr string, at time.Time) {
 	t.Helper()
-	ask := func(query string) model.Vector {
-		return promtool[model.Vector](t, "instant", fmt.Sprint("--time=", at.Unix()), c.Query[0]+query, expr)
-	}
+	requireAgree(t, askAt(t, c, expr, at, "?source=store"), askSummaries(t, c, expr, at))
+}
+
+// requireServedOfPair is requireServed just after a change of replica. Later writes can then change the past,
+// and summaries follow within their lag. So the two are compared while the store stands still.
+func requireServedOfPair(t *testing.T, c *cluster.Cluster, expr string, at time.Time) {
+	t.Helper()
+	var stored model.Vector
+	var answers []model.Vector
+	await(t, "the store's answer to stand still", func() bool {
+		stored = askAt(t, c, expr, at, "?source=store")
+		c.Wait()
+		answers = askSummaries(t, c, expr, at)
+		later := askAt(t, c, expr, at, "?source=store")
+		isStill := slices.EqualFunc(stored, later, func(a, b *model.Sample) bool {
+			return a.Metric.Equal(b.Metric) && math.Abs(float64(a.Value-b.Value)) <= 1e-12*math.Abs(float64(a.Value))
+		})
+		if !isStill {
+			t.Logf("the store's %s went from %v to %v", expr, stored, later)
+		}
+		return isStill
+	})
+	requireAgree(t, stored, answers)
+}
+
+// askAt returns what promtool gets with some parameters, in order.
+func askAt(t *testing.T, c *cluster.Cluster, expr string, at time.Time, parameters string) model.Vector {
+	t.Helper()
+	answer := promtool[model.Vector](t, "instant", fmt.Sprint("--time=", at.Unix()), c.Query[0]+parameters, expr)
+	sort.Sort(answer)
+	return answer
+}
+
+// askSummaries returns the answers by default and with raw samples forbidden.
+func askSummaries(t *testing.T, c *cluster.Cluster, expr string, at time.Time) []model.Vector {
+	t.Helper()
 	served := c.Ask(load.Instant(expr, at)).Terrace
 	require.Equal(t, "summary", served.Source, "%s: %+v", expr, served)
+	return []model.Vector{askAt(t, c, expr, at, ""), askAt(t, c, expr, at, "?source=summary")}
+}
+
+func requireAgree(t *testing.T, stored model.Vector, answers []model.Vector) {
+	t.Helper()
 	exact := map[string]*model.Sample{}
-	for _, s := range ask("?source=store") {
+	for _, s := range stored {
 		exact[s.Metric.String()] = s
 	}
-	require.NotEmpty(t, exact, expr)
-	for _, query := range []string{"", "?source=summary"} {
-		planned := ask(query)
+	require.NotEmpty(t, exact)
+	for _, planned := range answers {
 		require.Len(t, planned, len(exact))
 		for _, s := range planned {
 			want := exact[s.Metric.String()]

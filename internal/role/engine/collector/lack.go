@@ -57,8 +57,9 @@ func (l *lane) lacks(held *ledger, stage stage) pane.Spans {
 	}
 	rest := absent.Subtract(firstPass)
 	// The first pass leaves the seconds after its last step. They go with the second, which spares every agent a call.
+	// But once repairs have replaced all of the first pass, a summary is ready only when it is whole, and the second waits for that.
 	var ends pane.Spans
-	if stage != whole && b.strand.hasCoarse {
+	if stage != whole && b.strand.hasCoarse && len(held.coarse)+len(firstPass) > 0 {
 		ends = slices.DeleteFunc(slices.Clone(rest), hasCoarseStep).Subtract(held.outdated())
 	}
 	if l.age == fine {
