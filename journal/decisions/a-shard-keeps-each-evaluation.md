@@ -23,7 +23,16 @@ still in memory 200 ms later, and no coarse steps. Its key was the exact list of
 
 The 24 turns were for agents with a core to themselves. A host that gives 5% of a core takes a minute for its day, so an aggregator with 375 needs 94 calls under way to end in four minutes. History now has 96 turns of its own,
 and still only 2 while live panes are being pulled. That figure is arithmetic: the rig has no such hosts.
-**Only the first pass has them so far.** The fine steps have a lower priority, and still 24 turns. [A patch](../unmerged/turns-for-the-fine-pass.md) for that halves the time to every step.
+
+At first only the first pass had them. The fine steps have the priority `Background`, and are most of the work. Giving that priority the 96 turns halved the time to every step:
+
+| `compare run far`, seed 786020, one run each, alone on 4 cores of a busy machine | Day graphs | Every step |
+|---|---|---|
+| 24 turns | 6 and 7 s, in two runs | 52 and 53 s |
+| 96 turns | 7 s | 26 s |
+
+Measurements and deferred queries have that priority too, and one turn of a query calls every agent of its shard. They keep the 24, by a `Limit` on history's lane and a `Cost` on their work.
+A lane cannot keep cheap work out, so the fine steps may use those 24 as well.
 
 Engines can ask a shard for a dozen swaths at once. By arithmetic each merge holds about 18 MB at the fleet's size, and each of its calls a reply. So a shard evaluates three at once, in order of arrival, with 16 agents each.
 The places are for each plan, and repairs need none. One limit for the whole shard would let a slow plan hold up all others.

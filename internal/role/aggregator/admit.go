@@ -10,7 +10,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
@@ -155,7 +154,7 @@ func (s *shard) measureOne(ctx context.Context, sh share, agents *hedgeGroup, su
 	if sh.agent == nil {
 		return standIn(ctx)
 	}
-	turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
+	turn, err := s.scheduler.Calls.Enter(ctx, otherCalls(ctx, 0))
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}

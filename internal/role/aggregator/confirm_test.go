@@ -93,7 +93,7 @@ func TestACopyThatTheStoreCannotJudgeIsNotTaken(t *testing.T) {
 func TestHistoryCallsEveryAgentWhileTheStoreConfirms(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.at = pane.Grid{window}.Floor(w.at - 30*minute)
-		const agents = 2 * backgroundCalls
+		const agents = 3 * swathFanOut
 		for i := range agents {
 			w.agent(strconv.Itoa(i)).write(sample("x", strconv.Itoa(i), w.at, 1))
 		}

@@ -15,21 +15,21 @@ import (
 // Each contributor that waits for a turn has entered all its wants in its cache.
 func TestFewContributorsOfAStagedPlanWaitForATurn(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const agents = 3 * backgroundCalls
+		const agents = 3 * stagedCalls
 		for i := range agents {
 			w.agent(fmt.Sprint("agent-", i)).write(sample("x", fmt.Sprint(i), w.at, 1))
 		}
 		w.round()
 		ctx := schedule.With(w.Context(), schedule.Staged)
 		var taken []*schedule.Turn
-		for range backgroundCalls {
+		for range stagedCalls {
 			turn, err := w.scheduler.Calls.Enter(ctx, schedule.Work{})
 			require.NoError(w, err)
 			taken = append(taken, turn)
 		}
 		go func() {
 			synctest.Wait()
-			assert.Equal(w, backgroundCalls, w.scheduler.Calls.Stats(schedule.Staged).Waiting)
+			assert.Equal(w, stagedCalls, w.scheduler.Calls.Stats(schedule.Staged).Waiting)
 			for _, turn := range taken {
 				turn.Leave()
 			}

@@ -40,3 +40,25 @@ func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
 		require.Equal(t, historyCalls, stats().Running)
 	})
 }
+
+// The fine steps of a plan that is already active are most of its history, and have the lowest priority.
+func TestAllOfHistoryHasItsTurns(t *testing.T) {
+	running := func(priority schedule.Priority, workOf func(context.Context) schedule.Work) (n int) {
+		synctest.Test(t, func(t *testing.T) {
+			calls := newScheduler().Calls
+			ctx, cancel := context.WithCancel(schedule.With(t.Context(), priority))
+			defer cancel()
+			for range 2 * historyCalls {
+				go func() { _, _ = calls.Enter(ctx, workOf(ctx)) }()
+			}
+			synctest.Wait()
+			n = calls.Stats(priority).Running
+		})
+		return n
+	}
+	swath := func(context.Context) schedule.Work { return schedule.Work{} }
+	query := func(ctx context.Context) schedule.Work { return otherCalls(ctx, 0) }
+	require.Equal(t, historyCalls, running(schedule.History, swath))
+	require.Equal(t, historyCalls+stagedCalls, running(schedule.Background, swath))
+	require.Equal(t, stagedCalls, running(schedule.Background, query))
+}
