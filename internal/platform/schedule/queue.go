@@ -34,7 +34,9 @@ type Queue struct {
 	// waiting is in order of arrival.
 	waiting [priorities][]*Turn
 	stats   [priorities]Stats
-	shares  map[shareKey]*share
+	// busySince is when each priority last began a turn while it had none.
+	busySince [priorities]time.Time
+	shares    map[shareKey]*share
 	// started counts the turns given.
 	started uint64
 	costs   costs
@@ -232,6 +234,9 @@ func (q *Queue) start(t *Turn, l *lane) {
 		s.running, s.served = s.running+1, q.started
 	}
 	stats := &q.stats[t.priority]
+	if stats.Running == 0 {
+		q.busySince[t.priority] = t.began
+	}
 	stats.Running, stats.Turns, stats.Waited = stats.Running+1, stats.Turns+1, stats.Waited+t.began.Sub(t.arrived)
 	q.place(t, l)
 }
@@ -275,7 +280,11 @@ func (q *Queue) finish(t *Turn) {
 		t.user.lastLong = time.Since(t.began)
 	}
 	t.lane.running, t.lane = without(t.lane.running, t), nil
-	q.stats[t.priority].Running--
+	stats, now := &q.stats[t.priority], time.Now()
+	stats.Running, stats.Held, stats.LastEnd = stats.Running-1, stats.Held+now.Sub(t.began), now
+	if stats.Running == 0 {
+		stats.Busy += now.Sub(q.busySince[t.priority])
+	}
 	for _, s := range t.shares() {
 		s.running--
 	}

@@ -77,13 +77,16 @@ var (
 	waitingDesc = describe("waiting", "Work that is waiting for a turn.")
 	turnsDesc   = describe("turns_total", "Turns given.")
 	waitedDesc  = describe("wait_seconds_total", "Time spent waiting for the turns given.")
+	heldDesc    = describe("held_seconds_total", "Time for which the turns that have ended were held.")
+	busyDesc    = describe("busy_seconds_total", "Time in which any turn was held.")
+	endedDesc   = describe("last_end_timestamp_seconds", "When the last turn ended.")
 	refusedDesc = describe("refused_total", "Work that was refused because too much was waiting.")
 	evictedDesc = describe("evicted_total", "Work that was stopped and queued again, to let cheaper work or another client run.")
 )
 
 // Describe implements prometheus.Collector.
 func (s *Scheduler) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{runningDesc, waitingDesc, turnsDesc, waitedDesc, refusedDesc, evictedDesc} {
+	for _, d := range []*prometheus.Desc{runningDesc, waitingDesc, turnsDesc, waitedDesc, heldDesc, busyDesc, endedDesc, refusedDesc, evictedDesc} {
 		out <- d
 	}
 }
@@ -103,6 +106,11 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 			send(waitingDesc, prometheus.GaugeValue, float64(stats.Waiting))
 			send(turnsDesc, prometheus.CounterValue, float64(stats.Turns))
 			send(waitedDesc, prometheus.CounterValue, stats.Waited.Seconds())
+			send(heldDesc, prometheus.CounterValue, stats.Held.Seconds())
+			send(busyDesc, prometheus.CounterValue, stats.Busy.Seconds())
+			if !stats.LastEnd.IsZero() {
+				send(endedDesc, prometheus.GaugeValue, float64(stats.LastEnd.UnixMilli())/1e3)
+			}
 			send(refusedDesc, prometheus.CounterValue, float64(stats.Refused))
 			send(evictedDesc, prometheus.CounterValue, float64(stats.Evicted))
 		}
@@ -113,7 +121,9 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 type Stats struct {
 	Running, Waiting        int
 	Turns, Refused, Evicted int
-	Waited                  time.Duration
+	// Held adds up the turns that have ended. Busy counts the time in which turns overlapped once.
+	Waited, Held, Busy time.Duration
+	LastEnd            time.Time
 }
 
 // Stats returns the figures of one priority.
@@ -122,5 +132,8 @@ func (q *Queue) Stats(p Priority) Stats {
 	defer q.mu.Unlock()
 	stats := q.stats[p]
 	stats.Waiting = len(q.waiting[p])
+	if stats.Running > 0 {
+		stats.Busy += time.Since(q.busySince[p])
+	}
 	return stats
 }

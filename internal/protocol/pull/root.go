@@ -56,6 +56,7 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 	end := pane.Grid{rootFrom.Milliseconds()}.Next(g.batch.Along[0].Span.To - 1)
 	turn := int(xxhash.Sum64(binary.AppendVarint(nil, end)) % uint64(len(regions)))
 	byRegions := func(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+		g.metrics.rootless.Inc()
 		return g.gather(ctx, p, wants, g.children(inRegions))
 	}
 	return fetchPortions(len(wants), g.dealer.deal(p, wants, mergers, true), func(merger int, wants []Want) []Result {

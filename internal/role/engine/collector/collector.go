@@ -96,6 +96,8 @@ type Collector struct {
 	saved *Checkpoint
 	// copied counts the bytes of the panes that came from other engines.
 	copied atomic.Int64
+	// lateRounds counts the rounds that found live panes late.
+	lateRounds atomic.Int64
 	// askingForChanges lets one group of rules at a time ask the store, since its answer may do for the next.
 	askingForChanges await.Gate
 

@@ -53,13 +53,18 @@ const longestHoldBack = 5 * time.Minute
 
 // noteLateness is called as a round ends, before as_of moves. The caller holds the lock.
 func (c *Collector) noteLateness() {
-	switch {
-	case !c.isLate():
+	if !c.isLate() {
 		c.lateSince = time.Time{}
-	case c.lateSince.IsZero() || c.lag() > query.LateAfter: // Panes could not catch up while no round ended.
+		return
+	}
+	c.lateRounds.Add(1)
+	if c.lateSince.IsZero() || c.lag() > query.LateAfter { // Panes could not catch up while no round ended.
 		c.lateSince = time.Now()
 	}
 }
+
+// LateRounds returns how many rounds have found live panes late.
+func (c *Collector) LateRounds() int64 { return c.lateRounds.Load() }
 
 // holdsBack reports whether the lane must leave the fleet to live panes for now. The caller holds the lock.
 func (l *lane) holdsBack(priority schedule.Priority) bool {
