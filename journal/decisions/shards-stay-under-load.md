@@ -12,7 +12,7 @@ But a round may wait 2.75 s for one slow agent, after two calls to the store. An
 |---|---|
 | Live panes | The region's merge begins again. While they are late, no swath begins. |
 | A repair, or a swath that comes straight from its shards | A rival does the same work again. |
-| A swath that mergers have | Nothing |
+| A swath that mergers have | Nothing for a minute. The old aggregator then dropped the shard as idle, and with it the stamp by which the merger would fetch the reply. |
 | A swath that begins after a trial has moved the shard back, and before the next round | It has no stamp for that shard. So it has no root, and that region's merge is neither cached nor paced. |
 | Any swath, while two engines have the shard in different places | Both aggregators call every agent, and the two holders share no merge. |
 
@@ -30,3 +30,9 @@ The price is that a partial cut during a rollout may cost one round 10 s, for 3.
 
 Older panes now also go on using a substitute's stamp until the next round. It is sound, and has the shard's files.
 `terrace_pull_shard_moves_total` counts moves by their cause, and `terrace_pull_rootless_total` the merges that did without a root.
+
+## Merges were dropped after a minute
+
+An aggregator forgot a region's merges a minute after the last request for them had *begun*. A root's swath can take longer, and on a large fleet few others ask the same root meanwhile.
+Its reply was then withheld, and gone when the engine came for it. So all regions merged it again, and once more for the second holder.
+A region's merges are now kept for 12 minutes, within the same pool. A shard is not idle while it works on history.
