@@ -19,9 +19,9 @@ func TestAShardThatHasMovedAwayKeepsItsStampForASlowSwath(t *testing.T) {
 		request := w.requestFor(pane.Span{From: w.at, To: w.at})
 		request.Floors = []pull.Floor{{Stamp: w.round().Stamp}}
 		agent.afterEvaluating = func() {
-			w.Aggregator.mu.Lock()
+			w.mu.Lock()
 			w.shards[0].asked = time.Now().Add(-2 * idleAfter)
-			w.Aggregator.mu.Unlock()
+			w.mu.Unlock()
 			w.dropIdle()
 		}
 		for range 2 {
