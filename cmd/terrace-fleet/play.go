@@ -32,7 +32,7 @@ func (c *playCommand) Run(ctx context.Context) (err error) {
 		if c.Machine != "" {
 			return errors.New("machines must begin each step together: name one")
 		}
-		c.Steps = slices.DeleteFunc(script.Steps(), func(step string) bool { return step == script.Outside || step == "stop" })
+		c.Steps = slices.DeleteFunc(script.Steps(), func(step string) bool { return script.NeedsOperator(step) || step == "stop" })
 		defer func() { err = errors.Join(err, c.play(context.WithoutCancel(ctx), kit, "stop")) }()
 	}
 	for _, step := range c.Steps {

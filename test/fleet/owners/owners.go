@@ -59,16 +59,16 @@ func (c Company) save(owner, name string, text []byte) (folder string, err error
 }
 
 // Install writes a file of an owner, and installs all that the owner has.
-func (c Company) Install(ctx context.Context, owner, name string, text []byte) error {
+func (c Company) Install(ctx context.Context, owner, name string, text []byte, flags ...string) error {
 	folder, err := c.save(owner, name, text)
 	if err != nil {
 		return err
 	}
-	return c.install(ctx, folder)
+	return c.install(ctx, folder, flags...)
 }
 
-func (c Company) install(ctx context.Context, folder string) error {
-	_, err := c.Command(ctx, "plan", "install", "--owner", filepath.Base(folder), folder)
+func (c Company) install(ctx context.Context, folder string, flags ...string) error {
+	_, err := c.Command(ctx, append([]string{"plan", "install", "--owner", filepath.Base(folder), folder}, flags...)...)
 	return err
 }
 

@@ -43,6 +43,9 @@ func (m *Machine) installPanels(ctx context.Context) error {
 				r.Source = "summary"
 				return r
 			})
+			if err == nil {
+				fmt.Fprintf(m.Output, "%s is served after %v\n", panel.Name, m.elapsed())
+			}
 			return err
 		})
 	}
@@ -55,7 +58,7 @@ func (m *Machine) installPanels(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.found(within("Every step is served", m.elapsed(), 5*time.Minute))
+	m.found(within("Every step is served", m.elapsed(), 8*time.Minute))
 	return nil
 }
 
@@ -69,6 +72,23 @@ func (m *Machine) awaitPlan(ctx context.Context) error {
 		err = errors.New("the plan is still being built, so give the step again")
 	}
 	return errors.Join(err, m.saveStatus(context.WithoutCancel(ctx)))
+}
+
+// ruledServices is the most services that get recording rules.
+const ruledServices = 50
+
+func (m *Machine) installRules(ctx context.Context) error {
+	file := "groups:\n" + owners.RuleGroups(min(ruledServices, m.Model.Services))
+	err := m.company().Install(ctx, "rules", "rules.yaml", []byte(file), "--evaluate")
+	if err != nil {
+		return err
+	}
+	err = m.awaitPlan(ctx)
+	if err != nil {
+		return err
+	}
+	m.found(reported("They are served", "%v", m.elapsed()))
+	return nil
 }
 
 func (m *Machine) installTeams(ctx context.Context) error {

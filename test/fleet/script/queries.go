@@ -22,16 +22,21 @@ const dashboardTarget = 300 * time.Millisecond
 
 // situation is a step of fixed length, in which the driver sends queries while the others make faults.
 type situation struct {
-	long      bool
+	// length is that of a short step unless it is set.
+	length    func(Settings) time.Duration
 	traffic   load.Traffic
 	editEvery time.Duration
 	faults    []fault
 }
 
+func long(s Settings) time.Duration { return s.Long }
+
+func longAndShort(s Settings) time.Duration { return s.Long + s.Short }
+
 func (s situation) play(m *Machine, ctx context.Context) error {
 	length := m.Short
-	if s.long {
-		length = m.Long
+	if s.length != nil {
+		length = s.length(m.Settings)
 	}
 	if m.Name == Driver {
 		_, err := m.drive(ctx, m.note.Step, s, load.Config{PerSecond: m.Rate, Duration: length})
@@ -122,7 +127,7 @@ func (m *Machine) saveStatus(ctx context.Context) error {
 func (m *Machine) climb(ctx context.Context) error {
 	client := m.newClient()
 	defer client.Close()
-	held := "none"
+	held := 0.0
 	for _, rate := range m.Climb {
 		config := load.Config{PerSecond: rate, Duration: m.Short / 8, GiveUp: dashboardTarget, Client: client}
 		report, err := m.drive(ctx, fmt.Sprint("climb-", rate), situation{}, config)
@@ -133,8 +138,8 @@ func (m *Machine) climb(ctx context.Context) error {
 		if report.Latency.P99 > millis(dashboardTarget) {
 			break
 		}
-		held = fmt.Sprintf("%v a second", rate)
+		held = rate
 	}
-	m.found(reported("The highest of these that holds 300 ms", "%s", held))
+	m.found(judged("The highest of these that holds 300 ms", held >= 10_000, "10000", "%v a second", held))
 	return nil
 }

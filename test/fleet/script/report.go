@@ -147,7 +147,7 @@ func (r *results) figures(s step) (figures []Figure) {
 		}
 	}
 	// A fault from outside may end the step itself on the machines that it hits.
-	if len(absent) > 0 && (s.name != Outside || slices.Contains(absent, Driver)) {
+	if len(absent) > 0 && (!NeedsOperator(s.name) || slices.Contains(absent, Driver)) {
 		return append(figures, Figure{Name: "Machines that left no note", Value: fmt.Sprint(absent), Verdict: failed})
 	}
 	if sound && s.figures != nil {

@@ -15,8 +15,8 @@ type step struct {
 	figures func(*results, string) []Figure
 }
 
-// Outside is the one step that a whole run leaves out. It is for a fault that only the operator can make.
-const Outside = "outside"
+// NeedsOperator reports whether a step is for a fault that only the operator can make. A whole run leaves those out.
+func NeedsOperator(step string) bool { return step == "cut" || step == "bucket" || step == "power" }
 
 // Steps returns the names of the steps, in the order of a run.
 func Steps() (names []string) {
@@ -43,19 +43,22 @@ func steps() []step {
 		{"write", "Hosts write all their series", (*Machine).write, nil},
 		{"install", "The 50 panels are installed", onDriver((*Machine).installPanels), (*results).built},
 		{"calm", "The 50 panels", situation{}.play, (*results).calm},
-		{"steady", "The 50 panels, with 1% of agents paused and an aggregator killed", situation{long: true, faults: []fault{late, crash}}.play, (*results).steady},
+		{"steady", "The 50 panels, with 1% of agents paused and an aggregator killed", situation{length: long, faults: []fault{late, crash}}.play, (*results).steady},
 		{"climb", "The 50 panels, at rising rates", onDriver((*Machine).climb), nil},
 		{"absent", "Queries of metrics that no host has are installed", onDriver((*Machine).installAbsent), (*results).absent},
+		{"rules", "Recording rules are installed, and run from then on", onDriver((*Machine).installRules), nil},
 		{"teams", "The teams' dashboards and the service dashboard are installed", onDriver((*Machine).installTeams), (*results).built},
 		{"viewing", "The teams' dashboards", situation{traffic: teams}.play, (*results).viewing},
 		{"editing", "The same, with an edit every 10 s", situation{traffic: teams, editEvery: 10 * time.Second}.play, (*results).editing},
-		{"mixed", "All dashboards, an edit each minute, and one query in twenty unplanned", situation{long: true, traffic: mixed, editEvery: time.Minute}.play, (*results).mixed},
+		{"mixed", "All dashboards, an edit each minute, and one query in twenty unplanned", situation{length: long, traffic: mixed, editEvery: time.Minute}.play, (*results).mixed},
 		{"neighbours", "One team misbehaves, and another plans nothing", (*Machine).neighbours, nil},
 		{"raw", "A raw node is killed", hit(lastOf(wire.Raw), (*Machine).kill, 0.6), (*results).faulted},
 		{"engine", "An engine is emptied", hit(lastOf(wire.Engine), (*Machine).wipe, 0.1), (*results).faulted},
 		{"aggregators", "All aggregators are restarted", hit(allOf(wire.Aggregator), (*Machine).kill, 0.1), (*results).faulted},
 		{"region", "A region is cut off, and comes back with its backlog", hit(lastRegion, (*Machine).cutOff, 0.6), (*results).regionCut},
-		{Outside, "A fault from outside", situation{long: true, traffic: teams}.play, (*results).outside},
+		{"cut", "The operator cuts a region off", situation{length: longAndShort, traffic: teams}.play, (*results).outage},
+		{"bucket", "The operator stops the bucket", situation{length: long, traffic: teams}.play, (*results).outage},
+		{"power", "The operator cuts the power of a third of the servers", situation{length: long, traffic: teams}.play, (*results).outage},
 		{"audit", "The senders stop, and their samples are read back", (*Machine).audit, (*results).audited},
 		{"stop", "The nodes stop", (*Machine).stop, nil},
 	}

@@ -98,17 +98,23 @@ func (r *results) calm(step string) []Figure {
 
 func (r *results) steady(step string) []Figure {
 	answers := r.answers[step]
-	cores, memory := r.used(step, servers...)
 	figures := append(r.calm(step), r.victims(step),
 		judged("Queries sent", answers.Latency.Count >= 15_000, "15000", "%d", answers.Latency.Count),
-		judged("Behind, at most", answers.Lag.Max <= 30_000, "30s", "%.1fs", answers.Lag.Max/1000),
-		judged("Cores of all servers", cores > 0 && cores <= 25, "25", "%.2f", cores),
-		judged("Memory of all servers", memory > 0 && memory <= 150, "150 GiB", "%.2f GiB", memory))
+		judged("Behind, at most", answers.Lag.Max <= 30_000, "30s", "%.1fs", answers.Lag.Max/1000))
+	figures = append(figures, r.serversWithin(step, 25, 150)...)
 	if len(r.Programs) > 0 {
-		cores, memory = r.used(step, r.Programs...)
+		cores, memory := r.used(step, r.Programs...)
 		figures = append(figures, reported(strings.Join(r.Programs, ", "), "%.2f cores, %.2f GiB", cores, memory))
 	}
 	return figures
+}
+
+func (r *results) serversWithin(step string, mostCores, mostGiB float64) []Figure {
+	cores, memory := r.used(step, servers...)
+	return []Figure{
+		judged("Cores of all servers", cores > 0 && cores <= mostCores, fmt.Sprint(mostCores), "%.2f", cores),
+		judged("Memory of all servers", memory > 0 && memory <= mostGiB, fmt.Sprint(mostGiB, " GiB"), "%.2f GiB", memory),
+	}
 }
 
 func (r *results) absent(step string) []Figure {
@@ -167,7 +173,7 @@ func (r *results) editing(step string) []Figure {
 
 func (r *results) mixed(step string) []Figure {
 	unplanned := r.only(step, load.KindUnplanned, true)
-	figures := append(r.served(step), p99("Planned queries", r.planned(step).Latency, millis(dashboardTarget)))
+	figures := append(r.served(step), p99("Planned queries", r.planned(step).Latency, 100))
 	for _, kind := range r.planned(step).ByKind() {
 		figures = append(figures, reported("  "+kind.Name, "%d: %v", kind.Latency.Count, kind.Latency))
 	}
@@ -175,6 +181,7 @@ func (r *results) mixed(step string) []Figure {
 	for _, part := range unplanned.By(func(a *check.Result) string { return lengthOf(a).name }) {
 		figures = append(figures, p99("  "+part.Name, part.Latency, millis(lengthOf(part.Results[0]).target)))
 	}
+	figures = append(figures, r.serversWithin(step, 50, 250)...)
 	return append(figures, r.editsServed(step), r.underCeilings(r.span(step)), r.acknowledgements(step, time.Second), r.cost(step))
 }
 
@@ -222,10 +229,26 @@ func (r *results) regionCut(step string) []Figure {
 	return append(r.faulted(step), required(judged("Hosts whose writes waited", 2*waiting >= agents, "most of the region", "%d of %d", waiting, agents)))
 }
 
-// outside allows refusals, since the fault may be the whole store's.
-func (r *results) outside(step string) []Figure {
+// outage tells refusals from answers that were drawn with a warning, and says when the last of either was asked.
+func (r *results) outage(step string) []Figure {
 	answers := r.answers[step]
-	return append(r.waited(step), right(answers), reported("Refused, unanswered or drawn with a warning", "%d", unanswered(answers)))
+	var (
+		warned int
+		last   time.Duration
+	)
+	for _, a := range answers.Results {
+		if a.Verdict == check.Refused && a.Outdated() {
+			warned++
+		}
+		if a.Verdict != check.Right {
+			last = max(last, time.UnixMicro(a.Intended).Sub(answers.Began))
+		}
+	}
+	refused := unanswered(answers) - warned
+	return append(r.waited(step), right(answers),
+		judged("Refused or unanswered", refused == 0, "0", "%d", refused),
+		reported("Drawn with a warning", "%d", warned),
+		reported("The last of those", "%v into the step", last.Round(time.Second)))
 }
 
 func (r *results) audited(step string) (figures []Figure) {
