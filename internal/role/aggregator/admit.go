@@ -143,7 +143,11 @@ func (sh share) profile(index *plan.Index) []plan.Profile {
 	return []plan.Profile{{Metrics: named, Agents: []uint64{xxhash.Sum64String(id)}}}
 }
 
-const vetoTimeout = 4 * time.Second
+const (
+	vetoTimeout = 4 * time.Second
+	// An agent keeps its turn for measureTurn, and measureTurnEach for each summary. So hosts that share processors do not all measure at once.
+	measureTurn, measureTurnEach = time.Second / 2, 2 * time.Millisecond
+)
 
 func (s *shard) measureOne(ctx context.Context, sh share, agents *hedgeGroup, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	sources := pull.SourcesOf(sh.sources)
@@ -160,7 +164,7 @@ func (s *shard) measureOne(ctx context.Context, sh share, agents *hedgeGroup, su
 	}
 	// An agent that is slow or silent gives up its turn, so a few cannot keep the rest from being asked.
 	defer turn.Leave()
-	defer time.AfterFunc(time.Second/2, turn.Leave).Stop()
+	defer time.AfterFunc(measureTurn+time.Duration(len(summaries))*measureTurnEach, turn.Leave).Stop()
 	reply, v := firstOf(ctx, agents, &sh.agent.quiet, func(ctx context.Context) (pull.MeasureReply, error) {
 		return pull.AgentMeasure.Call(ctx, s.agents, sh.agent.peer(), pull.MeasureRequest{Summaries: summaries, Sources: sources})
 	}, standIn)

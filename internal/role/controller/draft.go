@@ -81,6 +81,7 @@ func planningBytes(queries []plan.Query) (bytes int64) {
 
 // beginPlan waits for a gate, and returns a context to which the plan's memory is charged until end is called.
 func (c *controller) beginPlan(ctx context.Context, gate await.Gate) (_ context.Context, end func(), _ error) {
+	ctx = askedAt(ctx, time.Now())
 	err := gate.Enter(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -124,7 +125,9 @@ func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, que
 	if err != nil {
 		return nil, err
 	}
-	measured, notes := measure(schedule.With(ctx, c.measuringPriority()), c.node.Transport, g.catalog, g.candidates)
+	measured, notes := c.sizes.get(ctx, g.candidates, func(lacking []*plan.Summary) (pull.MeasureReply, []string) {
+		return measure(schedule.With(ctx, c.measuringPriority()), c.node.Transport, g.catalog, lacking)
+	})
 	g.sizes = measured.Sizes
 	g.profiles = measured.Profiles
 	g.notes = notes

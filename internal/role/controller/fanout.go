@@ -58,7 +58,8 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 			request := measuring{pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, fanout}
 			return wire.Empty{}, measureWithRetry(ctx, t, catalog, to, request, total.Add)
 		}
-		timeout := pull.MeasureTime + pull.PatientMeasureTime + 2*slackFor(candidates)
+		first, patient := pull.ShardMeasureRequest{Summaries: candidates}, pull.ShardMeasureRequest{Summaries: candidates, Patient: true}
+		timeout := first.Time() + patient.Time() + 2*slackFor(candidates)
 		for _, a := range askEach(ctx, catalog, shardsOf, len(candidates), timeout, ask) {
 			if a.err != nil {
 				failure = fmt.Errorf("%s: %w", a.from, a.err)
@@ -91,7 +92,7 @@ func measureWithRetry(ctx context.Context, t wire.Transport, catalog *plan.Catal
 	began := time.Now()
 	var unfinished *pull.MeasureReply
 	err := measureAt(ctx, t, to, request, func(reply pull.MeasureReply) {
-		if reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime {
+		if reply.LeftOut > 0 && time.Since(began) >= request.Time() {
 			unfinished = &reply
 			return
 		}
