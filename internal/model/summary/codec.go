@@ -157,8 +157,34 @@ func appendKeys(out []byte, keys keyList, from, to int) []byte {
 	return out
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks all that later code relies on.
-func (b *Block) UnmarshalBinary(data []byte) error { return b.read(data, nil) }
+// ReadBlock is the reverse of AppendBinary. It checks all that later code relies on.
+func ReadBlock(data []byte) (*Block, error) { return readBlock(data, nil) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler, as ReadBlock does.
+func (b *Block) UnmarshalBinary(data []byte) error {
+	read, err := ReadBlock(data)
+	if err == nil {
+		*b = *read
+	}
+	return err
+}
+
+// withPanes returns a copy of b that has so many empty panes. A block of one pane is one allocation,
+// since an aggregator keeps over a thousand of those for each agent, and each costs every collection its time.
+func (b *Block) withPanes(n int) *Block {
+	if n != 1 {
+		many := *b
+		many.Times, many.panes = make([]int64, n), make([]Pane, n)
+		return &many
+	}
+	one := &struct {
+		Block
+		pane [1]Pane
+		time [1]int64
+	}{Block: *b}
+	one.Times, one.panes = one.time[:], one.pane[:]
+	return &one.Block
+}
 
 // decoder reads the panes of one block.
 type decoder struct {
@@ -179,27 +205,26 @@ type decoder struct {
 	histogram      histogram.FloatHistogram
 }
 
-func (b *Block) read(data []byte, patch *patcher) error {
+func readBlock(data []byte, patch *patcher) (*Block, error) {
 	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch, reference: &Pane{}}
 	r.version = r.Uint()
 	if r.version < oldestVersion || r.version > blockVersion {
-		return invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", r.version, oldestVersion, blockVersion)
+		return nil, invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", r.version, oldestVersion, blockVersion)
 	}
-	out := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
-	out.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
+	head := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
+	head.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
 	if r.version >= partitionVersion {
-		out.Key.Partition = r.UpTo(plan.MaxPartitions)
+		head.Key.Partition = r.UpTo(plan.MaxPartitions)
 	}
 	if patch != nil {
-		out.keys = patch.readKeys(&r.Reader)
+		head.keys = patch.readKeys(&r.Reader)
 	} else {
 		keys := newKeyListBuilder()
 		keys.read(&r.Reader)
-		out.keys = keys.finish()
+		head.keys = keys.finish()
 	}
-	out.Times = make([]int64, r.Count())
-	out.panes = make([]Pane, len(out.Times))
-	r.block, r.room.columns = &out, len(out.Times)
+	out := head.withPanes(r.Count())
+	r.block, r.room.columns = out, len(out.Times)
 	if dense(out.kind) {
 		r.mostValues = out.Len()
 	}
@@ -213,10 +238,9 @@ func (b *Block) read(data []byte, patch *patcher) error {
 		r.readPane(&out.panes[i], t)
 	}
 	if !r.Done() {
-		return invalid("block of %d bytes is malformed", len(data))
+		return nil, invalid("block of %d bytes is malformed", len(data))
 	}
-	*b = out
-	return nil
+	return out, nil
 }
 
 // read adds the keys that appendKeys wrote.

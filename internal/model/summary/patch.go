@@ -85,8 +85,7 @@ func (k Known) AppendPatch(out []byte, b *Block) ([]byte, error) {
 
 // Apply returns the block of a patch that was coded against panes with the digest of k.
 func (k Known) Apply(patch []byte) (*Block, error) {
-	b := new(Block)
-	return b, b.read(patch, &patcher{Known: k})
+	return readBlock(patch, &patcher{Known: k})
 }
 
 // patcher makes or applies one patch.

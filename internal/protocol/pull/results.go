@@ -34,10 +34,7 @@ func (all ResultList) MarshalBinary() ([]byte, error) {
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (all *ResultList) UnmarshalBinary(data []byte) (err error) {
-	*all, err = readResults(data, func(_ int, data []byte) (*summary.Block, error) {
-		b := new(summary.Block)
-		return b, b.UnmarshalBinary(data)
-	})
+	*all, err = readResults(data, func(_ int, data []byte) (*summary.Block, error) { return summary.ReadBlock(data) })
 	return err
 }
 
