@@ -81,7 +81,7 @@ func planningBytes(queries []plan.Query) (bytes int64) {
 
 // beginPlan waits for a gate, and returns a context to which the plan's memory is charged until end is called.
 func (c *controller) beginPlan(ctx context.Context, gate await.Gate) (_ context.Context, end func(), _ error) {
-	ctx = askedAt(ctx, time.Now())
+	ctx = markAsked(ctx)
 	err := gate.Enter(ctx)
 	if err != nil {
 		return nil, nil, err

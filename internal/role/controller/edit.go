@@ -24,7 +24,6 @@ func (c *controller) installEdit(ctx context.Context, a *attempt) (admin.Planned
 		c.metrics.plans.WithLabelValues("rejected").Inc()
 		return outcome, nil
 	}
-	c.installAsked.Store(new(whenAsked(ctx)))
 	var expected uint64
 	err = c.change(ctx, func(ch *rules.Change) error {
 		expected = cmp.Or(a.after.GenerationFor(a.Owner), ch.Next())

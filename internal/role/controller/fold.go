@@ -171,7 +171,7 @@ func (c *controller) foldWhenDue(ctx context.Context) {
 // fold stages all owners' queries as the large plan. Each was admitted, but sizes may have changed since.
 // If they no longer fit, queries go to raw: first those that the large plan did not have.
 func (c *controller) fold(ctx context.Context, state *rules.State, reason string) error {
-	ctx, end, err := c.beginPlan(askedAt(ctx, c.lastInstallAsked()), c.planning[plan.Large])
+	ctx, end, err := c.beginPlan(ctx, c.planning[plan.Large])
 	if err != nil {
 		return err
 	}
@@ -194,15 +194,6 @@ func (c *controller) fold(ctx context.Context, state *rules.State, reason string
 	}
 	d.record.Mends = g.basis.Restage != 0
 	return c.stage(ctx, g, &d, rules.Cause{Reason: reason})
-}
-
-// lastInstallAsked returns when the last install that this controller has recorded was asked for. A fold is that install's last plan.
-func (c *controller) lastInstallAsked() time.Time {
-	at := c.installAsked.Load()
-	if at == nil {
-		return time.Now()
-	}
-	return *at
 }
 
 // newestFirst lets any query of an intent go to raw, beginning with those that earlier lacks. earlier may be nil.

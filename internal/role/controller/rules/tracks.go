@@ -399,7 +399,16 @@ func (s *State) drift() (wanted, changed int) {
 // FoldsAtOnce reports whether an install should plan all owners' queries, since a small plan would save little. s includes that install.
 func (s *State) FoldsAtOnce(owner string, rebuild bool) bool {
 	wanted, changed := s.drift()
-	return wanted <= fewQueries || s.IsAlone(owner) && (rebuild || 4*changed >= wanted)
+	return wanted <= fewQueries || s.IsAlone(owner) && (rebuild || 4*changed >= wanted) || s.bringsMost(owner, wanted)
+}
+
+// bringsMost reports whether an owner's new needs are too many for the small plan, and are most of those that are wanted.
+// To admit them by themselves would cost nearly as much as their fold, which would follow at once.
+func (s *State) bringsMost(owner string, wanted int) bool {
+	large := s.Newest(plan.Large)
+	lacking := Wanted{Needs: slices.DeleteFunc(slices.Clone(s.WantedBy(owner).Needs), large.has)}
+	brought := len(lacking.digests())
+	return brought > maxSmallNeeds && 2*brought > wanted
 }
 
 // FoldDue says why the large plan should be made again from all owners' queries, if it should.

@@ -21,7 +21,7 @@ var (
 	inLog        = in("storage/objectlog")
 )
 
-const gatherChild = "children = append(children, pull.Child{Fetch: s.fetchOf(c, selected, agents, pending), Wants: asked})"
+const gatherChild = "children = append(children, pull.Child{Fetch: s.cachedFetchOf(c, selected, agents, pending), Wants: asked})"
 
 // bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
 var bugs = []bug{
@@ -46,9 +46,9 @@ var bugs = []bug{
 	}
 	request = sh.request(p, wants)
 `)},
-	{"a late agent's pane is counted twice", inAggregator("shard.go", gatherChild,
+	{"a late agent's pane is counted twice", inAggregator("cohort.go", gatherChild,
 		gatherChild+"; if c.agent != nil && c.agent.isSilent() { "+gatherChild+" }")},
-	{"a late agent is left out", inAggregator("shard.go", gatherChild, "if c.agent == nil || !c.agent.isSilent() { "+gatherChild+" }")},
+	{"a late agent is left out", inAggregator("cohort.go", gatherChild, "if c.agent == nil || !c.agent.isSilent() { "+gatherChild+" }")},
 	{"a repaired pane is taken to be saved", []edit{{
 		"internal/storage/columns/tile.go", "			l = l[1:]", "			out[len(out)-1].saved, l = l[0].saved, l[1:]",
 	}}},
