@@ -140,7 +140,7 @@ func (f *fleet) requireFleetAlertsBegan(l loss) {
 			if s.Alert == "" || d.key == builtInKey {
 				continue
 			}
-			result, err := ask(f.t.Context(), s.Expr, d.due(time.Now().Add(-retryEvery)))
+			result, err := ask(f.t.Context(), s.Expr, lastBegun(d, time.Now().Add(-retryEvery)))
 			require.NoError(f.t, err)
 			for _, sample := range result {
 				if !sample.Metric.Has("host") {
@@ -150,6 +150,24 @@ func (f *fleet) requireFleetAlertsBegan(l loss) {
 			}
 		}
 	}
+}
+
+// lastBegun returns the newest time whose evaluation a group should have begun by some moment.
+func lastBegun(d *definition, by time.Time) time.Time {
+	at := d.due(by)
+	if !isScheduledBy(d, at, by) {
+		return at.Add(-d.interval)
+	}
+	return at
+}
+
+// isScheduledBy reports whether a group's turn for a time has come by some moment, and those of all groups that it waits for.
+func isScheduledBy(d *definition, at, by time.Time) bool {
+	if by.Sub(at) >= d.settle+maxSpread { // No group's turn is later.
+		return true
+	}
+	isLater := func(writer *definition) bool { return !isScheduledBy(writer, writer.timeUpTo(at), by) }
+	return by.Sub(at) >= d.delay && !slices.ContainsFunc(d.writers, isLater)
 }
 
 // requireNothingResolved checks that no alert of a lost host, or one about no host that reads the fleet's samples, ended
