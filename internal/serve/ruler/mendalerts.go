@@ -13,7 +13,7 @@ import (
 // Those of stateMetric stay, since they tell the next engine what has paged.
 //
 // Most times need no second look. They get one if a sample came after they may have closed, if an alert changed or was held
-// while they were open, or if another engine or another version of the rule had them.
+// while they were open, if they ended a series, or if another engine or another version of the rule had them.
 
 // closing is what an alerting rule's evaluations leave to its mends. The tracker's lock guards it.
 type closing struct {

@@ -34,3 +34,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A late end was stored at the wrong time for a moment](a-late-end-was-stored-at-the-wrong-time.md)
 - [Removed rules left a marker to each other (29.6)](removed-rules-left-a-marker-to-each-other.md)
 - [An incident behind a replay did not page](an-incident-behind-a-replay-did-not-page.md)
+- [An alert's series ended twice after a restore](an-alert-ended-twice-after-a-restore.md)
