@@ -38,7 +38,7 @@ With no such label a summary is pulled in partitions and held whole. The buckets
 A summary is on two engines, of different machines and then of different regions, if such engines have room. Engines are on one
 machine if their `--advertise` URLs have the same host, or if they run on one Linux kernel, as containers do. The summaries that one expression reads make a
 [bundle](../../docs/design.md#a-late-sample), which stays on one pair unless no engine can hold it. The other summaries
-of its query, and then those of one metric, join it where there is room. Each copy pulls every shard's panes, so there are further copies only of small
+of its query, and then the partitions of one metric, join it where there is room. Each copy pulls every shard's panes, so there are further copies only of small
 summaries, and only while engines times shards is at most 32. Draining engines get none.
 A plan is admitted only if it [survives the loss of an engine](../../docs/concepts/cluster.md#engines).
 
