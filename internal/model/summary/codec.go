@@ -16,9 +16,8 @@ import (
 // The format is described in docs/formats/block.md.
 const (
 	blockVersion = 7
-	// oldestVersion is the first that can be read. Before columnVersion, values were a list of numbers.
-	// Before partitionVersion, a block had no partition and a pane no holes.
-	oldestVersion, columnVersion, partitionVersion = 1, 3, 6
+	// oldestVersion is the first that can be read. Release 0.4 wrote it.
+	oldestVersion = 6
 	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.
 	maxShared = 512
 	// maxTime keeps arithmetic on decoded times from overflowing.
@@ -189,8 +188,7 @@ func (b *Block) withPanes(n int) *Block {
 // decoder reads the panes of one block.
 type decoder struct {
 	varint.Reader
-	block   *Block
-	version uint64
+	block *Block
 	// patch is nil unless the input is one.
 	patch *patcher
 	room  slab
@@ -207,15 +205,13 @@ type decoder struct {
 
 func readBlock(data []byte, patch *patcher) (*Block, error) {
 	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch, reference: &Pane{}}
-	r.version = r.Uint()
-	if r.version < oldestVersion || r.version > blockVersion {
-		return nil, invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", r.version, oldestVersion, blockVersion)
+	version := r.Uint()
+	if version < oldestVersion || version > blockVersion {
+		return nil, invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", version, oldestVersion, blockVersion)
 	}
 	head := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
 	head.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
-	if r.version >= partitionVersion {
-		head.Key.Partition = r.UpTo(plan.MaxPartitions)
-	}
+	head.Key.Partition = r.UpTo(plan.MaxPartitions)
 	if patch != nil {
 		head.keys = patch.readKeys(&r.Reader)
 	} else {
@@ -277,7 +273,7 @@ func (r *decoder) readPane(p *Pane, t int64) {
 	if r.patch != nil {
 		r.reference = new(r.patch.reference(t, *r.reference))
 	}
-	p.values = r.values()
+	p.values = readColumn(&r.Reader, r.mostValues, r.reference.values, &r.room)
 	cells, decided := r.Bytes(), true
 	if len(cells) > 0 {
 		p.cells, decided = r.cells(cells)
@@ -287,17 +283,6 @@ func (r *decoder) readPane(p *Pane, t int64) {
 	if !decided || r.foundUndecided && r.patch != nil {
 		r.reference, *p = new(*p), Pane{undecided: true}
 	}
-}
-
-func (r *decoder) values() []float64 {
-	if r.version >= columnVersion {
-		return readColumn(&r.Reader, r.mostValues, r.reference.values, &r.room)
-	}
-	values := r.room.take(r.UpTo(min(r.mostValues, len(r.Rest))))
-	for i := range values {
-		values[i] = readNumber(&r.Reader)
-	}
-	return values
 }
 
 // cells checks a pane's cells as they were sent, and returns a copy of them. It reports whether the pane can be decided.
@@ -341,9 +326,6 @@ func (r *decoder) checkCells(cells []byte) (valid, decided bool) {
 func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
 	switch r.block.kind {
 	case plan.Sum, plan.Series:
-		if r.block.kind == plan.Sum && len(payload) == 1 && payload[0] == oldHole {
-			return true, false
-		}
 		return checkHistogram(payload, &r.histogram)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}

@@ -14,10 +14,6 @@ import (
 // hintBits is the room for the counter reset hint in a histogram's first byte. Its merges take the rest.
 const hintBits = 2
 
-// oldHole is the whole payload by which blocks of version 4 marked a group that could not be added up.
-// A stored pane that has one is read as undecided.
-const oldHole = byte(native.AllMerges+1) << hintBits
-
 func appendHistogram(b []byte, h *histogram.FloatHistogram, merges native.Merges) []byte {
 	b = binary.AppendVarint(append(b, byte(merges)<<hintBits|byte(h.CounterResetHint)), int64(h.Schema))
 	for _, v := range []float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum} {
@@ -77,7 +73,7 @@ func readNumbers(r *varint.Reader, list []float64) []float64 {
 }
 
 // checkHistogram says whether a payload is a histogram at all, and whether it is one that can be evaluated.
-// Version 1 blocks may hold the first kind without the second. It overwrites h.
+// It overwrites h.
 func checkHistogram(payload []byte, h *histogram.FloatHistogram) (wellFormed, usable bool) {
 	r := varint.Reader{Rest: payload}
 	readHistogram(&r, h)

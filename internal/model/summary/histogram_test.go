@@ -6,10 +6,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// An agent of the release before, or a saved tile, may hold what can no longer be written.
-func TestVersion1BlocksOpen(t *testing.T) {
+// An agent chooses its own replies, so a block may hold what no accumulator would write.
+func TestAHistogramThatCannotBeEvaluatedLeavesOnlyItsPaneUndecided(t *testing.T) {
 	for name, c := range map[string]struct {
 		threshold float64
 		spans     []histogram.Span
@@ -23,9 +25,7 @@ func TestVersion1BlocksOpen(t *testing.T) {
 	} {
 		h := &histogram.FloatHistogram{ZeroThreshold: c.threshold, Count: 3, PositiveSpans: c.spans, PositiveBuckets: []float64{1, 2}}
 		sent := Pane{cells: appendCell(nil, 0, appendHistogram(nil, h, 0))}
-		// The header, one empty key and two panes: that cell at time 10, and the whole number 7 at time 20.
-		data := append([]byte{1, 0, 0, 0, 0, 1, 0, 0, 2, 20, 0, 0, byte(len(sent.cells))}, sent.cells...)
-		data = append(data, 20, 0, 1, 9, 0)
+		data := encode(t, NewBlock(newSummary(plan.Sum), []int64{0, minute}, []GroupKey{""}, []Pane{sent, {values: []float64{7}}}))
 
 		var got Block
 		require.NoError(t, got.UnmarshalBinary(data), name)

@@ -246,14 +246,6 @@ func TestAGroupThatCannotBeAddedUpSparesTheOthers(t *testing.T) {
 	require.True(t, readsUndecided(t, s, apart, Mapping{To: []int32{0, 0}, Merges: true, Keys: 2}))
 }
 
-func TestAStoredPaneWithAnOldHoleIsUndecided(t *testing.T) {
-	panes := []Pane{{cells: appendCell(nil, 0, []byte{oldHole})}, {values: []float64{7}}}
-	var got Block
-	require.NoError(t, got.UnmarshalBinary(encode(t, NewBlock(newSummary(plan.Sum), []int64{0, minute}, []GroupKey{""}, panes))))
-	require.True(t, got.Pane(0).Undecided())
-	require.Equal(t, []float64{7}, got.Pane(1).values)
-}
-
 func TestStaleNaNIsNotTakenForAbsence(t *testing.T) {
 	b := NewBuilder(newSummary(plan.Max), oneTime)
 	ref, _ := b.Series(seriesOf(0, 0))
