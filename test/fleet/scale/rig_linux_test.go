@@ -109,7 +109,7 @@ func (s *site) client(of seat, received *tally) *controlapi.Client {
 func (s seat) client(credential *certs.Credential, controllers []string, received *tally) *controlapi.Client {
 	first := s.Rank % len(controllers)
 	return &controlapi.Client{
-		Transport: distant{node.Transport(s.Role, credential, nil), s.RoundTrip, received},
+		Transport: distant{wire.HTTPTransport{Client: node.PeerClient(credential)}, s.RoundTrip, received},
 		URLs:      slices.Concat(controllers[first:], controllers[:first]),
 	}
 }
