@@ -215,7 +215,7 @@ func (r *scanner) readSheet(ctx context.Context, snapshot *samples.Snapshot, sca
 	r.sheetGrowth += sh.bytes - before
 	r.sawTyped = r.sawTyped || sh.typed
 	for _, t := range scan.tasks {
-		err := r.guarded(&t.took, func() { r.takeSheet(ctx, sh, t) })
+		err := guarded(func() { r.takeSheet(ctx, sh, t) })
 		if err != nil {
 			t.fail(err)
 		}

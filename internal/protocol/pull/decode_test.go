@@ -18,7 +18,7 @@ func TestABadBlockFailsOnlyItsOwnResult(t *testing.T) {
 	good := Result{Blocks: []*summary.Block{block(t, testPlan(1), pane.Span{From: 10, To: 30})}, Blank: pane.Spans{{From: 0, To: 9}}}
 	data, err := good.Blocks[0].MarshalBinary()
 	require.NoError(t, err)
-	failed := Result{Err: wire.Errorf(wire.TooLarge, "too large"), Took: 7}
+	failed := Result{Err: wire.Errorf(wire.TooLarge, "too large")}
 	sent := [][]byte{data, data, data[:len(data)-1]}
 	list, err := ResultList{good, {Blocks: append(good.Blocks, good.Blocks...)}, failed}.appendTo(nil, func(_ int, _ *summary.Block, out []byte) ([]byte, error) {
 		out, sent = append(out, sent[0]...), sent[1:]
@@ -69,7 +69,7 @@ func TestABlankResultTakesOneByte(t *testing.T) {
 func FuzzResultList(f *testing.F) {
 	p := testPlan(1)
 	blank := Blank(want(p, 10, 30))[0]
-	data, _ := ResultList{blank, blank.Spelled(p, want(p, 10, 30)[0]), blank, {Err: wire.Errorf(wire.Busy, "busy")}, {Took: 5, Samples: 7}}.MarshalBinary()
+	data, _ := ResultList{blank, blank.Spelled(p, want(p, 10, 30)[0]), blank, {Err: wire.Errorf(wire.Busy, "busy")}, {Samples: 7}}.MarshalBinary()
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var read, again ResultList

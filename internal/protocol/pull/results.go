@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/summary"
@@ -22,7 +21,7 @@ const (
 	hasBlocks = 1 << iota
 	hasBlank
 	hasSameBlank
-	hasFigures
+	hasSamples
 	hasFailed
 	allResultFlags = 1<<iota - 1
 )
@@ -49,14 +48,13 @@ func (all ResultList) appendTo(out []byte, appendBlock func(int, *summary.Block,
 	for i, r := range all {
 		if r.Err != nil {
 			out = appendText(appendText(append(out, hasFailed), string(r.Err.Code)), r.Err.Message)
-			out = binary.AppendVarint(out, int64(r.Took))
 			continue
 		}
 		flags := len(out)
 		out = append(out, 0)
-		if r.Took != 0 || r.Samples != 0 {
-			out[flags] |= hasFigures
-			out = binary.AppendVarint(binary.AppendVarint(out, int64(r.Took)), r.Samples)
+		if r.Samples != 0 {
+			out[flags] |= hasSamples
+			out = binary.AppendVarint(out, r.Samples)
 		}
 		switch {
 		case len(r.Blank) == 0:
@@ -107,11 +105,10 @@ func readResults(data []byte, readBlock func(int, []byte) (*summary.Block, error
 		result, flags := &all[i], r.UpTo(allResultFlags)
 		if flags&hasFailed != 0 {
 			result.Err = &wire.Error{Code: wire.Code(readText(&r)), Message: readText(&r)}
-			result.Took = time.Duration(r.Int())
 			continue
 		}
-		if flags&hasFigures != 0 {
-			result.Took, result.Samples = time.Duration(r.Int()), r.Int()
+		if flags&hasSamples != 0 {
+			result.Samples = r.Int()
 		}
 		if flags&hasBlank != 0 {
 			lastBlank = readSpans(&r)
