@@ -35,6 +35,7 @@ type Config struct {
 	ReplaceStore        string         `placeholder:"ID" help:"Serve the store with this id, in place of the one that the node has served so far."`
 	Aggregators         map[string]int `mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that it gets shards for all. terrace start and terrace up set it."`
 	Query               query.Limits   `embed:""`
+	Timers              Timers         `embed:""`
 }
 
 func (c Config) check() error {
@@ -50,7 +51,7 @@ func (c Config) check() error {
 	if err != nil {
 		return fmt.Errorf("--retention: %w", err)
 	}
-	return c.Query.Validate()
+	return errors.Join(c.Timers.check(), c.Query.Validate())
 }
 
 // minShards gives each of a region's aggregators two shards, so that a failed one's load can spread.

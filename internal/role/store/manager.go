@@ -38,6 +38,7 @@ type logManagerEnv struct {
 	alone bool
 	// budget is the memory for all logs.
 	budget    int64
+	timers    Timers
 	open      func(context.Context, *objectlog.Store, objectlog.Claim) (*ownedLog, error)
 	transport wire.Transport
 	metrics   *metrics

@@ -239,7 +239,7 @@ func (n *Node) followRestore(store *objectlog.Store) error {
 // serve keeps a store's logs until the node stops or the store is restored.
 func (n *Node) serve(store *objectlog.Store) {
 	k := newLogManager(logManagerEnv{
-		self: n.env.Self, alone: n.isFolder(), budget: n.budget, open: n.openLog,
+		self: n.env.Self, alone: n.isFolder(), budget: n.budget, timers: n.config.Timers, open: n.openLog,
 		transport: wire.HTTPTransport{Client: n.env.HTTP}, metrics: n.metrics, logger: n.env.Logger,
 	}, store)
 	defer context.AfterFunc(n.ctx, func() { k.end(errors.New("stopping")) })()
@@ -264,14 +264,22 @@ func (n *Node) setUnready(cause error) {
 }
 
 func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim objectlog.Claim) (*ownedLog, error) {
+	options := objectlog.Options{DeleteAfter: n.config.Timers.DeleteAfter, Logger: n.env.Logger}
 	if claim.Log == objectlog.Catalog {
-		catalog, err := openCatalog(ctx, store, claim, objectlog.Options{Logger: n.env.Logger})
+		catalog, err := openCatalog(ctx, store, claim, options)
 		if err != nil {
 			return nil, err
 		}
 		return &ownedLog{objects: catalog.objects, catalog: catalog, releasing: await.NewGate(1)}, nil
 	}
-	samples, err := samplelog.Open(ctx, store, claim, samplelog.Config{Resources: n.resources, MinShards: n.config.minShards, Logger: n.env.Logger})
+	samples, err := samplelog.Open(ctx, store, claim, samplelog.Config{
+		Resources:   n.resources,
+		MinShards:   n.config.minShards,
+		RollUpEvery: n.config.Timers.RollUpEvery,
+		CutEvery:    n.config.Timers.CutEvery,
+		Options:     options,
+		Logger:      n.env.Logger,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -12,11 +12,6 @@ import (
 )
 
 const (
-	// takeoverAfter is how long an owner must be silent before it loses its log. Each recent takeover doubles that,
-	// up to mostDoublings times, so that a log which kills its owners goes through the nodes more slowly.
-	// The longest wait leaves a replay over half of the 45 s or so after which engines refuse instant queries.
-	takeoverAfter = 10 * time.Second
-	mostDoublings = 1
 	// watchEvery is how often a watcher writes to the bucket and reads the owner's beat.
 	watchEvery = 500 * time.Millisecond
 	// mostPerRound is the most that one round of watching adds to an owner's silence. So a stall of the bucket or of the
@@ -32,10 +27,6 @@ const (
 	// cloneBeatsLast is how long one call keeps an owner in its place against a clone. An idle agent calls each minute.
 	cloneBeatsLast = 90 * time.Second
 )
-
-func takeoverWait(status objectlog.Status) time.Duration {
-	return takeoverAfter << min(max(status.Takeovers, 0), mostDoublings)
-}
 
 // watch times the silence of a log's owner, and takes the log if that lasts. It ends at the first sign of life.
 //
@@ -116,7 +107,7 @@ func (k *logManager) noteSilence(log int, status objectlog.Status, silentFor tim
 	defer k.mu.Unlock()
 	s := k.slots[log]
 	s.silentFor = silentFor
-	if silentFor < takeoverWait(status) {
+	if silentFor < k.timers.takeoverWait(status) {
 		return false
 	}
 	err := k.takeIfAble(log, status)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -32,51 +33,62 @@ var (
 	logsDir  = flag.String("logs", "", "a folder in which the nodes' logs are kept")
 )
 
-// shorterTimers makes minutes of faults meet hundreds of roll-ups, cuts, merges, deletions and takeovers. No flag sets these.
-var shorterTimers = map[string][][2]string{
-	"storage/samplelog/log.go": {
-		{"c.RollUpEvery, time.Minute)", "c.RollUpEvery, 700*time.Millisecond)"},
-		{"c.CutEvery, 30*time.Minute)", "c.CutEvery, 4*time.Second)"},
-	},
-	"storage/objectlog/log.go":     {{"o.DeleteAfter, 5*time.Minute)", "o.DeleteAfter, 3*time.Second)"}},
-	"storage/objectlog/sweep.go":   {{"pinLifetime = 15 * time.Minute", "pinLifetime = 15 * time.Second"}},
-	"storage/objectlog/history.go": {{"pageDigests = 4096", "pageDigests = 64"}},
-	"role/store/takeover.go":       {{"takeoverAfter = 10 * time.Second", "takeoverAfter = 2 * time.Second"}, {"mostDoublings = 1", "mostDoublings = 0"}},
+// program is a build of Terrace, and the flags that set its raw nodes' timers.
+type program struct {
+	binary string
+	timers []string
+}
+
+// shorterTimers makes minutes of faults meet hundreds of roll-ups, cuts, merges, deletions and takeovers.
+var shorterTimers = []string{"--roll-up-every=700ms", "--cut-every=4s", "--delete-after=3s", "--takeover-after=2s", "--next-takeover-after=2s"}
+
+// smallerConstants go with shorterTimers. They are no settings, since every process that opens a store must agree on the first.
+var smallerConstants = []rig.Edit{
+	inStorage("objectlog", "sweep.go", "pinLifetime = 15 * time.Minute", "pinLifetime = 15 * time.Second"),
+	inStorage("objectlog", "history.go", "pageDigests = 4096", "pageDigests = 64"),
 }
 
 // plantedBugs show that the tests of faults can fail.
-var plantedBugs = map[string]map[string][][2]string{
-	"fence": {"storage/objectlog/fence.go": {{"err := l.passFence(&last)", "_, err := last, error(nil)"}}},
-	"judge": {"storage/samplelog/transaction.go": {{"at > t.view.source.latestInBlocks", "true"}}},
+var plantedBugs = map[string][]rig.Edit{
+	"fence": {inStorage("objectlog", "fence.go", "err := l.passFence(&last)", "_, err := last, error(nil)")},
+	"judge": {inStorage("samplelog", "transaction.go", "at > t.view.source.latestInBlocks", "true")},
 }
 
-// build returns the binary, and skips the test unless this suite is asked for.
-func build(t *testing.T, edits map[string][][2]string) string {
+func inStorage(pkg, file, from, to string) rig.Edit {
+	return rig.Edit{Package: path.Join(rig.Module, "internal/storage", pkg), File: file, Old: from, New: to}
+}
+
+// build returns a program with the default timers, and skips the test unless this suite is asked for.
+func build(t *testing.T, edits ...rig.Edit) program {
 	if os.Getenv("TERRACE_TEST_LEDGER") == "" {
 		t.Skip("set TERRACE_TEST_LEDGER=1")
 	}
-	var all []rig.Edit
-	for file, pairs := range edits {
-		for _, pair := range pairs {
-			all = append(all, rig.Edit{Package: path.Join(rig.Module, "internal", path.Dir(file)), File: path.Base(file), Old: pair[0], New: pair[1]})
-		}
-	}
 	binary := filepath.Join(t.TempDir(), "terrace")
-	require.NoError(t, rig.Build(t.Context(), "terrace", binary, all...))
-	return binary
+	require.NoError(t, rig.Build(t.Context(), "terrace", binary, edits...))
+	return program{binary: binary}
+}
+
+// buildHurried is build with shorterTimers.
+func buildHurried(t *testing.T, edits ...rig.Edit) program {
+	hurried := build(t, slices.Concat(smallerConstants, edits)...)
+	hurried.timers = shorterTimers
+	return hurried
 }
 
 // cluster is the raw nodes of one store.
 type cluster struct {
-	t      *testing.T
-	binary string
-	nodes  []*node
+	t *testing.T
+	// program is what a node runs from its next start.
+	program
+	nodes []*node
 }
 
 // node keeps its disk and its address across restarts.
 type node struct {
 	id, dir, address string
 	*rig.Server
+	// args are its arguments, but for the timers.
+	args []string
 	// peak is the most anonymous memory that it was seen to have, in MiB.
 	peak atomic.Int64
 }
@@ -87,14 +99,15 @@ func (n *node) url() string { return "http://" + n.address }
 func (n *node) folder() string { return filepath.Join(n.dir, "store") }
 
 // newCluster starts a node for each list of flags.
-func newCluster(t *testing.T, binary string, flags ...[]string) *cluster {
-	c := &cluster{t: t, binary: binary}
+func newCluster(t *testing.T, terrace program, flags ...[]string) *cluster {
+	c := &cluster{t: t, program: terrace}
 	for i := range flags {
 		free, err := port.Free()
 		require.NoError(t, err)
 		n := &node{id: fmt.Sprint("raw-", i), address: port.Address(free)}
 		n.dir = filepath.Join(t.TempDir(), n.id)
-		n.Server = rig.NewRawNode(binary, n.dir, n.address, append([]string{"--id", n.id}, flags[i]...)...)
+		n.Server = rig.NewRawNode(c.binary, n.dir, n.address, append([]string{"--id", n.id}, flags[i]...)...)
+		n.args = n.Args
 		if *logsDir != "" {
 			n.LogFile = filepath.Join(*logsDir, fmt.Sprintf("%s-%s-%d.log", filepath.Base(t.Name()), n.id, free))
 		}
@@ -110,6 +123,7 @@ func newCluster(t *testing.T, binary string, flags ...[]string) *cluster {
 
 func (c *cluster) start(n *node) {
 	n.Binary = c.binary
+	n.Args = slices.Concat(n.args, c.timers)
 	require.NoError(c.t, n.Start())
 	child := n.Child
 	go func() {

@@ -35,7 +35,7 @@ func (s *specimen) scrape(at int64) (write []series.Series) {
 	return write
 }
 
-func newSpecimen(t *testing.T, hurried, stock string) *specimen {
+func newSpecimen(t *testing.T, hurried, stock program) *specimen {
 	c := newCluster(t, hurried, nil)
 	n := c.nodes[0]
 	s := &specimen{ledger: newLedger(t), folder: n.folder(), now: time.Now().UnixMilli()}
@@ -51,7 +51,7 @@ func newSpecimen(t *testing.T, hurried, stock string) *specimen {
 	}, time.Minute, 50*time.Millisecond)
 	write(s.now - 4*hour)
 	time.Sleep(2 * time.Second) // for a roll-up
-	c.binary = stock
+	c.program = stock
 	c.restart(n)
 	write(s.now - 3*hour)
 	write(s.now - 2*hour)
@@ -73,8 +73,8 @@ func harms(content []byte) map[string][]byte {
 var blockID = regexp.MustCompile(`block ([0-9A-Z]{26})`)
 
 func TestNoDamagedObjectGivesAWrongAnswerOrFailsForGood(t *testing.T) {
-	stock := build(t, nil)
-	s := newSpecimen(t, build(t, shorterTimers), stock)
+	stock := build(t)
+	s := newSpecimen(t, buildHurried(t), stock)
 	err := fs.WalkDir(os.DirFS(s.folder), "stores", func(key string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || !strings.Contains(key, "/logs/0/") {
 			return err
@@ -89,7 +89,7 @@ func TestNoDamagedObjectGivesAWrongAnswerOrFailsForGood(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func (s *specimen) tryDamage(t *testing.T, binary, key string, spoilt []byte) {
+func (s *specimen) tryDamage(t *testing.T, terrace program, key string, spoilt []byte) {
 	s.t = t
 	folder := t.TempDir()
 	require.NoError(t, os.CopyFS(folder, os.DirFS(s.folder)))
@@ -97,7 +97,7 @@ func (s *specimen) tryDamage(t *testing.T, binary, key string, spoilt []byte) {
 	if spoilt != nil {
 		require.NoError(t, os.WriteFile(filepath.Join(folder, key), spoilt, 0o600))
 	}
-	c := newCluster(t, binary, []string{"--bucket", folder})
+	c := newCluster(t, terrace, []string{"--bucket", folder})
 	q := question{matching("id", "[1-4]?.?.?0"), s.now - 6*hour, s.now, time.Now()}
 	for _, name := range []string{"__name__", "host", "a", "b", "c", "d", "e", "f"} {
 		q.matchers = append(q.matchers, matching(name, ".+")...)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,13 +24,11 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-func buildForFaults(t *testing.T) string {
-	edits := map[string][][2]string{}
+func buildForFaults(t *testing.T) program {
 	if *hurry {
-		maps.Copy(edits, shorterTimers)
+		return buildHurried(t, plantedBugs[*plant]...)
 	}
-	maps.Copy(edits, plantedBugs[*plant])
-	return build(t, edits)
+	return build(t, plantedBugs[*plant]...)
 }
 
 // fault harms a node for some time, and then undoes that.
@@ -63,7 +60,7 @@ func (c *cluster) processFaults() map[string]fault {
 }
 
 func TestAFolderKeepsItsPromisesUnderFaults(t *testing.T) {
-	binary, disk := buildForFaults(t), t.TempDir()
+	terrace, disk := buildForFaults(t), t.TempDir()
 	names := []string{"kills", "kills", "stops", "kills in a handover", "pauses"}
 	err := syscall.Mount("none", disk, "tmpfs", 0, "size=600m")
 	if err == nil {
@@ -72,7 +69,7 @@ func TestAFolderKeepsItsPromisesUnderFaults(t *testing.T) {
 	}
 	store := filepath.Join(disk, "store")
 	l := newLedger(t)
-	c := newCluster(t, binary, []string{"--bucket", store, "--max-memory", "2GiB"})
+	c := newCluster(t, terrace, []string{"--bucket", store, "--max-memory", "2GiB"})
 	faults := c.processFaults()
 	whileFull := func(other fault) fault {
 		return func(i int, length time.Duration) {
@@ -88,16 +85,16 @@ func TestAFolderKeepsItsPromisesUnderFaults(t *testing.T) {
 }
 
 func TestMinIOKeepsThePromisesUnderFaults(t *testing.T) {
-	binary := buildForFaults(t)
-	testBucket(t, binary, buckettest.StartMinIO(t))
+	terrace := buildForFaults(t)
+	testBucket(t, terrace, buckettest.StartMinIO(t))
 }
 
 func TestCephKeepsThePromisesUnderFaults(t *testing.T) {
-	binary := buildForFaults(t)
-	testBucket(t, binary, buckettest.StartCeph(t))
+	terrace := buildForFaults(t)
+	testBucket(t, terrace, buckettest.StartCeph(t))
 }
 
-func testBucket(t *testing.T, binary string, server *buckettest.Server) {
+func testBucket(t *testing.T, terrace program, server *buckettest.Server) {
 	l, location := newLedger(t), server.NewLocation(t)
 	var proxies []*buckettest.Front
 	var flags [][]string
@@ -107,7 +104,7 @@ func testBucket(t *testing.T, binary string, server *buckettest.Server) {
 		proxies = append(proxies, p)
 		flags = append(flags, []string{"--bucket", p.Location, "--logs", "3", "--max-memory", "2GiB"})
 	}
-	c := newCluster(t, binary, flags[:3]...)
+	c := newCluster(t, terrace, flags[:3]...)
 	faults := c.processFaults()
 	faults["bad links"] = func(i int, length time.Duration) {
 		proxies[i].Mistreat(60)
@@ -210,7 +207,7 @@ func (w *load) tryBackup(ctx context.Context, r *rand.Rand, store string) {
 		assert.Error(w.t, ctx.Err(), "a restore failed")
 		return
 	}
-	drill := newCluster(w.t, w.cluster.binary, []string{"--bucket", restored, "--max-memory", "2GiB"})
+	drill := newCluster(w.t, w.cluster.program, []string{"--bucket", restored, "--max-memory", "2GiB"})
 	defer drill.stop()
 	a, err := readByQuery(w.t.Context(), drill.nodes[0].url(), question{halves[1], w.newest, w.newest, began})
 	assert.True(w.t, a.warned, "after a restore: %v", err)

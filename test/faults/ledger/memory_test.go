@@ -108,11 +108,12 @@ func (s shape) send(t *testing.T, n *node, now int64) {
 }
 
 func TestNoShapeOfDataWedgesANodeOrPassesItsCeiling(t *testing.T) {
-	binary := build(t, map[string][][2]string{"storage/samplelog/log.go": {{"c.RollUpEvery, time.Minute)", "c.RollUpEvery, 10*time.Second)"}}})
+	terrace := build(t)
+	terrace.timers = []string{"--roll-up-every=10s"}
 	for name, s := range shapes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, binary, []string{"--max-memory", "256MiB"})
+			c := newCluster(t, terrace, []string{"--max-memory", "256MiB"})
 			n, now := c.nodes[0], time.Now().UnixMilli()
 			defer func() { assert.LessOrEqual(t, n.peak.Load(), int64(256), "MiB at the peak") }()
 			s.send(t, n, now)
@@ -141,7 +142,7 @@ func readUp(t *testing.T, n *node, from, to int64) (err error) {
 }
 
 func TestOneSeriesCanBeReadAcrossBlocksWithManyLabelValues(t *testing.T) {
-	n, now := newCluster(t, build(t, nil), []string{"--max-memory", "256MiB"}).nodes[0], time.Now().UnixMilli()
+	n, now := newCluster(t, build(t), []string{"--max-memory", "256MiB"}).nodes[0], time.Now().UnixMilli()
 	wide := shapes["old series with long labels of their own"]
 	shape{wide.writes, wide.seriesPerWrite + 2500, func(now int64, write, i int) series.Series {
 		one := wide.series(now, write, i)
@@ -198,11 +199,11 @@ func someShape(r *rand.Rand) shape {
 }
 
 func TestANodeOf256MiBKeepsEveryShapeThatItTakes(t *testing.T) {
-	binary := build(t, shorterTimers)
+	terrace := buildHurried(t)
 	for number := *seed; number < *seed+12; number++ {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, binary, []string{"--max-memory", "256MiB"})
+			c := newCluster(t, terrace, []string{"--max-memory", "256MiB"})
 			n, now := c.nodes[0], time.Now().UnixMilli()
 			s := someShape(rand.New(rand.NewPCG(number, 0)))
 			sent, acknowledged := map[string]int{}, map[string]int{}

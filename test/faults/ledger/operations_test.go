@@ -27,8 +27,8 @@ func scrapeOf(host, count int, at int64) (write []series.Series) {
 }
 
 func TestANodeAtItsSeriesLimitServesAllItsLogsAfterARestart(t *testing.T) {
-	binary := build(t, nil)
-	c := newCluster(t, binary, []string{"--bucket", buckettest.StartMinIO(t).NewLocation(t), "--max-memory", "256MiB"})
+	terrace := build(t)
+	c := newCluster(t, terrace, []string{"--bucket", buckettest.StartMinIO(t).NewLocation(t), "--max-memory", "256MiB"})
 	n, now := c.nodes[0], time.Now().UnixMilli()
 	hosts := 0
 	for ; ; hosts++ {
@@ -45,10 +45,10 @@ func TestANodeAtItsSeriesLimitServesAllItsLogsAfterARestart(t *testing.T) {
 }
 
 func TestACrowdBehindAStalledBucketStaysUnderTheCeiling(t *testing.T) {
-	binary := build(t, shorterTimers)
+	terrace := buildHurried(t)
 	server := buckettest.StartMinIO(t)
 	p := server.NewFront(t, server.NewLocation(t))
-	n := newCluster(t, binary, []string{"--bucket", p.Location, "--max-memory", "256MiB"}).nodes[0]
+	n := newCluster(t, terrace, []string{"--bucket", p.Location, "--max-memory", "256MiB"}).nodes[0]
 	began := time.Now()
 	var clients sync.WaitGroup
 	for host := range 200 {
@@ -74,7 +74,7 @@ func TestACrowdBehindAStalledBucketStaysUnderTheCeiling(t *testing.T) {
 }
 
 func TestARestartWithLessMemoryStaysUnderTheCeiling(t *testing.T) {
-	c := newCluster(t, build(t, nil), []string{"--max-memory", "2GiB"})
+	c := newCluster(t, build(t), []string{"--max-memory", "2GiB"})
 	n, now := c.nodes[0], time.Now().UnixMilli()
 	for number := range 300 {
 		var write []series.Series
@@ -84,7 +84,7 @@ func TestARestartWithLessMemoryStaysUnderTheCeiling(t *testing.T) {
 		require.NoError(t, insist(t, n, write))
 	}
 	c.kill(n)
-	n.Args[slices.Index(n.Args, "--max-memory")+1] = "256MiB"
+	n.args[slices.Index(n.args, "--max-memory")+1] = "256MiB"
 	n.peak.Store(0)
 	c.start(n)
 	err := insist(t, n, scrapeOf(0, 1, now))
@@ -101,7 +101,7 @@ func (l *ledger) mustWrite(n *node, write []series.Series) {
 }
 
 func TestRetentionDeletesOnlyWhatIsPastIt(t *testing.T) {
-	c, l := newCluster(t, build(t, shorterTimers), nil), newLedger(t)
+	c, l := newCluster(t, buildHurried(t), nil), newLedger(t)
 	n, now := c.nodes[0], time.Now().UnixMilli()
 	history := []series.Series{floats(named("m", 0), now-100*hour, 60_000, 6000), floats(named("m", 1), now-100*hour, 60_000, 60)}
 	l.send(history)
@@ -124,10 +124,10 @@ func TestRetentionDeletesOnlyWhatIsPastIt(t *testing.T) {
 }
 
 func TestARestoreUnderRunningNodesIsNeverSilent(t *testing.T) {
-	binary, l := build(t, shorterTimers), newLedger(t)
+	terrace, l := buildHurried(t), newLedger(t)
 	location := buckettest.StartMinIO(t).NewLocation(t)
 	flags := []string{"--bucket", location, "--logs", "3"}
-	c := newCluster(t, binary, flags, flags)
+	c := newCluster(t, terrace, flags, flags)
 	w := &load{ledger: l, cluster: c, newest: time.Now().Add(time.Minute).UnixMilli()}
 	w.ctx, w.stop = context.WithCancel(t.Context())
 	t.Cleanup(w.workers.Wait)

@@ -45,7 +45,8 @@ func init() {
 // HoursAhead and HoursBack are the real-time signals that step such a clock by two hours.
 const HoursAhead, HoursBack = syscall.Signal(40), syscall.Signal(41)
 
-// CutEvery has logs cut blocks sooner than each half hour. No flag sets that.
+// CutEvery changes the default of a half hour after which logs cut blocks. A raw node has a hidden flag for that,
+// but `terrace up` and earlier releases lack it.
 func CutEvery(interval time.Duration) Edit {
 	return Edit{Module + "/internal/storage/samplelog", "log.go", "c.CutEvery, 30*time.Minute)", fmt.Sprintf("c.CutEvery, %d)", interval)}
 }
