@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -50,7 +51,8 @@ func (c *controller) hosts(ctx context.Context, name string) (admin.Hosts, error
 func (c *controller) describeHost(ctx context.Context, source header.FoundSource, served rules.Served) admin.Host {
 	host := admin.Host{Source: source.Source, Shard: source.Shard, Region: source.Region, Aggregator: served.By, Agents: []admin.HostAgent{}}
 	for _, a := range source.Agents {
-		host.Agents = append(host.Agents, admin.HostAgent{ID: a.ID, URL: a.Address, Wrote: a.Wrote, Late: slices.Contains(served.Late, a.ID)})
+		name := strings.TrimPrefix(strings.TrimPrefix(a.Address, "https://"), "http://")
+		host.Agents = append(host.Agents, admin.HostAgent{ID: a.ID, Name: name, Wrote: a.Wrote, Late: slices.Contains(served.Late, a.ID)})
 	}
 	samples := c.store.Queryable(storeapi.ReadOptions{Sources: []plan.Source{source.Source}})
 	last, err := lastReport(ctx, samples, source.Newest)

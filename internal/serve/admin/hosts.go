@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -54,8 +53,8 @@ type Host struct {
 // HostAgent is one writer of a source.
 type HostAgent struct {
 	ID string `json:"id"`
-	// URL is only a name, which tells clones apart. No node connects to an agent.
-	URL string `json:"url"`
+	// Name tells apart clones that share an id. It looks like an address, but no node connects to an agent.
+	Name string `json:"name"`
 	// Wrote is when it last wrote the source.
 	Wrote int64 `json:"wrote"`
 	// Late means that a stand-in answers for it.
@@ -95,8 +94,7 @@ func (h Hosts) writeHost(text *bytes.Buffer, host Host) {
 	}
 	fmt.Fprintf(text, "%q\n  State:       %s\n  Last sample: %s\n", host.Source, host.State, last)
 	for _, a := range host.Agents {
-		name := strings.TrimPrefix(strings.TrimPrefix(a.URL, "https://"), "http://")
-		fmt.Fprintf(text, "  Agent:       %s (named %s), last write %s", a.ID, name, ago(a.Wrote))
+		fmt.Fprintf(text, "  Agent:       %s (named %s), last write %s", a.ID, a.Name, ago(a.Wrote))
 		if a.Late {
 			text.WriteString("; late, so a stand-in answers for it")
 		}

@@ -79,7 +79,7 @@ export interface Host {
   last_sample?: number;
   shard: number;
   region: string;
-  agents: { id: string; url: string; wrote: number; late?: boolean }[];
+  agents: { id: string; name: string; wrote: number; late?: boolean }[];
   aggregator?: string;
 }
 

@@ -26,7 +26,7 @@ function lastSample(h: Host, time: number): string {
 function Agents({ host, time }: { host: Host; time: number }) {
   if (host.agents.length === 0) return <>none: it is written straight to the store</>;
   return host.agents.map((a) => (
-    <div title={a.url}>
+    <div title={a.name}>
       {a.id} {a.late && <Badge tone="warn">late</Badge>} <span class="muted">wrote {ago(a.wrote, time)}</span>
     </div>
   ));
