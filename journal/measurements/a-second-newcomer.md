@@ -2,7 +2,7 @@
 
 Can someone explain an aggregator's failover, and add a kind of summary, from the README and the manual alone?
 [The first newcomer](../decisions/a-newcomer-adds-a-kind.md) mended the page that it had tried, so nobody had read the result afresh.
-Another model tried it at f1cbb2fa, before it opened any source or this journal. No person has tried it.
+Another model tried it at 87c5c562, before it opened any source or this journal. No person has tried it.
 
 ## Failover
 
