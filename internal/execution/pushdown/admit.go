@@ -230,7 +230,7 @@ func (p *progress) review() (time.Duration, error) {
 			"Try again shortly, or add the busiest queries to the plan", max(own, estimate.Work).Round(time.Millisecond), wait.Round(time.Millisecond))
 	case late:
 		return 0, wire.Errorf(wire.Busy, "the query is too costly: %v on one log, and %v is left of its timeout. "+
-			"Narrow its selectors or its time range, or add it to the plan", estimate, timeLeft.Round(time.Millisecond))
+			"Narrow its selectors or its time range, or see whether terrace plan suggest can plan it", estimate, timeLeft.Round(time.Millisecond))
 	case p.isUnknown():
 		return wait + shortQuery, nil
 	}

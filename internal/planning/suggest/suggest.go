@@ -117,8 +117,12 @@ func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ erro
 			queries[i] = e.query
 		}
 		report, err := check(queries)
-		if err != nil || report.Fits {
+		if err != nil {
 			return entries, leftOut, err
+		}
+		if report.Fits {
+			helped, stillRaw := helpedBy(report, entries)
+			return helped, append(leftOut, stillRaw...), nil
 		}
 		blamed := slices.IndexFunc(entries, func(e entry) bool { return report.Refusal != nil && e.Name == report.Refusal.Query })
 		longest := slices.MaxFunc(entries, func(a, b entry) int { return cmp.Compare(a.History, b.History) }).History
@@ -142,6 +146,21 @@ func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ erro
 		entries = kept
 	}
 	return nil, leftOut, nil
+}
+
+// helpedBy leaves out the entries that a plan accepts and serves from raw, and says why. Those may be installed already.
+func helpedBy(report *planner.Report, entries []entry) (helped []entry, leftOut []string) {
+	for _, e := range entries {
+		i := slices.IndexFunc(report.Queries, func(row planner.QueryReport) bool {
+			return row.Name == e.query.Name && row.Expr == e.query.Expr
+		})
+		if i >= 0 && report.Queries[i].Served == planner.FromRaw {
+			leftOut = append(leftOut, fmt.Sprintf("Left out, since a plan would serve it from raw too: %.300q: %.300q", e.Expr, report.Queries[i].Reason))
+			continue
+		}
+		helped = append(helped, e)
+	}
+	return helped, leftOut
 }
 
 // total adds up each query's records from all engines, and orders them.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/storage/memstore"
@@ -45,6 +46,33 @@ func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
 	require.Equal(t, quoted, read.Queries[0].Expr)
 	require.EqualValues(t, 48*3600_000, read.Queries[1].History)
 	require.Contains(t, read.Queries[1].Forms[0].Steps, int64(7000))
+}
+
+func TestAQueryThatAPlanWouldServeFromRawIsNotSuggested(t *testing.T) {
+	const join = `sum by (owner) (rate(requests[5m]) * on (pod) group_left (owner) pod_owner)`
+	var fits bool
+	check := func(queries []plan.Query) (*planner.Report, error) {
+		candidates := planner.Candidates(queries, plan.DefaultSourceLabels())
+		sizes := make([]summary.Size, len(candidates))
+		for i, s := range candidates {
+			sizes[i] = summary.Size{Series: 1, AgentSeries: 1, AgentGroups: 1}
+			if s.Kind == plan.Series { // No agent has room for all that the join needs.
+				sizes[i] = summary.Size{Series: 1e8, AgentSeries: 1e7, AgentGroups: 1e7}
+			}
+		}
+		report := planner.Plan(queries, planner.DefaultTopology(), planner.NewMeasured(candidates, sizes), nil)
+		fits = report.Fits
+		return report, nil
+	}
+	var out strings.Builder
+	require.NoError(t, Write(&out, []query.Fallback{{Query: join, Unplanned: true}, {Query: `max(a)`, Unplanned: true}}, check))
+	require.True(t, fits)
+	require.Contains(t, out.String(), `# Left out, since a plan would serve it from raw too: "sum by (owner)`)
+
+	read, err := importer.Parse("suggested.yaml", []byte(out.String()))
+	require.NoError(t, err)
+	require.Len(t, read.Queries, 1)
+	require.Equal(t, `max(a)`, read.Queries[0].Expr)
 }
 
 // unplanned is an engine's summaries under an empty plan.

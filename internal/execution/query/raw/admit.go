@@ -47,7 +47,7 @@ func (f *fleetEvaluation) admit(ctx context.Context, q *fleetQuery) error {
 		// Prometheus would fail too. The caller adds the limit and the remedy.
 		return fmt.Errorf("%w: it would bring about %s values to the engine", eval.ErrTooManyPoints, count(c.values))
 	case c.mostSamples > agentSamples && c.samples > float64(f.attempt.router.limits.Samples):
-		return eval.Failf(eval.Unavailable, "the query is too costly: %s. Narrow its selectors or its time range, or add it to the plan", tooLong)
+		return eval.Failf(eval.Unavailable, "the query is too costly: %s. Narrow its selectors or its time range, or see whether terrace plan suggest can plan it", tooLong)
 	case c.mostSamples > agentSamples:
 		return eval.Unserved{Reason: tooLong}
 	}

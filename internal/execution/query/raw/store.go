@@ -53,7 +53,7 @@ func storeError(ctx context.Context, err error) error {
 	case wire.Is(err, wire.NoRoom):
 		return eval.Failf(eval.Unavailable, "%v", err)
 	case wire.Is(err, wire.TooLarge):
-		return eval.Failf(eval.Unavailable, "the query is too costly to serve from raw (%v): narrow its selectors or its time range, or add it to the plan", err)
+		return eval.Failf(eval.Unavailable, "the query is too costly to serve from raw (%v): narrow its selectors or its time range, or see whether terrace plan suggest can plan it", err)
 	}
 	// The cause is flattened, so that a time-out inside the store's client is not taken for the query's own.
 	return eval.Fail(eval.Unavailable, errors.New("the raw store cannot be read; check that it is up, and try again: "+err.Error()))
@@ -153,7 +153,7 @@ func fetchedBytes(series storage.Series) int64 {
 
 // refuse returns an error if a query may not fetch so much.
 func (l *Limits) refuse(series, samples int64) error {
-	const remedy = "narrow its selectors or its time range, add it to the plan, or raise"
+	const remedy = "narrow its selectors or its time range, see whether terrace plan suggest can plan it, or raise"
 	switch {
 	case series > l.Series:
 		return eval.Failf(eval.Unavailable, "the query needs more than %d series from the raw store: %s --query-raw-max-series", l.Series, remedy)
