@@ -88,6 +88,9 @@ func (s *shard) acceptReply(ctx context.Context, sh share, wants []pull.Want, re
 		// Whatever the cause, even an agent with no room for the plan, a stand-in can do the work.
 		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s: %v", sh.agent.id, err))
 	}
+	if sh.joint != nil {
+		sh.joint.results = reply.Along
+	}
 	return pull.Results(wants, reply, nil)
 }
 

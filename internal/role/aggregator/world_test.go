@@ -194,7 +194,9 @@ type testAgent struct {
 	mu             sync.Mutex
 	newest         map[plan.Source]objectlog.Position
 	dead, declines bool
-	calls          map[string]int
+	// ignoresAlong has it evaluate only a request's own wants.
+	ignoresAlong bool
+	calls        map[string]int
 	// evaluated has the wants of its calls for panes, and afterEvaluating runs before each reply.
 	evaluated       []pull.Want
 	afterEvaluating func()
@@ -257,6 +259,9 @@ func (a *testAgent) panes(ctx context.Context, request pull.PanesRequest) (reply
 		reply.Copies = append(reply.Copies, storeapi.Copy{Source: source, Whole: a.newest[source], Newest: a.newest[source]})
 	}
 	reply.Results = evaluator.Panes(ctx, a.samples, sources, request.Wants)
+	for i := 0; i < len(request.Along) && !a.ignoresAlong; i++ {
+		reply.Along = append(reply.Along, evaluator.Panes(ctx, a.samples, sources, request.Along[i]))
+	}
 	return reply, nil
 }
 

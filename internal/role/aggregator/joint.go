@@ -1,0 +1,133 @@
+package aggregator
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// Each class has its live panes pulled apart, so that none waits for the stand-ins of another. An agent evaluates them all at once,
+// and a call costs more than its panes do. So the first call for a new time also asks for the other classes, whose races then
+// take its reply as their agent's. See journal/decisions/one-call-for-all-classes.md.
+
+// jointWait is how long a class waits for another's call, which may be of a slow summary, before it makes its own.
+const jointWait = 500 * time.Millisecond
+
+// jointCalls has a contributor's last joint call. Its zero value has none.
+type jointCalls struct {
+	mu   sync.Mutex
+	last *jointCall
+}
+
+// jointCall is a call to an agent for the live panes of several classes.
+type jointCall struct {
+	planID  uint64
+	sources []pull.Needed
+	// through is the time of the newest pane.
+	through int64
+	// along has the wants of each other class, in the order of the plan's summaries.
+	along []pull.Wants
+	// done is closed once results is final. That has the results of each of along that the agent gave, and the store confirmed.
+	done    chan struct{}
+	results []pull.ResultList
+}
+
+// askJointly is askAgent, with one call for all classes where that serves.
+func (s *shard) askJointly(ctx context.Context, sh share, p *plan.Plan, wants []pull.Want) []pull.Result {
+	if schedule.PriorityOf(ctx) != schedule.Live || pull.ClassOf(p.Summary(wants[0].Key)) == pull.Parted {
+		return s.askAgent(ctx, sh, p, wants)
+	}
+	call, isFirst := sh.jointCalls.enter(sh, p, wants)
+	if isFirst {
+		defer close(call.done)
+		sh.joint = call
+		return s.askAgent(ctx, sh, p, wants)
+	}
+	results := call.resultsFor(ctx, sh, wants)
+	if results == nil {
+		return s.askAgent(ctx, sh, p, wants)
+	}
+	return results
+}
+
+// enter returns the contributor's last call of a plan. If that lacks the newest of wants, it is a new one, which the caller must make.
+func (j *jointCalls) enter(sh share, p *plan.Plan, wants []pull.Want) (_ *jointCall, isFirst bool) {
+	times := pane.Span{From: math.MaxInt64, To: math.MinInt64}
+	for _, want := range wants {
+		times = pane.Span{From: min(times.From, p.Summary(want.Key).Grid.Next(want.Span.From-1)), To: max(times.To, want.Span.To)}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.last != nil && j.last.planID == p.ID && j.last.through >= times.To {
+		return j.last, false
+	}
+	j.last = &jointCall{planID: p.ID, sources: sh.sources, through: times.To, done: make(chan struct{})}
+	for class := range pull.Parted {
+		if class == pull.ClassOf(p.Summary(wants[0].Key)) {
+			continue
+		}
+		if along := wantsOfClass(p, sh.selected, class, pane.Spans{times}); len(along) > 0 {
+			j.last.along = append(j.last.along, along)
+		}
+	}
+	return j.last, true
+}
+
+// resultsFor returns the call's results for all of wants, or else nil.
+//
+// Invariant 10 of docs/design.md: the call may be older than the caches' entries for these wants. It serves only if it asked for the
+// same newest record of each source, so no change lies between the two.
+func (c *jointCall) resultsFor(ctx context.Context, sh share, wants []pull.Want) []pull.Result {
+	class, places := c.find(wants)
+	if places == nil || !slices.Equal(c.sources, sh.sources) {
+		return nil
+	}
+	select {
+	case <-c.done:
+	case <-time.After(jointWait):
+		return nil
+	case <-ctx.Done():
+		return nil
+	}
+	if len(c.results) != len(c.along) || len(c.results[class]) != len(c.along[class]) {
+		return nil
+	}
+	results := pull.Pick(c.results[class], places)
+	for i, result := range results {
+		if result.Err != nil { // The race may be trying again, and the agent may have mended it since.
+			return nil
+		}
+		if wants[i] != c.along[class][places[i]] {
+			results[i] = result.Slice(wants[i].Span)
+		}
+	}
+	return results
+}
+
+// find returns which list of along has all the panes of wants, and the place of each want in it. The places are nil if none has.
+// The agent evaluates each list in one piece, so its bundles agree.
+func (c *jointCall) find(wants []pull.Want) (class int, places []int) {
+	bySummary := func(a, b pull.Want) int { return cmp.Compare(a.Key.Summary, b.Key.Summary) }
+	for class, along := range c.along {
+		places = places[:0]
+		for _, want := range wants {
+			at, found := slices.BinarySearchFunc(along, want, bySummary)
+			if !found || along[at].Key != want.Key || want.Coarse || along[at].Span.Intersect(want.Span) != want.Span {
+				break
+			}
+			places = append(places, at)
+		}
+		if len(places) == len(wants) {
+			return class, places
+		}
+	}
+	return 0, nil
+}
