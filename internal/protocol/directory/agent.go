@@ -16,6 +16,8 @@ import (
 const (
 	// An agent asks after firstFind once it has a new shard, and then twice as late each time, up to findEvery.
 	firstFind, findEvery = 250 * time.Millisecond, 15 * time.Second
+	// findAfterWrite is the pause after a write that was told the aggregators. A host that is scraped every 15 s then never asks.
+	findAfterWrite = 20 * time.Second
 	// keepUnlisted is how long a link outlasts its listing. A log's new owner may have heard from only some of the aggregators.
 	keepUnlisted = time.Minute
 )
@@ -37,7 +39,8 @@ type logShards struct {
 	shards []int
 	// sources are those whose shards are yet to be asked for.
 	sources []plan.Source
-	news    await.Signal
+	// news says that there is something new to ask for, and told that a write has brought the whole answer.
+	news, told await.Signal
 }
 
 type keptLink struct {
@@ -51,16 +54,23 @@ func NewFinder(ctx context.Context, store *storeapi.Client, agent, region string
 	return &Finder{ctx: ctx, store: store, agent: agent, region: region, keep: keep, logs: map[int]*logShards{}, links: map[wire.Peer]*keptLink{}}
 }
 
-// AddShard notes that the agent has written to a shard of a log.
-func (f *Finder) AddShard(log, shard int) {
+// NoteWrite takes in the shards that the agent has written to, and what their logs have said of their aggregators.
+func (f *Finder) NoteWrite(write storeapi.Appended) {
 	if f == nil {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if l := f.follow(log); !slices.Contains(l.shards, shard) {
-		l.shards = append(l.shards, shard)
-		l.news.Send()
+	for _, receipt := range write.Receipts {
+		l, aggregators := f.follow(receipt.Position.Log), write.Aggregators[receipt.Shard]
+		switch {
+		case !slices.Contains(l.shards, receipt.Shard):
+			l.shards = append(l.shards, receipt.Shard)
+			l.news.Send()
+		case len(aggregators) > 0 && len(l.shards) == 1 && len(l.sources) == 0:
+			f.link(receipt.Position.Log, aggregators)
+			l.told.Send()
+		}
 	}
 }
 
@@ -91,22 +101,32 @@ func (f *Finder) AddHome(layout storeapi.Layout) {
 // follow must be called with mu held.
 func (f *Finder) follow(log int) *logShards {
 	if f.logs[log] == nil {
-		f.logs[log] = &logShards{news: await.NewSignal()}
+		f.logs[log] = &logShards{news: await.NewSignal(), told: await.NewSignal()}
 		go f.run(log, f.logs[log])
 	}
 	return f.logs[log]
 }
 
 func (f *Finder) run(log int, l *logShards) {
-	for pause := firstFind; ; pause = min(2*pause, findEvery) {
+	pause := firstFind
+	due := time.NewTimer(pause)
+	defer due.Stop()
+	for {
 		select {
 		case <-l.news:
 			pause = firstFind
-		case <-time.After(pause - rand.N(pause/4)):
+		case <-l.told:
+			if pause == findEvery { // A new shard's aggregators may yet change.
+				due.Reset(findAfterWrite)
+			}
+			continue
+		case <-due.C:
 		case <-f.ctx.Done():
 			return
 		}
 		f.find(log, l)
+		pause = min(2*pause, findEvery)
+		due.Reset(pause - rand.N(pause/4))
 	}
 }
 
@@ -136,7 +156,12 @@ func (f *Finder) find(log int, l *logShards) {
 	if len(l.sources) > 0 {
 		l.news.Send()
 	}
-	for _, aggregator := range reply.Aggregators {
+	f.link(log, reply.Aggregators)
+}
+
+// link takes in all the aggregators that a log lists for the agent. It must be called with mu held.
+func (f *Finder) link(log int, aggregators []wire.Peer) {
+	for _, aggregator := range aggregators {
 		if f.links[aggregator] == nil {
 			ctx, stop := context.WithCancel(f.ctx)
 			f.links[aggregator] = &keptLink{stop: stop, listed: map[int]time.Time{}}
@@ -144,7 +169,7 @@ func (f *Finder) find(log int, l *logShards) {
 		}
 		f.links[aggregator].listed[log] = time.Now()
 	}
-	if len(reply.Aggregators) > 0 {
+	if len(aggregators) > 0 {
 		f.dropUnlisted(log)
 	}
 }

@@ -87,3 +87,58 @@ func TestAnAgentFollowsItsShardsAggregators(t *testing.T) {
 		require.True(t, wire.Is(err, wire.Denied), err)
 	})
 }
+
+func TestAnAgentThatKeepsWritingHearsOfItsAggregatorsWithoutAsking(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.Start(t, store.Config{})
+		agent, links := s.Client(wire.Agent, "web"), make(chan string, 8)
+		write := func() storeapi.Appended {
+			appended, err := agent.Append(t.Context(), storeapi.Write{
+				Writer: header.Writer{ID: "web", Address: "web"},
+				Series: []series.Series{{Labels: labels.FromStrings("__name__", "up", "host", "web"), Samples: []series.Sample{{T: time.Now().UnixMilli()}}}},
+			})
+			require.NoError(t, err)
+			return appended
+		}
+		shard := write().Receipts[0].Shard
+		var serving atomic.Value
+		serving.Store("a")
+		for _, id := range []string{"a", "b", "c"} {
+			catalog := func() *plan.Catalog {
+				return &plan.Catalog{Shards: []plan.Shard{{ID: shard, Aggregators: []string{serving.Load().(string)}}}}
+			}
+			go directory.Announcer{
+				Store: s.Client(wire.Aggregator, id), Self: plan.Node{ID: id, Tier: plan.Aggregator, URL: "http://" + id},
+				Catalog: catalog, Served: func() []int { return nil }, Wanted: func() []string { return nil },
+			}.Run(t.Context())
+		}
+		time.Sleep(time.Second)
+		finder := directory.NewFinder(t.Context(), agent, "web", "", func(ctx context.Context, to wire.Peer) {
+			links <- "+" + to.ID
+			<-ctx.Done()
+			links <- "-" + to.ID
+		})
+		// writeFor returns how often the agent has asked meanwhile.
+		writeFor := func(length time.Duration) int {
+			before := s.Net.Count(directory.Find.Name)
+			for range length / (15 * time.Second) {
+				finder.NoteWrite(write())
+				time.Sleep(15 * time.Second)
+			}
+			return s.Net.Count(directory.Find.Name) - before
+		}
+		require.NotZero(t, writeFor(time.Minute))
+		require.Len(t, links, 1)
+		require.Equal(t, "+a", <-links)
+
+		serving.Store("b")
+		require.Zero(t, writeFor(2*time.Minute))
+		require.Len(t, links, 2)
+		require.Equal(t, []string{"+b", "-a"}, []string{<-links, <-links})
+
+		serving.Store("c")
+		time.Sleep(6 * time.Second)
+		require.Len(t, links, 1, "it asks again once its writes have stopped")
+		require.Equal(t, "+c", <-links)
+	})
+}

@@ -38,6 +38,8 @@ type Appended struct {
 	header.Reply
 	// Verdicts has, by log, each verdict on Write.Newest other than objectlog.Contained. The caller must mend those logs.
 	Verdicts map[int]objectlog.Verdict
+	// Aggregators has those of some of the receipts' shards.
+	Aggregators map[int][]wire.Peer
 }
 
 // part is the series of a Write that belong in one log, as indexes.
@@ -49,6 +51,9 @@ type part struct {
 	// These are what the log has answered.
 	reply   header.Reply
 	verdict objectlog.Verdict
+	// aggregators are those of a shard, or nil.
+	aggregators []wire.Peer
+	shard       int
 }
 
 // Append stores a write. Without an error, all its samples are durable but those that were refused.
@@ -75,13 +80,16 @@ func appendParts(parts map[int]*part, send func(log int, p *part) error) (Append
 		return err
 	})
 	err = cmp.Or(err, cmp.Or(final...))
-	appended := Appended{Verdicts: map[int]objectlog.Verdict{}}
+	appended := Appended{Verdicts: map[int]objectlog.Verdict{}, Aggregators: map[int][]wire.Peer{}}
 	for _, log := range logs {
 		p := parts[log]
 		appended.Receipts = append(appended.Receipts, p.reply.Receipts...)
 		appended.Refusals = append(appended.Refusals, p.reply.Refusals...)
 		if p.verdict != objectlog.Contained {
 			appended.Verdicts[log] = p.verdict
+		}
+		if p.aggregators != nil {
+			appended.Aggregators[p.shard] = p.aggregators
 		}
 	}
 	slices.SortStableFunc(appended.Refusals, func(a, b series.Refusal) int { return a.Series - b.Series })
@@ -206,6 +214,9 @@ func (p *part) takeReply(reply AppendReply, sendings []*samplelog.Sending, spell
 	p.reply.Refusals = append(p.reply.Refusals, refusals...)
 	if reply.Newest != objectlog.Contained {
 		p.verdict = reply.Newest
+	}
+	if len(reply.Aggregators) > 0 && len(reply.Receipts) > 0 {
+		p.aggregators, p.shard = reply.Aggregators, reply.Receipts[0].Shard
 	}
 	return stale, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/directory"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // Neither call looks at the log's fence. A deposed owner's answer can only cost a stand-in.
@@ -19,6 +20,14 @@ func (n *Node) takeAnnouncement(ctx context.Context, e storeapi.Envelope[directo
 		return wire.Empty{}, err
 	}
 	return wire.Empty{}, n.directory.Note(ctx, e.Log, e.Request)
+}
+
+// aggregatorsOf spares a host's own agent, which writes to one shard, its calls of findAggregators.
+func (n *Node) aggregatorsOf(writer header.Writer, receipts []header.Receipt) []wire.Peer {
+	if writer.ID == "" || len(receipts) == 0 || slices.ContainsFunc(receipts, func(r header.Receipt) bool { return r.Shard != receipts[0].Shard }) {
+		return nil
+	}
+	return n.directory.Aggregators(receipts[0].Position.Log, []int{receipts[0].Shard}, writer.ID, writer.Region)
 }
 
 func (n *Node) findAggregators(ctx context.Context, e storeapi.Envelope[directory.FindRequest]) (reply directory.FindReply, _ error) {

@@ -179,7 +179,7 @@ func (a *simulatedAgent) write(ctx context.Context, at time.Time, metrics ...str
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.newest = appended.Receipts[0].Position
-	a.finder.AddShard(a.newest.Log, appended.Receipts[0].Shard)
+	a.finder.NoteWrite(appended)
 	return nil
 }
 
