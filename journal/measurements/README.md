@@ -60,4 +60,6 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [A third review: flaws of pairs, and changed tests](third-review-of-tests-and-limits.md)
 - [Trying Kubernetes, enrolment, teams' keys and other collapses as a user](trying-kubernetes-keys-and-collapses.md)
 - [Trying the new history against raw samples](trying-history-in-swaths.md)
+- [A fourth review of changed tests and limits](fourth-review-of-tests-and-limits.md)
+- [Trying a rolling upgrade, a year of SLOs, the console and fresh seeds of rules](trying-rolling-a-year-and-the-console.md)
 - [A second newcomer reads the manual](a-second-newcomer.md)
