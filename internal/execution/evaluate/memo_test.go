@@ -259,6 +259,25 @@ func TestARoundServesOtherCallsUntilASampleChanges(t *testing.T) {
 	require.InDelta(t, 1080, ask(peak, 80_000), 0, "only the round can answer")
 }
 
+func TestARoundEvaluatesNoOldPanesThatNobodyWants(t *testing.T) {
+	fine, coarse := &plan.Summary{Kind: plan.Sum, Input: "x"}, &plan.Summary{Kind: plan.Max, Input: "x", Grid: pane.Grid{2 * minute}}
+	e, store := prepare(t, fine, coarse), openStore(t, steady(0, 10*minute, "x", "host", "a"))
+	// evaluated asks for the panes of a summary from one time to another, and returns how many of the fine one the round has then.
+	evaluated := func(s *plan.Summary, from, to int64) int {
+		w := want(s, from, to)
+		w.Span = s.Grid.Snap(w.Span)
+		require.Nil(t, e.Panes(t.Context(), store, hostA, []pull.Want{w})[0].Err)
+		return e.PanesInRounds(0)
+	}
+	for _, at := range []int64{2 * minute, 4 * minute} {
+		evaluated(fine, at, at)
+		evaluated(coarse, at, at)
+	}
+	require.Equal(t, 1, evaluated(coarse, 6*minute, 6*minute), "the span of a coarse pane is not that of the round")
+	evaluated(fine, 6*minute, 6*minute)
+	require.Equal(t, 1, evaluated(coarse, 4*minute, 6*minute), "nor are the older panes that a late host is asked for")
+}
+
 func TestASeriesOfTooManyHistogramsIsRefused(t *testing.T) {
 	series := steady(0, hour, "x", "host", "a")
 	for i := range series.Samples {

@@ -1,0 +1,11 @@
+package evaluate
+
+// PanesInRounds counts the panes that the rounds have of the summary at a place.
+func (e *Evaluator) PanesInRounds(place int) (panes int) {
+	for _, r := range e.rounds.byName {
+		if block := r.blocks[place]; block != nil {
+			panes += len(block.Times)
+		}
+	}
+	return panes
+}
