@@ -23,6 +23,30 @@ type Report struct {
 	Silent  Silent
 	// Regions has the sources that count in another region than the shard's. The fields above leave them out.
 	Regions []Shard `cbor:",omitempty"`
+	// Searching says that the aggregator has yet to find out how some sources ended before it took the shard. Silent may lack those.
+	Searching bool `cbor:",omitempty"`
+}
+
+// CompletedBy returns r, with the silent sources of the shard's last report wherever r is still Searching and counts fewer.
+// Sources that have returned since then count too, until the search ends.
+func (r Report) CompletedBy(last Report) Report {
+	if !r.Searching {
+		return r
+	}
+	if r.Silent.sources() < last.Silent.sources() {
+		r.Silent = last.Silent.unlisted()
+	}
+	r.Regions = slices.Clone(r.Regions)
+	for _, part := range last.Regions {
+		i := slices.IndexFunc(r.Regions, func(own Shard) bool { return own.Region == part.Region })
+		if i < 0 {
+			i, r.Regions = len(r.Regions), append(r.Regions, Shard{Region: part.Region})
+		}
+		if r.Regions[i].Silent.sources() < part.Silent.sources() {
+			r.Regions[i].Silent = part.Silent.unlisted()
+		}
+	}
+	return r
 }
 
 // NewReport describes a shard by the progress of its overdue sources, and by what it knows of all.

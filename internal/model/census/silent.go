@@ -142,6 +142,18 @@ func joinStops(step int64, groups ...SilentGroup) (stops []Stop) {
 	return stops
 }
 
+// sources counts each source once.
+func (s Silent) sources() (n int) {
+	for _, g := range s.Groups {
+		for _, stop := range g.Stops {
+			if !g.Kind.Later {
+				n += stop.Sources
+			}
+		}
+	}
+	return n
+}
+
 func (s Silent) bytes() (n int64) {
 	for _, g := range s.Groups {
 		n += int64(groupBytes+indexBytes*(len(g.Metrics)+len(g.Earlier))+16*(len(g.Stops)+len(g.Listed))) + stringsBytes(g.Names)

@@ -44,6 +44,8 @@ type silences struct {
 	sources map[plan.Source]*sourceActivity
 	// now is the time of the last round.
 	now int64
+	// hasUnseen says that no round so far has learned anything of some source that had samples before the first.
+	hasUnseen bool
 	// looking is set while a look-up runs. lookedUp is when the last one ended, and failed whether it did so in error.
 	looking  bool
 	lookedUp time.Time
@@ -64,6 +66,8 @@ type sourceActivity struct {
 	// unread is the time from which it may have samples that the rest does not reflect. pressing means that this is likely.
 	unread int64
 	urgent bool
+	// unsearched means that it may have stopped before the first round, and that no look-up of it has ended since.
+	unsearched bool
 }
 
 // observation is what a round learned of one source.
@@ -86,18 +90,21 @@ func (s *silences) note(observations []observation, now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := make(map[plan.Source]*sourceActivity, len(observations))
+	s.hasUnseen = false
 	for _, seen := range observations {
 		h := s.sources[seen.source]
 		if seen.uncounted {
 			if h != nil {
 				next[seen.source] = h
 			}
+			s.hasUnseen = s.hasUnseen || h == nil && seen.inherited
 			continue
 		}
 		if h == nil {
 			h = &sourceActivity{silent: map[pane.Metric]int64{}, unread: nothingUnread}
 			if seen.hasUnseenEnd(now) {
 				h.reread(now-census.SilentFor, true)
+				h.unsearched = true
 			}
 		}
 		h.note(seen, now)
@@ -277,6 +284,7 @@ func (s *silences) lookUpBatch(ctx context.Context, batch []plan.Source, unread 
 		h := s.sources[source]
 		if h != nil {
 			h.ended(endings[source], s.now)
+			h.unsearched = false
 		}
 	}
 	return nil
@@ -301,10 +309,14 @@ func (s *silences) report(overdue []pane.Progress, regions map[string]string) ce
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var sources []census.Source
+	searching := s.hasUnseen
 	for name, h := range s.sources {
 		if !h.removed {
 			sources = append(sources, census.Source{Name: string(name), Live: h.until > s.now+silentAhead, Silent: h.silent})
+			searching = searching || h.unsearched
 		}
 	}
-	return census.NewRegionalReport(overdue, sources, regions)
+	report := census.NewRegionalReport(overdue, sources, regions)
+	report.Searching = searching
+	return report
 }

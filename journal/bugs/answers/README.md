@@ -55,3 +55,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Planned answers from raw during a rollout](raw-answers-during-a-rollout.md)
 - [A sum of one series, on a tie (27.1)](a-sum-of-one-series-on-a-tie.md)
 - [An engine without rounds named no cut-off region (29.5)](an-engine-without-rounds-named-no-region.md)
+- [A new aggregator counted too few silent sources (30.1)](a-new-aggregator-counted-too-few-silent-sources.md)

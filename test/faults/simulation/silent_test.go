@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +14,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const hostsPerAgent = 6
@@ -157,6 +161,60 @@ func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
 		s.run(s.all("agent"), time.Minute)
 		s.requireAbsent(absent{})
 	})
+}
+
+func isSearch(m message) bool {
+	return m.method == storeapi.Headers.Name && m.priority == schedule.Repair
+}
+
+func isStandInsRead(m message) bool {
+	return strings.HasPrefix(m.from, "aggregator") && strings.HasPrefix(m.method, "raw/") && m.method != storeapi.Headers.Name
+}
+
+// An aggregator that takes up a shard must find out how its sources ended, and no round waits long for that.
+func TestARegionStaysSilentWhileANewAggregatorLooksForItsEnd(t *testing.T) {
+	longtest.Skip(t)
+	for name, isSlow := range map[string]func(message) bool{"a slow search": isSearch, "slow stand-ins": isStandInsRead} {
+		t.Run(name, func(t *testing.T) {
+			inTwoRegions(t, func(s twoRegions) { s.requireSilenceOutlasts(isSlow, "aggregator") })
+		})
+	}
+}
+
+func TestARegionStaysSilentWhileANewAggregatorLooksForItsEndAndEnginesAreNew(t *testing.T) {
+	longtest.Skip(t)
+	xfail.OnRequest(t, "an engine that has just started has no earlier report of silent sources to go by")
+	inTwoRegions(t, func(s twoRegions) { s.requireSilenceOutlasts(isSearch, "aggregator", "engine") })
+}
+
+// requireSilenceOutlasts loses the west, and much later restarts the nodes of some roles while some calls are slow.
+func (s twoRegions) requireSilenceOutlasts(isSlow func(message) bool, roles ...string) {
+	s.run(s.all("agent"), 2*time.Minute)
+	s.cutWest(true)
+	s.run(s.east, 20*time.Minute)
+	s.requireAbsent(westIsSilent)
+
+	s.report(s.east, time.Now(), 1)
+	s.delayed(3*time.Second, isSlow)
+	for _, m := range s.ofRoles(roles...) {
+		s.restart(m, 0)
+	}
+	for range 30 {
+		time.Sleep(time.Second)
+		now := time.Now().UnixMilli()
+		for _, m := range s.all("engine") {
+			a, err := m.engine.Queries.Query(s.ctx, query.Request{Query: "sum(up)", Start: now, End: now, MaxLag: 2 * time.Minute, Origin: query.FromSummary})
+			require.NoError(s.t, err)
+			a.Close()
+			require.Equal(s.t, westIsSilent.silent, a.SourcesSilent, m.id)
+			require.Len(s.t, a.Outages, 1, m.id)
+		}
+	}
+
+	s.delayed(0, isSlow)
+	s.cutWest(false)
+	s.run(s.all("agent"), time.Minute)
+	s.requireAbsent(absent{})
 }
 
 // No round can end while the aggregators are down, so the engines know only what the store tells them.

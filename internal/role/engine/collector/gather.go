@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -28,6 +29,8 @@ type shard struct {
 	stamp      pull.Stamp
 	// news has the last steps that led to the stamp, oldest first.
 	news []pull.News
+	// sources is the last report of them.
+	sources census.Report
 }
 
 func (s *shard) move(aggregator string, reply pull.ShardChangesReply) {

@@ -135,6 +135,7 @@ func (c *Collector) askShards(ctx context.Context, heads []header.Head, through 
 			if errs[i] != nil {
 				return
 			}
+			reply.Sources = reply.Sources.CompletedBy(c.lastReportOf(s.ID))
 			answers[i] = shardAnswer{s, aggregator, reply}
 			reports[i] = census.Shard{Region: s.Region, Report: reply.Sources}
 			offset, prompt := c.clock.PeerOffset(sent, reply.Clock), c.clock.IsPrompt(sent)
@@ -175,6 +176,16 @@ func (c *Collector) cursorOf(id int) *objectlog.Position {
 	return nil
 }
 
+// lastReportOf returns what this process last heard of a shard's sources.
+func (c *Collector) lastReportOf(id int) census.Report {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if s := c.shards[id]; s != nil {
+		return s.sources
+	}
+	return census.Report{}
+}
+
 // shardAnswer is what an aggregator has said of a shard in a round.
 type shardAnswer struct {
 	header.Shard
@@ -200,6 +211,7 @@ func (c *Collector) apply(answers []shardAnswer) {
 			c.log.Info("a shard has moved", "shard", a.ID, "from", s.aggregator, "to", a.aggregator)
 		}
 		s.region = a.Region
+		s.sources = a.reply.Sources
 		s.move(a.aggregator, a.reply)
 		c.trackPositions(a.reply.Cursor)
 	}
