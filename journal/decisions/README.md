@@ -10,6 +10,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Changes that name their metrics](changes-by-metric.md)
 - [Half a write in summaries](half-a-write.md)
 - [A late host costs its shard](a-late-host-costs-its-shard.md)
+- [A large plan keeps one sum of a shard's punctual hosts](a-cohort-of-punctual-hosts.md)
 - [An aggregator that has lost only some of its links](partial-cuts.md)
 - [Slow is not silent](slow-is-not-silent.md)
 - [Choosing a holder](choosing-a-holder.md)
@@ -129,6 +130,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Small summaries take turns, and are never split on agents](small-summaries-take-turns.md)
 - [What a controller takes for 500 teams](the-controllers-memory.md)
 - [Placing by the cost of cells](the-cost-of-cells.md)
+- [Plans share a measurement](sharing-measurements.md)
 
 ## Queries from raw samples
 

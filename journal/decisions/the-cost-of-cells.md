@@ -54,7 +54,7 @@ All had four cores of a busy machine, full hosts, ten minutes of history, one ag
 | The same on 60 hosts | Active within about two minutes of being staged, and stopped at 39% to free the machine. |
 | With 500 owners | Stopped after about 20 installs in three minutes. Each install measures every agent, beside a fold's measurement of 0.2 s an agent. |
 
-So **the final prices have not been run to the end,** nor has any fault, edit, or 250 hosts. The gains of turns and of asking were not timed apart: the tables of cells and partitions are the planner's own.
+[A later entry](a-cohort-of-punctual-hosts.md) traces the stop, and runs these prices to the end. The gains of turns and of asking were not timed apart: the tables of cells and partitions are the planner's own.
 
 The final estimates for 125 hosts, beside one minute of the first run. They were fitted to that minute, and its plan asked for more, so this is no independent check.
 
