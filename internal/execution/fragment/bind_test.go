@@ -38,7 +38,7 @@ func planOf(t testing.TB, queries ...string) *plan.Plan {
 	p := &plan.Plan{SourceLabels: plan.DefaultSourceLabels()}
 	for _, query := range queries {
 		query, last := strings.CutPrefix(query, "last:")
-		for _, site := range Cut(parse(t, query), p.SourceLabels) {
+		for _, site := range Sites(parse(t, query), p.SourceLabels) {
 			way := site.Ways[0]
 			if last {
 				way = site.Ways[len(site.Ways)-1]

@@ -1,6 +1,6 @@
 // Package fragment cuts PromQL into the pieces that summaries can stand for, and puts summaries in their place.
 //
-// A fragment runs from selectors up to the first aggregation that crosses sources. The planner asks Cut which
+// A fragment runs from selectors up to the first aggregation that crosses sources. The planner asks Sites which
 // fragments could serve a query, and an engine asks an Index which of them its plan has. Both go through the
 // same ways and operands, so they cannot disagree. The package does no I/O and reads no clock.
 package fragment
@@ -26,7 +26,7 @@ type Fragment struct {
 	Quantile float64
 	Window   int64
 	Offset   int64
-	// Timing is set by Cut, for a need.
+	// Timing is set by Sites, for a need.
 	Timing Timing
 }
 

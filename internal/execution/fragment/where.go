@@ -28,6 +28,6 @@ func Summarised(expr parser.Expr, sources plan.SourceLabels) bool {
 	if screen(expr) != nil {
 		return false
 	}
-	_, raw := cut(expr, sources, Timing{}, ranking{}, "", false)
+	_, raw := findSites(expr, sources, Timing{}, ranking{}, "", false)
 	return !raw
 }

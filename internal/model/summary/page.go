@@ -118,8 +118,8 @@ func (p *Page) CopyTo(s *Sheet, to []int, rows []int32) {
 	}
 }
 
-// Cutter deals a pane out to sheets that have a few rows each, first rows first.
-type Cutter struct {
+// Dealer deals a pane out to sheets that have a few rows each, first rows first.
+type Dealer struct {
 	pane Pane
 	keys []int32
 	// cells are those not yet dealt, in order of their rows.
@@ -131,9 +131,9 @@ type placedCell struct {
 	offset uint32
 }
 
-// NewCutter returns a cutter that takes key k of p to the row rows[k]. Row r has the key keys[r], or none if that is -1.
-func NewCutter(p Pane, rows, keys []int32) *Cutter {
-	c := &Cutter{pane: p, keys: keys}
+// NewDealer returns a dealer that takes key k of p to the row rows[k]. Row r has the key keys[r], or none if that is -1.
+func NewDealer(p Pane, rows, keys []int32) *Dealer {
+	c := &Dealer{pane: p, keys: keys}
 	for rest := p.cells; len(rest) > 0; {
 		key, _, next := nextCell(rest)
 		c.cells = append(c.cells, placedCell{rows[key], uint32(len(p.cells) - len(rest))})
@@ -144,7 +144,7 @@ func NewCutter(p Pane, rows, keys []int32) *Cutter {
 }
 
 // CopyTo fills pane i of a sheet whose rows start at first.
-func (c *Cutter) CopyTo(s *Sheet, i, first int) {
+func (c *Dealer) CopyTo(s *Sheet, i, first int) {
 	s.Panes[i].terms = c.pane.terms
 	for row := 0; row < s.rows && len(c.pane.lone()) > 0; row++ {
 		if key := c.keys[first+row]; key >= 0 && c.pane.lone().Has(int(key)) {

@@ -227,7 +227,7 @@ func servedBy(q plan.Query, copies *plan.Copies) bool {
 	return slices.EqualFunc(copies.Forms, fragment.Forms(q), func(wide, own plan.Form) bool {
 		wideExpr, wideErr := dialect.Parse(wide.Expr)
 		ownExpr, err := dialect.Parse(own.Expr)
-		return err == nil && wideErr == nil && serve(fragment.Cut(wideExpr, sources), fragment.Cut(ownExpr, sources))
+		return err == nil && wideErr == nil && serve(fragment.Sites(wideExpr, sources), fragment.Sites(ownExpr, sources))
 	})
 }
 

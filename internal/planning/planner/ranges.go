@@ -115,7 +115,7 @@ func (p *problem) demandRange(like request, forms []plan.Form, twins []fragment.
 		r.history = form.History
 		r.spare = true
 		r.native = strings.Contains(form.Expr, "histogram_")
-		sites := p.cut(&r, expr)
+		sites := p.sitesOf(&r, expr)
 		if r.history > p.retained(&r, expr) {
 			return false
 		}

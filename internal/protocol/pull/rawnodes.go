@@ -220,25 +220,25 @@ func (n *RawNodes) Mark() Mark {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var all Reflected
-	cut := storeapi.Cut{}
+	through := storeapi.Positions{}
 	for _, view := range n.views {
 		p := view.Position
 		all.Add(p)
-		if oldest, found := cut[p.Log]; !found || p.Seq < oldest.Seq {
-			cut[p.Log] = p
+		if oldest, found := through[p.Log]; !found || p.Seq < oldest.Seq {
+			through[p.Log] = p
 		}
 	}
-	return Mark{Cut: cut, Reflects: all.Positions()}
+	return Mark{Through: through, Reflects: all.Positions()}
 }
 
 // ChangedSince is Fleet.ChangedSince. The mark may be of a Fleet too.
 func (n *RawNodes) ChangedSince(ctx context.Context, mark Mark) (pane.Changes, error) {
-	positions := slices.AppendSeq(slices.Clone(mark.Reflects), maps.Values(mark.Cut))
+	positions := slices.AppendSeq(slices.Clone(mark.Reflects), maps.Values(mark.Through))
 	changes := make([]pane.Changes, len(n.Logs))
 	group, ctx := errgroup.WithContext(schedule.With(ctx, schedule.Query))
 	for i, log := range n.Logs {
 		group.Go(func() error {
-			if mark.Cut[log].IsZero() {
+			if mark.Through[log].IsZero() {
 				return wire.Errorf(wire.Invalid, "the earlier results have no position in %s", storeapi.LogName(log))
 			}
 			reply, err := LogChanges.CallOwner(ctx, n.Store, log, LogChangesRequest{Since: inLog(positions, log), Shown: n.shownTo(log)})

@@ -34,12 +34,12 @@ func ErrorOfVerdict(verdict objectlog.Verdict) error {
 	}
 }
 
-// Confirm checks that positions lie in one history with a cut. It returns one position for each of their logs, which stands
+// Confirm checks that positions lie in one history with a cursor. It returns one position for each of their logs, which stands
 // for them all. If a log does not contain one, the error IsLost.
-func Confirm(ctx context.Context, store *storeapi.Client, cut storeapi.Cut, positions []objectlog.Position) ([]objectlog.Position, error) {
+func Confirm(ctx context.Context, store *storeapi.Client, through storeapi.Positions, positions []objectlog.Position) ([]objectlog.Position, error) {
 	byLog := map[int][]objectlog.Position{}
 	for _, position := range positions {
-		if !position.IsZero() && position != cut[position.Log] {
+		if !position.IsZero() && position != through[position.Log] {
 			byLog[position.Log] = append(byLog[position.Log], position)
 		}
 	}
@@ -48,7 +48,7 @@ func Confirm(ctx context.Context, store *storeapi.Client, cut storeapi.Cut, posi
 	group, ctx := errgroup.WithContext(ctx)
 	for i, log := range logs {
 		group.Go(func() (err error) {
-			heads[i], err = confirmInLog(ctx, store, log, cut[log], byLog[log])
+			heads[i], err = confirmInLog(ctx, store, log, through[log], byLog[log])
 			return err
 		})
 	}
@@ -58,7 +58,7 @@ func Confirm(ctx context.Context, store *storeapi.Client, cut storeapi.Cut, posi
 // confirmInLog checks each batch against the head that the one before returned, so that all lie in one history.
 func confirmInLog(ctx context.Context, store *storeapi.Client, log int, head objectlog.Position, positions []objectlog.Position) (objectlog.Position, error) {
 	for batch := range slices.Chunk(positions, storeapi.MaxListed) {
-		reply, err := store.Confirm(ctx, log, storeapi.ConfirmRequest{Cut: head, Positions: batch})
+		reply, err := store.Confirm(ctx, log, storeapi.ConfirmRequest{Through: head, Positions: batch})
 		if err != nil {
 			return head, err
 		}

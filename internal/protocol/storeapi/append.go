@@ -27,7 +27,7 @@ type Write struct {
 	// Mending says that the store acknowledged these samples once, and has lost them. At the times of a log's gaps, no limit or age then refuses them.
 	Mending bool
 	// Newest has the newest position that each log has given the caller. Each log that is written to checks its own.
-	Newest Cut
+	Newest Positions
 	// UnlessLacking has a log that lacks its position in Newest store nothing, and fail with Lacking.
 	UnlessLacking bool
 }
@@ -150,7 +150,7 @@ func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) erro
 		}
 		// The second call must lie in one history with the first.
 		for _, receipt := range reply.Receipts {
-			w.Newest = Cut{log: receipt.Position}
+			w.Newest = Positions{log: receipt.Position}
 		}
 	}
 	return nil

@@ -163,7 +163,7 @@ func (c *Client) appendJoined(ctx context.Context, w Write, log int, bundles []*
 	}
 	// A later call must lie in one history with the earlier ones.
 	if earlier := p.reply.Receipts; len(earlier) > 0 {
-		w.Newest = Cut{log: earlier[len(earlier)-1].Position}
+		w.Newest = Positions{log: earlier[len(earlier)-1].Position}
 	}
 	request, _ := newAppendRequest(w, log, nil, nil)
 	request.Series = remotewrite.Join(bodies)

@@ -25,7 +25,7 @@ type ReadOptions struct {
 	Sources []plan.Source
 	// AtLeast has positions that are recent enough. A log that has one is spared a look at the bucket, and fails the read
 	// with Lacking if it has lost the position.
-	AtLeast Cut
+	AtLeast Positions
 	// Shown has Scope.Shown for all logs.
 	Shown []objectlog.Position
 	// MayWithhold is that of Scope. Observe is told of those sources.

@@ -9,16 +9,16 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// Cut has one position for each of some logs.
-type Cut map[int]objectlog.Position
+// Positions has one position for each of some logs.
+type Positions map[int]objectlog.Position
 
-// CutOf returns the positions of what Heads returned.
-func CutOf(heads []header.Head) Cut {
-	cut := Cut{}
+// PositionsOf returns the positions of what Heads returned.
+func PositionsOf(heads []header.Head) Positions {
+	through := Positions{}
 	for log, head := range heads {
-		cut[log] = head.Position
+		through[log] = head.Position
 	}
-	return cut
+	return through
 }
 
 // Head returns the end of a log. It reflects every write that was acknowledged before the call.
@@ -40,7 +40,7 @@ func (c *Client) Heads(ctx context.Context) ([]header.Head, error) {
 	return heads, err
 }
 
-// Confirm asks a log about positions. It fails with Lacking or Forgotten if that is the verdict on the cut.
+// Confirm asks a log about positions. It fails with Lacking or Forgotten if that is the verdict on the cursor.
 func (c *Client) Confirm(ctx context.Context, log int, request ConfirmRequest) (ConfirmReply, error) {
 	reply, err := call(ctx, c, Confirm, log, request)
 	c.learn(reply.Nodes...)

@@ -34,7 +34,7 @@ type need struct {
 
 // requirement is what a request wants of the copy.
 type requirement struct {
-	cut     objectlog.Position
+	through objectlog.Position
 	sources []pull.Needed
 	needs   []need
 	// unhurried means that no pane which serves queries depends on it, so its backfill can wait.
@@ -53,7 +53,7 @@ type availability struct {
 
 // shortfall is what the copy lacks for a requirement, by log.
 type shortfall struct {
-	// behind are the sources that lack records up to the cut.
+	// behind are the sources that lack records up to the cursor.
 	behind map[int][]plan.Source
 	// lacking are the sources that lack the samples of a short span. times covers all those spans.
 	lacking map[int][]plan.Source
@@ -109,7 +109,7 @@ func (a *Agent) fetchInline(ctx context.Context, q requirement) error {
 	_, short, err := a.checkAvailable(q)
 	for log, sources := range short.behind {
 		for some := range slices.Chunk(sources, storeapi.MaxListed) {
-			err = errors.Join(err, a.catchUp(ctx, log, some, q.cut))
+			err = errors.Join(err, a.catchUp(ctx, log, some, q.through))
 		}
 	}
 	if err != nil {
@@ -162,7 +162,7 @@ func (a *Agent) checkAvailable(q requirement) (availability, shortfall, error) {
 			return availability{}, shortfall{}, errResending
 		}
 		// This only guesses. The aggregator has the log's owner judge a copy whose positions are not the ones asked for.
-		behind := held.Whole.Seq < asked.Newest.Seq || held.Whole.IsZero() && q.cut.IsZero()
+		behind := held.Whole.Seq < asked.Newest.Seq || held.Whole.IsZero() && q.through.IsZero()
 		lacks := needed.Subtract(held.Have)
 		switch {
 		case (behind || len(lacks) > 0) && time.Now().Before(held.declinedUntil):

@@ -228,7 +228,7 @@ func (a *Agent) checkpoint() error {
 // syncSamples saves the samples together with the holdings. It returns the first file of the write-ahead log that they
 // do not cover. The caller holds changing.
 func (a *Agent) syncSamples() (nextWAL uint64, _ error) {
-	next := a.wal.Cut()
+	next := a.wal.Rotate()
 	err := a.syncOverflow()
 	if err != nil {
 		return next, err

@@ -245,7 +245,7 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		m := w.machine("a")
 		m.steady("one", 30*time.Minute)
 		asked := m.request("one", now())
-		request := pull.ProgressRequest{Agent: "a", Cut: asked.Cut, Sources: asked.Sources}
+		request := pull.ProgressRequest{Agent: "a", Through: asked.Through, Sources: asked.Sources}
 		measure := pull.MeasureRequest{Summaries: sums(1, 0, 0).Summaries, Sources: []plan.Source{"host=one"}}
 		want, err := m.agent.Progress(t.Context(), request)
 		require.NoError(t, err)

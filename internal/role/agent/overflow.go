@@ -176,7 +176,7 @@ func (a *Agent) addToOverflow(leftOut []series.Series, receipts []header.Receipt
 
 // syncOverflow makes the open part durable, and ends it. The caller holds changing.
 func (a *Agent) syncOverflow() error {
-	a.overflow.Cut()
+	a.overflow.Rotate()
 	var part overflowPart
 	a.mu.Lock()
 	o := &a.holdings.Overflow
@@ -209,7 +209,7 @@ func (a *Agent) rewriteOverflow(broken overflowPart) error {
 		return err
 	})
 	part.End, part.Bytes = a.overflow.Next(), a.overflow.Bytes()
-	a.overflow.Cut()
+	a.overflow.Rotate()
 	if err != nil {
 		return errors.Join(err, a.removeOverflowPart(part))
 	}

@@ -315,7 +315,7 @@ func (m *machine) request(host string, t int64) pull.PanesRequest {
 	}
 	t = pane.Grid{scrape.Milliseconds()}.Floor(t)
 	return pull.PanesRequest{
-		Agent: m.id, Cut: table.Position, Sources: []pull.Needed{needed},
+		Agent: m.id, Through: table.Position, Sources: []pull.Needed{needed},
 		Wants: []pull.Want{{Key: pane.Key{Generation: 1}, Span: pane.Span{From: t, To: t}}},
 	}
 }
@@ -337,7 +337,7 @@ func (m *machine) gives(host string, t int64) bool {
 	if err != nil || len(reply.Declined) > 0 || reply.Results[0].Err != nil {
 		return false
 	}
-	confirmed, err := m.store.Admin().Confirm(m.t.Context(), m.logOf(host), storeapi.ConfirmRequest{Cut: request.Cut, Copies: reply.Copies})
+	confirmed, err := m.store.Admin().Confirm(m.t.Context(), m.logOf(host), storeapi.ConfirmRequest{Through: request.Through, Copies: reply.Copies})
 	require.NoError(m.t, err)
 	if !confirmed.Usable[0] {
 		return false
@@ -347,7 +347,7 @@ func (m *machine) gives(host string, t int64) bool {
 	want := evaluator.Panes(m.t.Context(), m.store.Admin(), pull.SourcesOf(request.Sources), request.Wants)[0]
 	require.Nil(m.t, want.Err)
 	if m.request(host, t).Sources[0] != request.Sources[0] {
-		return true // Somebody has written since the cut, so either pane may have that or not.
+		return true // Somebody has written since the cursor, so either pane may have that or not.
 	}
 	if len(reply.Results[0].Blocks) == 0 {
 		reply.Results[0] = evaluator.Panes(m.t.Context(), storage.QueryableFunc(noSamples), nil, request.Wants)[0]

@@ -145,11 +145,11 @@ func (s *shard) takeBacklogCandidates(fresh map[*source]*pane.Progress, fromAgen
 }
 
 // addBacklogs adds to some sources' fresh progress the backlogs that it does not show.
-func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh map[*source]*pane.Progress, fromAgent map[*source]bool, now int64) {
+func (s *shard) addBacklogs(ctx context.Context, through objectlog.Position, fresh map[*source]*pane.Progress, fromAgent map[*source]bool, now int64) {
 	ctx, cancel := context.WithTimeout(ctx, backlogSearch)
 	defer cancel()
 	for batch := range slices.Chunk(s.takeBacklogCandidates(fresh, fromAgent, now), searchAtOnce) {
-		found, err := s.readBacklogs(ctx, cut, batch, now)
+		found, err := s.readBacklogs(ctx, through, batch, now)
 		s.mu.Lock()
 		for _, src := range batch {
 			switch {
@@ -164,7 +164,7 @@ func (s *shard) addBacklogs(ctx context.Context, cut objectlog.Position, fresh m
 }
 
 // readBacklogs returns some sources' progress in the raw store, with those of the suspected backlogs at which a series ends.
-func (s *shard) readBacklogs(ctx context.Context, cut objectlog.Position, candidates []backlogCandidate, now int64) (map[plan.Source]*pane.Progress, error) {
+func (s *shard) readBacklogs(ctx context.Context, through objectlog.Position, candidates []backlogCandidate, now int64) (map[plan.Source]*pane.Progress, error) {
 	type place struct {
 		at   int64
 		name plan.Source
@@ -190,7 +190,7 @@ func (s *shard) readBacklogs(ctx context.Context, cut objectlog.Position, candid
 			places = places[1:]
 		}
 		slices.Sort(near)
-		err := s.standIns.observe(ctx, s.scope(cut, slices.Compact(near)), tails, time.UnixMilli(at))
+		err := s.standIns.observe(ctx, s.scope(through, slices.Compact(near)), tails, time.UnixMilli(at))
 		if err != nil {
 			return nil, err
 		}

@@ -73,7 +73,7 @@ func (c *confirmations) wait() error {
 	return c.group.Wait()
 }
 
-// acceptReply returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cut.
+// acceptReply returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cursor.
 // If the share has pending confirmations, that is known only once those have ended.
 //
 // Invariant 5 of docs/design.md: the panes of a copy that lacks an acknowledged write never leave a shard.
@@ -94,7 +94,7 @@ func (s *shard) acceptReply(ctx context.Context, sh share, wants []pull.Want, re
 	return pull.Results(wants, reply, nil)
 }
 
-// checkCopies has the store confirm those of a share's copies that are not just as the cut has them.
+// checkCopies has the store confirm those of a share's copies that are not just as the cursor has them.
 func (s *shard) checkCopies(ctx context.Context, sh share, copies []storeapi.Copy) error {
 	describes := func(c storeapi.Copy, needed pull.Needed) bool { return c.Source == needed.Source }
 	if !slices.EqualFunc(copies, sh.sources, describes) {

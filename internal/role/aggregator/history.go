@@ -129,10 +129,10 @@ func (h *history) include(ctx context.Context, positions ...objectlog.Position) 
 	return err
 }
 
-// usable reports whether each of an agent's copies has every record up to a cut, and none that the log lacks.
+// usable reports whether each of an agent's copies has every record up to a cursor, and none that the log lacks.
 // The head then contains those that do. The cut is one of the history's own positions.
-func (h *history) usable(ctx context.Context, cut objectlog.Position, copies []storeapi.Copy) ([]bool, error) {
-	return h.ask(ctx, storeapi.ConfirmRequest{Cut: cut, Copies: copies})
+func (h *history) usable(ctx context.Context, through objectlog.Position, copies []storeapi.Copy) ([]bool, error) {
+	return h.ask(ctx, storeapi.ConfirmRequest{Through: through, Copies: copies})
 }
 
 func (h *history) ask(ctx context.Context, request storeapi.ConfirmRequest) ([]bool, error) {
@@ -177,20 +177,20 @@ func (h *history) call() {
 func (h *history) nextCall() (request storeapi.ConfirmRequest, own int, questions []*pendingConfirm) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	request.Cut = h.head.position
+	request.Through = h.head.position
 	request.Positions = append([]objectlog.Position{h.head.position}, h.unconfirmed[:min(len(h.unconfirmed), storeapi.MaxListed/2)]...)
 	own = len(request.Positions)
 	var later []*pendingConfirm
 	var names batchSize
 	for _, q := range h.waiting {
-		otherCut := len(request.Copies) > 0 && len(q.request.Copies) > 0 && q.request.Cut != request.Cut
+		otherCursor := len(request.Copies) > 0 && len(q.request.Copies) > 0 && q.request.Through != request.Through
 		listed := len(request.Copies) + len(q.request.Copies) + len(request.Positions) + len(q.request.Positions)
-		if otherCut || len(questions) > 0 && (listed > storeapi.MaxListed || names.full()) {
+		if otherCursor || len(questions) > 0 && (listed > storeapi.MaxListed || names.full()) {
 			later = append(later, q)
 			continue
 		}
 		if len(q.request.Copies) > 0 {
-			request.Cut = q.request.Cut
+			request.Through = q.request.Through
 		}
 		request.Positions = append(request.Positions, q.request.Positions...)
 		request.Copies = append(request.Copies, q.request.Copies...)

@@ -14,7 +14,7 @@ import (
 )
 
 func (w *world) requireLost(positions []objectlog.Position) {
-	_, err := pull.Confirm(w.Context(), w.raw.Admin(), storeapi.Cut{0: w.head()}, positions)
+	_, err := pull.Confirm(w.Context(), w.raw.Admin(), storeapi.Positions{0: w.head()}, positions)
 	require.True(w, pull.IsLost(err), "%v", err)
 }
 

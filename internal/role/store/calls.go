@@ -93,24 +93,24 @@ func snapshotAtLeast(ctx context.Context, log *samplelog.Log, position objectlog
 	return log.SnapshotAt(ctx, position)
 }
 
-// confirm needs no look at the fence if there is a cut: positions that lie in one history with it do so for ever.
+// confirm needs no look at the fence if there is a cursor: positions that lie in one history with it do so for ever.
 // But an agent that states its debt asks whether the log still has them, and a deposed owner cannot know that.
 func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) (reply storeapi.ConfirmReply, err error) {
 	var end objectlog.Head
-	if request.Cut.IsZero() || request.Debt != nil {
+	if request.Through.IsZero() || request.Debt != nil {
 		end, err = log.objects.Head(ctx)
 		if err != nil {
 			return reply, err
 		}
 	}
 	if request.Debt != nil && log.samples != nil {
-		err = takeDebt(ctx, log.samples, request.Cut, *request.Debt)
+		err = takeDebt(ctx, log.samples, request.Through, *request.Debt)
 		reply.AwaitedBy = n.rosterRelay.logsAwaiting(request.Debt.Agent)
 		for _, gap := range end.Gaps {
 			reply.Gaps = append(reply.Gaps, gap.ID)
 		}
 	} else {
-		err = log.objects.Contains(ctx, request.Cut)
+		err = log.objects.Contains(ctx, request.Through)
 	}
 	if err != nil {
 		return reply, err
@@ -190,13 +190,13 @@ func confirmCopies(ctx context.Context, log *ownedLog, request storeapi.ConfirmR
 	for _, c := range request.Copies {
 		named = append(named, c.Source)
 	}
-	snapshot, err := visibleSnapshot(ctx, log.samples, request.Cut, named)
+	snapshot, err := visibleSnapshot(ctx, log.samples, request.Through, named)
 	if err != nil {
 		return nil, err
 	}
 	usable := make([]bool, len(request.Copies))
 	for i, c := range request.Copies {
-		usable[i], err = isUsable(ctx, log.objects, snapshot, request.Cut, c)
+		usable[i], err = isUsable(ctx, log.objects, snapshot, request.Through, c)
 		if err != nil {
 			return nil, err
 		}
@@ -204,20 +204,20 @@ func confirmCopies(ctx context.Context, log *ownedLog, request storeapi.ConfirmR
 	return usable, nil
 }
 
-// isUsable reports whether an agent's copy has every record of its source up to a cut, and none that the log lacks.
-func isUsable(ctx context.Context, log *objectlog.Log, snapshot *samplelog.Snapshot, cut objectlog.Position, c storeapi.Copy) (bool, error) {
+// isUsable reports whether an agent's copy has every record of its source up to a cursor, and none that the log lacks.
+func isUsable(ctx context.Context, log *objectlog.Log, snapshot *samplelog.Snapshot, through objectlog.Position, c storeapi.Copy) (bool, error) {
 	verdicts, err := log.Check(ctx, c.Whole, c.Newest)
 	if err != nil || slices.ContainsFunc(verdicts, func(v objectlog.Verdict) bool { return v != objectlog.Contained }) {
 		return false, err
 	}
-	if cut.IsZero() {
-		cut = snapshot.Head().Position
+	if through.IsZero() {
+		through = snapshot.Head().Position
 	}
 	// The log contains both, so their numbers order them.
-	if c.Whole.Seq >= cut.Seq {
+	if c.Whole.Seq >= through.Seq {
 		return true, nil
 	}
-	missed, err := snapshot.Only(c.Source).Headers(ctx, nil, c.Whole, cut)
+	missed, err := snapshot.Only(c.Source).Headers(ctx, nil, c.Whole, through)
 	return len(missed) == 0, err
 }
 

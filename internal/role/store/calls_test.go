@@ -64,18 +64,18 @@ func TestARoundFindsChangesAndAnAgentFetchesWhatAnotherWrote(t *testing.T) {
 		second := ruler.write(point(host, late, 2)).Receipts[0]
 		heads, err := aggregator.Heads(ctx)
 		require.NoError(t, err)
-		cut := storeapi.CutOf(heads)
+		through := storeapi.PositionsOf(heads)
 		require.Len(t, heads[1].Shards, 1)
 		shards := []int{heads[1].Shards[0].ID}
 		third := own.write(point(host, now(), 3)).Receipts[0]
 		assert.Equal(t, second.Position, third.Previous)
 
-		changes, err := aggregator.Headers(ctx, 1, storeapi.HeadersRequest{Shards: shards, After: first.Position, UpTo: cut[1]})
+		changes, err := aggregator.Headers(ctx, 1, storeapi.HeadersRequest{Shards: shards, After: first.Position, UpTo: through[1]})
 		require.NoError(t, err)
 		require.Len(t, changes, 1)
 		assert.Equal(t, ruler.writer, changes[0].Writer)
 		assert.Equal(t, late, changes[0].Written[0].Spans[0].From)
-		roster, err := aggregator.Sources(ctx, 1, storeapi.SourcesRequest{Shards: shards, AtLeast: cut[1]})
+		roster, err := aggregator.Sources(ctx, 1, storeapi.SourcesRequest{Shards: shards, AtLeast: through[1]})
 		require.NoError(t, err)
 		assert.Equal(t, own.writer, roster.Sources[0].Hints[0])
 
@@ -85,7 +85,7 @@ func TestARoundFindsChangesAndAnAgentFetchesWhatAnotherWrote(t *testing.T) {
 		assert.Len(t, fetched[host], 3)
 		assert.Equal(t, third.Position, view.Newest[first.Source])
 
-		confirmed, err := aggregator.Confirm(ctx, 1, storeapi.ConfirmRequest{Cut: cut[1], Copies: []storeapi.Copy{
+		confirmed, err := aggregator.Confirm(ctx, 1, storeapi.ConfirmRequest{Through: through[1], Copies: []storeapi.Copy{
 			{Source: first.Source},
 			{Source: first.Source, Whole: first.Position, Newest: third.Position},
 			{Source: first.Source, Whole: second.Position, Newest: second.Position},

@@ -213,11 +213,11 @@ type agent struct {
 	*storeapi.Client
 	t      *testing.T
 	writer header.Writer
-	newest storeapi.Cut
+	newest storeapi.Positions
 }
 
 func (w *world) agent(id string, addresses ...string) *agent {
-	return &agent{w.client(wire.Agent, id, addresses...), w.t, header.Writer{ID: id, Address: "https://" + id}, storeapi.Cut{}}
+	return &agent{w.client(wire.Agent, id, addresses...), w.t, header.Writer{ID: id, Address: "https://" + id}, storeapi.Positions{}}
 }
 
 func (a *agent) try(ctx context.Context, sent ...series.Series) (storeapi.Appended, error) {

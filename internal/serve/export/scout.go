@@ -187,7 +187,7 @@ func (b backlog) anyFrom(first int64) (*feed, pane.Spans) {
 // anyUnsent returns the first float at some times of a random series that a sender wrote. It has no samples if there is none.
 func (s *scout) anyUnsent(ctx context.Context, f *feed, times pane.Spans) (chosen series.Series, _ error) {
 	querier, err := replica.View(f.store.Queryable(storeapi.ReadOptions{
-		Sources: []plan.Source{f.source}, AtLeast: storeapi.Cut{f.log: f.known},
+		Sources: []plan.Source{f.source}, AtLeast: storeapi.Positions{f.log: f.known},
 	})).Querier(times.Hull().From, times.Hull().To)
 	if err != nil {
 		return chosen, err

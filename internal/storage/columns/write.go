@@ -170,13 +170,13 @@ func (d *draft) place(t int64) int {
 
 // writePages writes the pages of s and their directory, and sets its checksum.
 func (d *draft) writePages(s *segment, rows map[keysID][]int32, write func([]byte) error) (err error) {
-	cutters, places, keysAt := make([]*summary.Cutter, len(d.fresh)), make([]int, len(d.fresh)), map[keysID][]int32{}
+	dealers, places, keysAt := make([]*summary.Dealer, len(d.fresh)), make([]int, len(d.fresh)), map[keysID][]int32{}
 	for i, e := range d.fresh {
 		id := e.dictionary.id
 		if keysAt[id] == nil {
 			keysAt[id] = inverse(rows[id], s.keys.count)
 		}
-		cutters[i], places[i] = summary.NewCutter(*e.pane, rows[id], keysAt[id]), d.place(e.time)
+		dealers[i], places[i] = summary.NewDealer(*e.pane, rows[id], keysAt[id]), d.place(e.time)
 	}
 	for _, in := range d.inputs {
 		in.rows, in.to = rows[in.segment.keys.id], slices.Repeat([]int{-1}, in.segment.times.len())
@@ -202,7 +202,7 @@ func (d *draft) writePages(s *segment, rows map[keysID][]int32, write func([]byt
 	for p := range s.pages() {
 		first, n := s.keysOf(p)
 		sheet.Reset(len(d.times), n)
-		for i, c := range cutters {
+		for i, c := range dealers {
 			c.CopyTo(&sheet, places[i], first)
 		}
 		for _, in := range d.inputs {

@@ -50,7 +50,7 @@ func startLoad(l *ledger, c *cluster) *load {
 	w.ctx, w.stop = context.WithCancel(l.t.Context())
 	l.t.Cleanup(w.workers.Wait)
 	for i := range 4 {
-		a := &agent{load: w, client: c.client(), writer: header.Writer{ID: fmt.Sprint("agent-", i), Address: c.nodes[0].url()}, newest: storeapi.Cut{}}
+		a := &agent{load: w, client: c.client(), writer: header.Writer{ID: fmt.Sprint("agent-", i), Address: c.nodes[0].url()}, newest: storeapi.Positions{}}
 		w.repeat(20*time.Millisecond, w.sender(a.write))
 		w.repeat(20*time.Millisecond, w.sender(w.writeDirectly))
 	}
@@ -125,7 +125,7 @@ type agent struct {
 	*load
 	client *storeapi.Client
 	writer header.Writer
-	newest storeapi.Cut
+	newest storeapi.Positions
 	past   []receipted
 }
 

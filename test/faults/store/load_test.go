@@ -98,7 +98,7 @@ func (l *load) batch(host, rival, number int) (batch []series.Series) {
 func (l *load) write(running context.Context, host, rival int) {
 	t, w := l.site.t, l.writers[host][rival]
 	client, self := l.site.agent(host*rivals + rival)
-	newest := storeapi.Cut{}
+	newest := storeapi.Positions{}
 	for number := 0; await.Sleep(running, 50*time.Millisecond); number++ {
 		began := time.Now()
 		write := storeapi.Write{Writer: self, Series: l.batch(host, rival, number), Newest: newest}

@@ -117,7 +117,7 @@ func (f forwarders) RoundTrip(r *http.Request) (*http.Response, error) {
 type forwarder struct {
 	client *storeapi.Client
 	writer header.Writer
-	newest storeapi.Cut
+	newest storeapi.Positions
 }
 
 func (f *forwarder) forward(ctx context.Context, host string, body []byte) error {
@@ -133,7 +133,7 @@ func (f *forwarder) forward(ctx context.Context, host string, body []byte) error
 		log.Fatalf("%s got %+v", host, reply)
 	}
 	for _, receipt := range reply.Receipts {
-		f.newest = storeapi.Cut{receipt.Position.Log: receipt.Position}
+		f.newest = storeapi.Positions{receipt.Position.Log: receipt.Position}
 	}
 	return nil
 }

@@ -23,15 +23,15 @@ func TestAConfirmedHeadStandsForTheWritesThatItConfirmed(t *testing.T) {
 					sent := series.Series{Labels: labels.FromStrings("__name__", "m", "host", host), Samples: []series.Sample{{T: time.Now().UnixMilli()}}}
 					return s.Write(sent).Receipts[0].Position
 				}
-				cut := write("a")
+				through := write("a")
 				goBack := save(s)
 				later := write("b")
-				reply, err := s.Admin().Confirm(t.Context(), 0, storeapi.ConfirmRequest{Cut: cut, Positions: []objectlog.Position{later}})
+				reply, err := s.Admin().Confirm(t.Context(), 0, storeapi.ConfirmRequest{Through: through, Positions: []objectlog.Position{later}})
 				require.NoError(t, err)
 				require.Equal(t, later, reply.Head)
 
 				goBack()
-				reply, err = s.Admin().Confirm(t.Context(), 0, storeapi.ConfirmRequest{Positions: []objectlog.Position{cut, reply.Head}})
+				reply, err = s.Admin().Confirm(t.Context(), 0, storeapi.ConfirmRequest{Positions: []objectlog.Position{through, reply.Head}})
 				require.NoError(t, err)
 				require.Equal(t, []objectlog.Verdict{objectlog.Contained, objectlog.Lacking}, reply.Verdicts)
 				require.NotEmpty(t, s.Gaps())

@@ -69,7 +69,7 @@ func (c *cluster) install(raw storage.Queryable, req query.Request) {
 	form := fixedTime.ReplaceAllString(req.Query, "@ end()")
 	expr, err := dialect.Parse(req.Query)
 	general, formErr := dialect.Parse(form)
-	if err != nil || formErr != nil || len(fragment.Cut(general, plan.DefaultSourceLabels())) == 0 {
+	if err != nil || formErr != nil || len(fragment.Sites(general, plan.DefaultSourceLabels())) == 0 {
 		return
 	}
 	series := readAll(c.t, raw)

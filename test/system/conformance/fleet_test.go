@@ -93,12 +93,12 @@ func (f *fleet) Ask(_ context.Context, p *plan.Plan, wants []pull.Want, _ []plan
 
 // Mark has a position that counts the writes and the restores.
 func (f *fleet) Mark() pull.Mark {
-	return pull.Mark{Cut: storeapi.Cut{0: {RecordID: objectlog.RecordID{Seq: uint64(len(f.written)), Nonce: f.restores}}}}
+	return pull.Mark{Through: storeapi.Positions{0: {RecordID: objectlog.RecordID{Seq: uint64(len(f.written)), Nonce: f.restores}}}}
 }
 
 func (f *fleet) ChangedSince(_ context.Context, mark pull.Mark) (pane.Changes, error) {
-	if mark.Cut[0].Nonce != f.restores {
+	if mark.Through[0].Nonce != f.restores {
 		return nil, pull.ErrorOfVerdict(objectlog.Lacking)
 	}
-	return pane.OfAll(f.written[mark.Cut[0].Seq:]...), nil
+	return pane.OfAll(f.written[mark.Through[0].Seq:]...), nil
 }

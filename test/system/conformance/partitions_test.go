@@ -81,7 +81,7 @@ func newSplit(t *testing.T, series []series.Series, layOut func(*plan.Summary), 
 	for _, text := range exprs {
 		expr, err := dialect.Parse(text)
 		require.NoError(t, err)
-		add(fragment.Cut(expr, c.plan.SourceLabels))
+		add(fragment.Sites(expr, c.plan.SourceLabels))
 	}
 	// Leaders are made from the panes of a summary before them that has all their groups.
 	for i, s := range c.plan.Summaries {

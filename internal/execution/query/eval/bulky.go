@@ -47,16 +47,16 @@ func (q *Query) IsBulky(s Steps) bool {
 	return cells > bulkyCells
 }
 
-// CutBulky returns some stretches of the steps s, with those that are bulky cut into parts.
-func (q *Query) CutBulky(s Steps, stretches ...Stretch) (cut []Stretch) {
+// SplitBulky returns some stretches of the steps s, with those that are bulky split into parts.
+func (q *Query) SplitBulky(s Steps, stretches ...Stretch) (parts []Stretch) {
 	for _, whole := range stretches {
 		size := whole.Len()
 		if q.IsBulky(s.Slice(whole.From, whole.To)) {
 			size = PartSteps
 		}
 		for from := whole.From; from < whole.To; from += size {
-			cut = append(cut, Stretch{from, min(from+size, whole.To)})
+			parts = append(parts, Stretch{from, min(from+size, whole.To)})
 		}
 	}
-	return cut
+	return parts
 }

@@ -44,7 +44,7 @@ func (g *Graph) joinMissing() {
 // EvaluateGraph returns the steps of g that its leaves hold and decide. It uses g up.
 func (n *Session) EvaluateGraph(ctx context.Context, g Graph) (*Partial, error) {
 	g.joinMissing()
-	held, before := g.Query.CutBulky(g.Steps, Stretches(g.Missing, false)...), len(n.cleanups)
+	held, before := g.Query.SplitBulky(g.Steps, Stretches(g.Missing, false)...), len(n.cleanups)
 	inHalves := func(width int) (*Partial, error) {
 		n.releaseFrom(before)
 		return n.inSlices(ctx, &g, (width+1)/2)

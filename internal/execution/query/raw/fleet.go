@@ -181,7 +181,7 @@ func (f *fleetEvaluation) evaluate(ctx context.Context, q *fleetQuery, s eval.St
 			return nil, err
 		}
 		via |= asked.via
-		for _, part := range asked.CutBulky(s, call) {
+		for _, part := range asked.SplitBulky(s, call) {
 			p, err := session.Evaluate(ctx, &asked.Query, s.Slice(part.From, part.To))
 			if err != nil {
 				return nil, err

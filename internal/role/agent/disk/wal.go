@@ -42,7 +42,7 @@ type WAL struct {
 	next uint64
 	// open is the file to append to. It is nil at first and after a failure, so that no record follows a torn one.
 	open *walFile
-	// bytes and receipts count what has been appended since the last cut.
+	// bytes and receipts count what has been appended since the last Rotate.
 	bytes, receipts int
 }
 
@@ -117,8 +117,8 @@ func (w *WAL) sync(file *walFile, end int64) error {
 // IsLarge reports whether a checkpoint is due.
 func (w *WAL) IsLarge() bool { return w.bytes >= LargeWALBytes || w.receipts >= walReceipts }
 
-// Cut ends the open file, and returns the number of the next.
-func (w *WAL) Cut() uint64 {
+// Rotate ends the open file, and returns the number of the next.
+func (w *WAL) Rotate() uint64 {
 	w.open = nil
 	w.bytes = 0
 	w.receipts = 0
@@ -128,12 +128,12 @@ func (w *WAL) Cut() uint64 {
 // Next returns the number of the next file.
 func (w *WAL) Next() uint64 { return w.next }
 
-// Bytes returns how many have been appended since the last cut.
+// Bytes returns how many have been appended since the last Rotate.
 func (w *WAL) Bytes() int64 { return int64(w.bytes) }
 
 // ResumeAt ends the open file, and has the next take a number.
 func (w *WAL) ResumeAt(number uint64) {
-	w.Cut()
+	w.Rotate()
 	w.next = number
 }
 
@@ -157,7 +157,7 @@ func (w *WAL) Replay(from uint64, visit func([]series.Series, []header.Receipt) 
 	if err != nil {
 		return err
 	}
-	w.Cut()
+	w.Rotate()
 	w.next = max(w.next, from)
 	for _, number := range numbers {
 		w.next = max(w.next, number+1)

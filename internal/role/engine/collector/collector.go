@@ -113,7 +113,7 @@ type Collector struct {
 	era      uint64
 	eraBegan time.Time
 	// cut is the heads that the last complete round read.
-	cut storeapi.Cut
+	headPositions storeapi.Positions
 	// forgottenBefore is the time before which some log has deleted its samples, or math.MinInt64.
 	forgottenBefore int64
 	// gaps are those of the heads, and the cleared ones that stale panes may still show. The slice is replaced, and never changed.

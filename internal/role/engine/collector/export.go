@@ -79,7 +79,7 @@ func (c *Collector) offer(_ context.Context, ids []SummaryID) ([]pane.Spans, err
 	return offers, nil
 }
 
-// ReachCursors serves ReachMethod. Positions have no order. But a cut that is read after the call, and lies in one history with
+// ReachCursors serves ReachMethod. Positions have no order. But a cursor that is read after the call, and lies in one history with
 // the caller's cursors, has all their records.
 func (c *Collector) ReachCursors(ctx context.Context, cursors []objectlog.Position) (era uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ReachTimeout)
@@ -88,15 +88,15 @@ func (c *Collector) ReachCursors(ctx context.Context, cursors []objectlog.Positi
 	before := c.rounds
 	c.mu.RUnlock()
 	c.RoundSoon()
-	var cut storeapi.Cut
+	var headPositions storeapi.Positions
 	err := c.await(ctx, func() bool {
-		era, cut = c.era, c.cut
+		era, headPositions = c.era, c.headPositions
 		return c.completed > before
 	})
 	if err != nil {
 		return 0, err
 	}
-	_, err = pull.Confirm(ctx, c.raw, cut, cursors)
+	_, err = pull.Confirm(ctx, c.raw, headPositions, cursors)
 	return era, err
 }
 

@@ -60,7 +60,7 @@ func (c *Collector) openGaps(ctx context.Context) ([]query.Gap, error) {
 // checkHeadsContainPositions fails if some heads lack what this engine has seen. They then lack the gap too, which this call has
 // the store write. A round may not have come since the store went back to a snapshot.
 func (c *Collector) checkHeadsContainPositions(ctx context.Context, heads []header.Head) error {
-	_, err := pull.Confirm(ctx, c.raw, storeapi.CutOf(heads), c.positions())
+	_, err := pull.Confirm(ctx, c.raw, storeapi.PositionsOf(heads), c.positions())
 	if pull.IsLost(err) {
 		c.RoundSoon()
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // A pane has every record up to the cursors, and may have later ones. A restore can take back either. So the engine keeps
-// positions that stand for them all, from before a pane is stored until a round has confirmed them with its cut.
+// positions that stand for them all, from before a pane is stored until a round has confirmed them with its cursor.
 // If the store lacks one, nothing says which panes it was for, and they all go.
 
 // trackPositions adds positions to those that the next round confirms. The caller holds the lock.
@@ -38,10 +38,10 @@ func (c *Collector) positionsIn(era uint64) ([]objectlog.Position, bool) {
 	return slices.Clone(c.reflected), c.era == era
 }
 
-// confirmPositions has the store confirm the kept positions together with a cut. One or two for each log then stand for them all.
+// confirmPositions has the store confirm the kept positions together with a cursor. One or two for each log then stand for them all.
 //
 // Invariant 6 of docs/design.md: if a log lacks one, the round fails, and the engine drops its panes.
-func (c *Collector) confirmPositions(ctx context.Context, cut storeapi.Cut) error {
+func (c *Collector) confirmPositions(ctx context.Context, headPositions storeapi.Positions) error {
 	layout, err := c.raw.Layout(ctx)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (c *Collector) confirmPositions(ctx context.Context, cut storeapi.Cut) erro
 	if slices.ContainsFunc(asked, func(p objectlog.Position) bool { return p.Store != layout.Store }) {
 		return pull.ErrorOfVerdict(objectlog.OtherStore)
 	}
-	heads, err := pull.Confirm(ctx, c.raw, cut, asked)
+	heads, err := pull.Confirm(ctx, c.raw, headPositions, asked)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (c *Collector) confirmPositions(ctx context.Context, cut storeapi.Cut) erro
 	c.reflected = slices.DeleteFunc(c.reflected, func(p objectlog.Position) bool { return slices.Contains(asked, p) })
 	c.trackPositions(heads...)
 	for log := range layout.Logs {
-		c.trackPositions(cut[log])
+		c.trackPositions(headPositions[log])
 	}
 	return nil
 }

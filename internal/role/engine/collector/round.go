@@ -58,8 +58,8 @@ func (c *Collector) round(ctx context.Context) error {
 	}
 	c.clock.ConfirmEarly(offsets)
 	c.update(func() { c.noteHeads(heads) })
-	cut := storeapi.CutOf(heads)
-	err = c.confirmPositions(bounded, cut)
+	headPositions := storeapi.PositionsOf(heads)
+	err = c.confirmPositions(bounded, headPositions)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (c *Collector) round(ctx context.Context) error {
 		}
 		c.completed = number
 		c.through = through
-		c.cut = cut
+		c.headPositions = headPositions
 		c.reopenBundles()
 		c.recordCensus(DatedCensus{AsOf: c.asOf, Through: through, Census: absent, shards: reports})
 		c.closeGaps(knownGaps, heads)

@@ -20,7 +20,7 @@ var designBugs = []bug{
 	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_an_agent", inCollector("lane.go", "l.trackPositions(reflects...)", "")},
 	// An aggregator forgets where a stand-in has read.
 	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.addUnconfirmed(view.Position)", "")},
-	// An agent's position is compared with the cut by number.
+	// An agent's position is compared with the cursor by number.
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go",
 		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
 	// A merge of history leaves its shard with copies that nobody has confirmed.

@@ -57,18 +57,18 @@ type Site struct {
 	Exact string
 }
 
-// Cut returns the outermost sites of expr. There are none if it does not aggregate.
-func Cut(expr parser.Expr, sources plan.SourceLabels) []Site {
+// Sites returns the outermost sites of expr. There are none if it does not aggregate.
+func Sites(expr parser.Expr, sources plan.SourceLabels) []Site {
 	if screen(expr) != nil {
 		return nil
 	}
-	sites, _ := cut(expr, sources, Timing{}, ranking{}, "", false)
+	sites, _ := findSites(expr, sources, Timing{}, ranking{}, "", false)
 	return sites
 }
 
-func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking, exact string, buckets bool) (sites []Site, raw bool) {
+func findSites(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking, exact string, buckets bool) (sites []Site, raw bool) {
 	_, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
-		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr), cmp.Or(needsExact(expr, operand), exact), isBuckets(expr, buckets))
+		inner, innerRaw := findSites(operand, sources, timing.within(expr), under.within(expr), cmp.Or(needsExact(expr, operand), exact), isBuckets(expr, buckets))
 		sites, raw = append(sites, inner...), raw || innerRaw
 		return operand
 	})
