@@ -21,11 +21,11 @@ type total struct {
 	mergers []*summary.Merger
 	samples int64
 	// charged is given back when the request ends, since the reply is made of it.
-	charged memory.Share
+	charged memory.Charge
 }
 
 func newTotal(ctx context.Context, request pull.LogPanesRequest) *total {
-	t := &total{charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	t := &total{charged: memory.Charge{Hold: memory.HoldOf(ctx)}}
 	for _, want := range request.Wants {
 		t.mergers = append(t.mergers, summary.NewMerger(want.Summary(request.Plan), want.Times(request.Plan), plan.Aggregator))
 	}

@@ -17,7 +17,7 @@ import (
 // chargeText charges the request for a rendered answer. The cache may drop its parts while a slow client keeps them alive.
 func (r *request) chargeText(ctx context.Context) error {
 	if text, ok := r.answer.Value.(*render.Text); ok {
-		return eval.NoRoom(r.session.NewShare(ctx).Grow(int64(text.Bytes())))
+		return eval.NoRoom(r.session.NewCharge(ctx).Grow(int64(text.Bytes())))
 	}
 	return nil
 }

@@ -46,20 +46,20 @@ func ChargeParsing(ctx context.Context, texts ...string) (release func(), err er
 	if bytes > maxQueryBytes {
 		return nil, errTooLong
 	}
-	share := &memory.Share{Hold: memory.HoldOf(ctx)}
-	if err := share.Grow(parsedBytes * bytes); err != nil {
+	charged := &memory.Charge{Hold: memory.HoldOf(ctx)}
+	if err := charged.Grow(parsedBytes * bytes); err != nil {
 		return nil, eval.NoRoom(err)
 	}
 	patterns, err := dialect.PatternsOf(texts...)
 	if err != nil {
-		share.Release()
+		charged.Release()
 		return nil, eval.Fail(Invalid, err)
 	}
-	if err := share.Grow(patterns.Bytes()); err != nil {
-		share.Release()
+	if err := charged.Grow(patterns.Bytes()); err != nil {
+		charged.Release()
 		return nil, eval.NoRoom(err)
 	}
-	return share.Release, nil
+	return charged.Release, nil
 }
 
 // ParseSelectors parses those of a look-up, which together have the limits of one query. They stay charged until the request ends.

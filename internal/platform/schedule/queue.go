@@ -36,7 +36,7 @@ type Queue struct {
 	stats   [priorities]Stats
 	// busySince is when each priority last began a turn while it had none.
 	busySince [priorities]time.Time
-	shares    map[shareKey]*share
+	standings map[standingKey]*standing
 	// started counts the turns given.
 	started uint64
 	costs   costs
@@ -59,7 +59,7 @@ func (l *lane) fits(t *Turn) bool {
 }
 
 func newQueue(name string, r Resource) *Queue {
-	q := &Queue{name: name, backlog: r.Backlog, spare: r.Spare, shares: map[shareKey]*share{}, costs: costs{}}
+	q := &Queue{name: name, backlog: r.Backlog, spare: r.Spare, standings: map[standingKey]*standing{}, costs: costs{}}
 	for _, l := range r.Lanes {
 		q.lanes = append(q.lanes, &lane{Lane: l})
 	}
@@ -230,7 +230,7 @@ func (q *Queue) start(t *Turn, l *lane) {
 	t.began = time.Now()
 	t.sliced = t.began
 	q.started++
-	for _, s := range t.shares() {
+	for _, s := range t.standings() {
 		s.running, s.served = s.running+1, q.started
 	}
 	stats := &q.stats[t.priority]
@@ -285,7 +285,7 @@ func (q *Queue) finish(t *Turn) {
 	if stats.Running == 0 {
 		stats.Busy += now.Sub(q.busySince[t.priority])
 	}
-	for _, s := range t.shares() {
+	for _, s := range t.standings() {
 		s.running--
 	}
 	q.part(t)

@@ -241,7 +241,7 @@ func TestRandomWorkEndsAndKeepsToTheSlots(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(20)) * ms)
 			}
 			all.Wait()
-			require.Empty(t, q.shares)
+			require.Empty(t, q.standings)
 			for p := range Priority(priorities) {
 				require.Zero(t, q.Stats(p).Running+q.Stats(p).Waiting)
 			}

@@ -29,7 +29,7 @@ const (
 
 // guess returns what a client's queries are taken to cost, if none of their kind has ended lately. It goes by the client's newest
 // long work, since older work that is still running may be the one slow panel of a dashboard.
-func (q *Queue) guess(user *share, now time.Time) time.Duration {
+func (q *Queue) guess(user *standing, now time.Time) time.Duration {
 	var newest time.Duration
 	for _, t := range q.lanes[len(q.lanes)-1].running {
 		if age := now.Sub(t.began); t.user == user && (newest == 0 || age < newest) {
@@ -71,7 +71,7 @@ func (q *Queue) shed() {
 
 	// Only a client's own earlier work is sure to go first, so the wait is at least that shared among the slots.
 	type line struct {
-		user *share
+		user *standing
 		lane int
 	}
 	ahead, now := map[line]time.Duration{}, time.Now()

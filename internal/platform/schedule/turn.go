@@ -13,7 +13,7 @@ type Turn struct {
 	priority     Priority
 	kind         kind
 	evict        func(time.Duration)
-	origin, user *share
+	origin, user *standing
 	// least is Work.Cost, and patience Work.Patience.
 	least, patience time.Duration
 	arrived         time.Time

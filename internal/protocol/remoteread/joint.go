@@ -40,7 +40,7 @@ type jointRead struct {
 	// early holds, by query, the series that were passed on the way to those of a later one. PromQL seldom reads out of turn.
 	early      map[int][]*chunkSeries
 	earlyBytes int
-	charged    memory.Share
+	charged    memory.Charge
 	// apart takes the place of answer if the store does not stream.
 	apart []storage.SeriesSet
 	err   error
@@ -71,7 +71,7 @@ func SelectAlone(ctx context.Context, sorted bool, query *prompb.Query, fetch Fe
 }
 
 func newJointRead(ctx context.Context, fetch Fetch) *jointRead {
-	return &jointRead{fetch: fetch, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	return &jointRead{fetch: fetch, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Charge{Hold: memory.HoldOf(ctx)}}
 }
 
 // add returns nil if the request has left, or is full.

@@ -68,7 +68,7 @@ func (r Request) Hull() (from, to int64) {
 
 // Decode reads a request, and charges its memory.Hold for what it decodes and compiles.
 func Decode(w http.ResponseWriter, r *http.Request) (Request, error) {
-	charged := memory.Share{Hold: memory.HoldOf(r.Context())} // until the request ends
+	charged := memory.Charge{Hold: memory.HoldOf(r.Context())} // until the request ends
 	message, err := unmarshalRead(http.MaxBytesReader(w, r.Body, maxReadRequest), &charged)
 	if err != nil {
 		return Request{}, err
@@ -95,7 +95,7 @@ func Decode(w http.ResponseWriter, r *http.Request) (Request, error) {
 	return request, nil
 }
 
-func unmarshalRead(body io.Reader, charged *memory.Share) (request prompb.ReadRequest, _ error) {
+func unmarshalRead(body io.Reader, charged *memory.Charge) (request prompb.ReadRequest, _ error) {
 	compressed, err := io.ReadAll(body)
 	if err != nil {
 		return request, err
@@ -124,7 +124,7 @@ func unmarshalRead(body io.Reader, charged *memory.Share) (request prompb.ReadRe
 }
 
 // Compile returns a matcher, once it has charged for it. patterns has the others of the same request.
-func Compile(m *prompb.LabelMatcher, patterns *dialect.Patterns, charged *memory.Share) (*labels.Matcher, error) {
+func Compile(m *prompb.LabelMatcher, patterns *dialect.Patterns, charged *memory.Charge) (*labels.Matcher, error) {
 	switch m.Type {
 	case prompb.LabelMatcher_EQ, prompb.LabelMatcher_NEQ:
 	case prompb.LabelMatcher_RE, prompb.LabelMatcher_NRE:

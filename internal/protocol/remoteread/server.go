@@ -85,7 +85,7 @@ type sender struct {
 	buffer   []byte
 	message  []byte
 	// longSeries is charged for what the largest frame has beyond frameBytes.
-	longSeries memory.Share
+	longSeries memory.Charge
 }
 
 func (s *sender) takeTurn(ctx context.Context) (err error) {
@@ -246,7 +246,7 @@ func (s *sender) sample(ctx context.Context, store storage.Queryable) error {
 func sampleOne(ctx context.Context, q storage.Querier, selection Selection, room *int) (*prompb.QueryResult, error) {
 	result := &prompb.QueryResult{}
 	var it chunkenc.Iterator
-	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
+	charged := memory.Charge{Hold: memory.HoldOf(ctx)} // until the request ends
 	set := q.Select(ctx, true, new(selection.Hints()), selection.Matchers...)
 	for set.Next() {
 		series := &prompb.TimeSeries{Labels: prompb.FromLabels(set.At().Labels(), nil)}

@@ -83,7 +83,7 @@ func measureZstd(body []byte, most int, hold *memory.Hold) (int, error) {
 		return int(min(first.FrameContentSize, uint64(most)+1)), nil
 	}
 	window := min(max(first.WindowSize, first.FrameContentSize, 128<<10), maxZstdWindow)
-	charged := memory.Share{Hold: hold}
+	charged := memory.Charge{Hold: hold}
 	defer charged.Release()
 	err = charged.Grow(2 * int64(window))
 	if err != nil {

@@ -47,10 +47,10 @@ func noRoom(err error) error {
 	return failf(http.StatusServiceUnavailable, "%v", err)
 }
 
-// share is one request's place among those that are being written. They take turns by their size in memory, which can be
+// admission is one request's place among those that are being written. They take turns by their size in memory, which can be
 // far more than their size as sent, since series of version 2.0 share their symbols, and buckets are packed.
 // A request that needs more than most runs alone.
-type share struct {
+type admission struct {
 	all        *semaphore.Weighted
 	most, held int
 	// copies is Limits.Copies.
@@ -58,12 +58,12 @@ type share struct {
 	// asked is the largest size that hold was given.
 	asked int
 	// charged is the request's part of the node's memory, and refusal why that could not grow.
-	charged memory.Share
+	charged memory.Charge
 	refusal error
 }
 
-// hold makes the share cover so many bytes, if it can without waiting. Two that waited would wait for each other.
-func (s *share) hold(bytes int) bool {
+// hold makes the admission cover so many bytes, if it can without waiting. Two that waited would wait for each other.
+func (s *admission) hold(bytes int) bool {
 	s.asked = max(s.asked, bytes)
 	if !s.cover(int64(s.copies * bytes)) {
 		return false
@@ -80,13 +80,13 @@ func (s *share) hold(bytes int) bool {
 }
 
 // cover charges the node for so many bytes in all.
-func (s *share) cover(bytes int64) bool {
+func (s *admission) cover(bytes int64) bool {
 	s.refusal = s.charged.Cover(bytes)
 	return s.refusal == nil
 }
 
-// await gives the share back, and then waits up to maxWait for one of so many bytes.
-func (s *share) await(ctx context.Context, bytes int) bool {
+// await gives the admission back, and then waits up to maxWait for one of so many bytes.
+func (s *admission) await(ctx context.Context, bytes int) bool {
 	s.release()
 	bytes = min(bytes, s.most)
 	if !s.all.TryAcquire(int64(bytes)) {
@@ -100,7 +100,7 @@ func (s *share) await(ctx context.Context, bytes int) bool {
 	return true
 }
 
-func (s *share) release() {
+func (s *admission) release() {
 	s.all.Release(int64(s.held))
 	s.held = 0
 	s.charged.Release()

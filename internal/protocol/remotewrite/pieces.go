@@ -28,11 +28,11 @@ const (
 type decodePieces func(message []byte, limits Limits, hold func(bytes int) bool, use func(*batch) error) error
 
 // mayFitInPieces reports whether a request that failed with err was large, and failed for that.
-func (s *share) mayFitInPieces(err error) bool {
+func (s *admission) mayFitInPieces(err error) bool {
 	return s.copies*s.asked > alwaysWhole && (s.refusal != nil || statusOf(err, 0) == http.StatusRequestEntityTooLarge)
 }
 
-func (l Limits) writeInPieces(ctx context.Context, body []byte, f format, size int, room *share, out *outcome) error {
+func (l Limits) writeInPieces(ctx context.Context, body []byte, f format, size int, room *admission, out *outcome) error {
 	// Pieces take turns with other requests as one of this size does, so none finds its place taken.
 	room.refusal = nil
 	if !room.await(ctx, alwaysWhole) {
@@ -87,7 +87,7 @@ func (e extent) check(limits *Limits) error {
 
 // DecodeInPieces is Decode for a body that may be large. It charges the hold of ctx, and calls use with each piece in turn.
 func DecodeInPieces(ctx context.Context, body []byte, use func([]series.Series) error) error {
-	room := &share{copies: writeCopies, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	room := &admission{copies: writeCopies, charged: memory.Charge{Hold: memory.HoldOf(ctx)}}
 	defer room.charged.Release()
 	size, _ := snappy.DecodedLen(body) // Decode reports the error.
 	hold := room.besideMessage(size)
@@ -103,7 +103,7 @@ func DecodeInPieces(ctx context.Context, body []byte, use func([]series.Series) 
 }
 
 // besideMessage returns the hold function for the pieces of a message of some size.
-func (s *share) besideMessage(size int) func(bytes int) bool {
+func (s *admission) besideMessage(size int) func(bytes int) bool {
 	return func(bytes int) bool { return s.cover(int64(size + s.copies*bytes)) }
 }
 

@@ -25,7 +25,7 @@ const (
 // piles holds the valid series of a large request, compressed. All repeats of a series are in one pile, so each can be merged alone.
 type piles struct {
 	limits Limits
-	room   *share
+	room   *admission
 	// spare is what the node has charged for the request's body, which is no longer in memory.
 	spare int64
 

@@ -14,7 +14,7 @@ type Relayed struct{ batch *batch }
 
 // DecodeRelayed reverses Encode, and checks each series as a receiver does, but for its age. It grows charged before it
 // allocates. It fails with memory.ErrShort, wire.TooLarge or wire.Invalid.
-func DecodeRelayed(body []byte, charged *memory.Share) (Relayed, error) {
+func DecodeRelayed(body []byte, charged *memory.Charge) (Relayed, error) {
 	if len(body) == 0 {
 		return Relayed{new(batch)}, nil
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// shares returns a shard's view at the log's head, and the share of each contributor that has samples which an agent would still keep.
-func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error) {
+// assignments returns a shard's view at the log's head, and the assignment of each contributor that has samples which an agent would still keep.
+func (a *Aggregator) assignments(ctx context.Context, id int) (*shard, []assignment, error) {
 	s, err := onShard(ctx, id, a.temporaryShard, func(s *shard) (*shard, error) {
 		head, err := a.store.Head(ctx, s.history.log)
 		if err != nil {
@@ -29,14 +29,14 @@ func (a *Aggregator) shares(ctx context.Context, id int) (*shard, []share, error
 	since := a.now().UnixMilli() - plan.AgentsKeep
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var shares []share
+	var assignments []assignment
 	for _, c := range s.table.contributors {
 		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
 		if len(recent) > 0 {
-			shares = append(shares, share{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics})
+			assignments = append(assignments, assignment{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics})
 		}
 	}
-	return s, shares, nil
+	return s, assignments, nil
 }
 
 // prepare lets each agent that answers veto a plan. One that does not is asked when it returns,
@@ -45,9 +45,9 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 	if request.Plan == nil {
 		return wire.Empty{}, wire.Errorf(wire.Invalid, "the request has no plan")
 	}
-	ofShards := make([][]share, len(request.Shards))
+	ofShards := make([][]assignment, len(request.Shards))
 	err := each(ctx, len(request.Shards), func(ctx context.Context, i int) (err error) {
-		_, ofShards[i], err = a.shares(ctx, request.Shards[i])
+		_, ofShards[i], err = a.assignments(ctx, request.Shards[i])
 		return err
 	})
 	if err != nil {
@@ -55,27 +55,27 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 	}
 	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
 	defer cancel()
-	shares, index := byAgent(slices.Concat(ofShards...)), plan.NewIndex(request.Plan.Summaries)
-	return wire.Empty{}, each(ctx, len(shares), func(ctx context.Context, i int) error {
+	assignments, index := byAgent(slices.Concat(ofShards...)), plan.NewIndex(request.Plan.Summaries)
+	return wire.Empty{}, each(ctx, len(assignments), func(ctx context.Context, i int) error {
 		own := request.PrepareRequest
-		own.Plan = own.Plan.Excerpt(index.Select(shares[i].metrics))
-		return a.prepareAgent(ctx, shares[i].agent, own)
+		own.Plan = own.Plan.Excerpt(index.Select(assignments[i].metrics))
+		return a.prepareAgent(ctx, assignments[i].agent, own)
 	})
 }
 
-// byAgent returns one share for each agent, with the metrics of all its shares.
-func byAgent(shares []share) (joined []share) {
+// byAgent returns one assignment for each agent, with the metrics of all its assignments.
+func byAgent(assignments []assignment) (joined []assignment) {
 	places := map[address]int{}
-	for _, sh := range shares {
-		if sh.agent == nil {
+	for _, asked := range assignments {
+		if asked.agent == nil {
 			continue
 		}
-		place, known := places[sh.agent.address]
+		place, known := places[asked.agent.address]
 		if known {
-			joined[place].metrics = unionOf(joined[place].metrics, sh.metrics)
+			joined[place].metrics = unionOf(joined[place].metrics, asked.metrics)
 		} else {
-			places[sh.agent.address] = len(joined)
-			joined = append(joined, sh)
+			places[asked.agent.address] = len(joined)
+			joined = append(joined, asked)
 		}
 	}
 	return joined
@@ -107,20 +107,20 @@ func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureReque
 }
 
 func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary, index *plan.Index) (pull.MeasureReply, error) {
-	s, shares, err := a.shares(ctx, shard)
+	s, assignments, err := a.assignments(ctx, shard)
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
 	total, agents := pull.NewMeasurement(len(summaries)), &hedgeGroup{delay: measureHedgeDelay, yielding: s.standIns.gate(ctx, pull.Day)}
-	err = each(ctx, len(shares), func(ctx context.Context, i int) error {
-		total.Add(pull.MeasureReply{Profiles: shares[i].profile(index)})
-		numbers := slices.Collect(index.Select(shares[i].metrics).All())
-		reply, err := s.measureOne(ctx, shares[i], agents, pull.Pick(summaries, numbers))
+	err = each(ctx, len(assignments), func(ctx context.Context, i int) error {
+		total.Add(pull.MeasureReply{Profiles: assignments[i].profile(index)})
+		numbers := slices.Collect(index.Select(assignments[i].metrics).All())
+		reply, err := s.measureOne(ctx, assignments[i], agents, pull.Pick(summaries, numbers))
 		if err == nil && len(reply.Sizes) != len(numbers) {
 			err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(numbers))
 		}
 		if err != nil {
-			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", shares[i].sources[0].Source, err)})
+			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", assignments[i].sources[0].Source, err)})
 		} else {
 			total.AddSome(numbers, reply.Sizes)
 			total.Add(pull.MeasureReply{AgentBudget: reply.AgentBudget})
@@ -130,15 +130,15 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	return total.Reply(), err
 }
 
-// profile returns the share's plan.Profile, or none if the index names none of its metrics. A share with no agent counts as one, since it may get one.
-func (sh share) profile(index *plan.Index) []plan.Profile {
-	named := slices.DeleteFunc(slices.Clone(sh.metrics), func(metric pane.Metric) bool { return !index.Names(metric) })
-	if len(named) == 0 && len(sh.metrics) > 0 {
+// profile returns the assignment's plan.Profile, or none if the index names none of its metrics. An assignment with no agent counts as one, since it may get one.
+func (asked assignment) profile(index *plan.Index) []plan.Profile {
+	named := slices.DeleteFunc(slices.Clone(asked.metrics), func(metric pane.Metric) bool { return !index.Names(metric) })
+	if len(named) == 0 && len(asked.metrics) > 0 {
 		return nil
 	}
-	id := string(sh.sources[0].Source)
-	if sh.agent != nil {
-		id = sh.agent.id
+	id := string(asked.sources[0].Source)
+	if asked.agent != nil {
+		id = asked.agent.id
 	}
 	return []plan.Profile{{Metrics: named, Agents: []uint64{xxhash.Sum64String(id)}}}
 }
@@ -149,13 +149,13 @@ const (
 	measureTurn, measureTurnEach = time.Second / 2, 2 * time.Millisecond
 )
 
-func (s *shard) measureOne(ctx context.Context, sh share, agents *hedgeGroup, summaries []*plan.Summary) (pull.MeasureReply, error) {
-	sources := pull.SourcesOf(sh.sources)
+func (s *shard) measureOne(ctx context.Context, asked assignment, agents *hedgeGroup, summaries []*plan.Summary) (pull.MeasureReply, error) {
+	sources := pull.SourcesOf(asked.sources)
 	standIn := func(ctx context.Context) (pull.MeasureReply, error) {
-		sizes, err := s.standIns.measure(ctx, s.scope(sh.cursor, sources), summaries, s.now())
+		sizes, err := s.standIns.measure(ctx, s.scope(asked.cursor, sources), summaries, s.now())
 		return pull.MeasureReply{Sizes: sizes}, err
 	}
-	if sh.agent == nil {
+	if asked.agent == nil {
 		return standIn(ctx)
 	}
 	turn, err := s.scheduler.Calls.Enter(ctx, otherCalls(ctx, 0))
@@ -165,8 +165,8 @@ func (s *shard) measureOne(ctx context.Context, sh share, agents *hedgeGroup, su
 	// An agent that is slow or silent gives up its turn, so a few cannot keep the rest from being asked.
 	defer turn.Leave()
 	defer time.AfterFunc(measureTurn+time.Duration(len(summaries))*measureTurnEach, turn.Leave).Stop()
-	reply, v := firstOf(ctx, agents, &sh.agent.quiet, func(ctx context.Context) (pull.MeasureReply, error) {
-		return pull.AgentMeasure.Call(ctx, s.agents, sh.agent.peer(), pull.MeasureRequest{Summaries: summaries, Sources: sources})
+	reply, v := firstOf(ctx, agents, &asked.agent.quiet, func(ctx context.Context) (pull.MeasureReply, error) {
+		return pull.AgentMeasure.Call(ctx, s.agents, asked.agent.peer(), pull.MeasureRequest{Summaries: summaries, Sources: sources})
 	}, standIn)
 	if !v.answered() {
 		return reply, fmt.Errorf("neither the agent (%w) nor a stand-in (%w) measured it", v.agent, v.standIn)

@@ -74,43 +74,43 @@ func (c *confirmations) wait() error {
 }
 
 // acceptReply returns an agent's results, once the log is known to have all that it evaluated, and it all that the log has up to the cursor.
-// If the share has pending confirmations, that is known only once those have ended.
+// If the assignment has pending confirmations, that is known only once those have ended.
 //
 // Invariant 5 of docs/design.md: the panes of a copy that lacks an acknowledged write never leave a shard.
-func (s *shard) acceptReply(ctx context.Context, sh share, wants []pull.Want, reply pull.PanesReply, err error) []pull.Result {
+func (s *shard) acceptReply(ctx context.Context, asked assignment, wants []pull.Want, reply pull.PanesReply, err error) []pull.Result {
 	if err == nil {
-		err = s.refuse(sh, reply.Declined)
+		err = s.refuse(asked, reply.Declined)
 	}
 	if err == nil {
-		err = s.checkCopies(ctx, sh, reply.Copies)
+		err = s.checkCopies(ctx, asked, reply.Copies)
 	}
 	if err != nil {
 		// Whatever the cause, even an agent with no room for the plan, a stand-in can do the work.
-		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s: %v", sh.agent.id, err))
+		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s: %v", asked.agent.id, err))
 	}
-	if sh.joint != nil {
-		sh.joint.results = reply.Along
+	if asked.joint != nil {
+		asked.joint.results = reply.Along
 	}
 	return pull.Results(wants, reply, nil)
 }
 
-// checkCopies has the store confirm those of a share's copies that are not just as the cursor has them.
-func (s *shard) checkCopies(ctx context.Context, sh share, copies []storeapi.Copy) error {
+// checkCopies has the store confirm those of an assignment's copies that are not just as the cursor has them.
+func (s *shard) checkCopies(ctx context.Context, asked assignment, copies []storeapi.Copy) error {
 	describes := func(c storeapi.Copy, needed pull.Needed) bool { return c.Source == needed.Source }
-	if !slices.EqualFunc(copies, sh.sources, describes) {
+	if !slices.EqualFunc(copies, asked.sources, describes) {
 		return wire.Errorf(wire.Invalid, "it did not describe its copy of each source")
 	}
 	var doubtful []storeapi.Copy
 	for i, c := range copies {
-		if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {
+		if c.Whole != asked.sources[i].Newest || c.Newest != c.Whole {
 			doubtful = append(doubtful, c)
 		}
 	}
 	if len(doubtful) == 0 {
 		return nil
 	}
-	return sh.pending.start(ctx, func(ctx context.Context) error {
-		usable, err := s.history.usable(ctx, sh.cursor, doubtful)
+	return asked.pending.start(ctx, func(ctx context.Context) error {
+		usable, err := s.history.usable(ctx, asked.cursor, doubtful)
 		if err != nil {
 			return err
 		}
@@ -120,15 +120,15 @@ func (s *shard) checkCopies(ctx context.Context, sh share, copies []storeapi.Cop
 				unusable = append(unusable, doubtful[i].Source)
 			}
 		}
-		return s.refuse(sh, unusable)
+		return s.refuse(asked, unusable)
 	})
 }
 
-// refuse has others asked for some sources of a share, and returns why. It returns nil if there are none.
-func (s *shard) refuse(sh share, sources []plan.Source) error {
+// refuse has others asked for some sources of an assignment, and returns why. It returns nil if there are none.
+func (s *shard) refuse(asked assignment, sources []plan.Source) error {
 	if len(sources) == 0 {
 		return nil
 	}
-	s.declined(sh.agent, sources)
+	s.declined(asked.agent, sources)
 	return wire.Errorf(wire.NotReady, "its copy of %.200q is not that of the raw store", sources[0])
 }

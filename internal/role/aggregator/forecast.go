@@ -205,13 +205,13 @@ func (f *forecasts) make(ctx context.Context, s *shard, c *contributor, p *plan.
 			wants = append(wants, pull.Want{Key: of.Key, Span: snapped})
 		}
 	}
-	sh := s.shareOf(c, p, wants, nil)
-	if sh.isEmpty() {
+	asked := s.assignmentOf(c, p, wants, nil)
+	if asked.isEmpty() {
 		return nil, 0
 	}
-	wants = pull.Pick(wants, sh.wants)
+	wants = pull.Pick(wants, asked.wants)
 	// With the zero edition the stand-in uses no memos, which are for a few panes at a time.
-	standIn := s.standIns.panes(s.scopeOf(sh, func(storeapi.View) {}), samples.Edition{}, s.standIns.evaluator)
+	standIn := s.standIns.panes(s.scopeOf(asked, func(storeapi.View) {}), samples.Edition{}, s.standIns.evaluator)
 	results := s.fetchOrSplit(ctx, p, wants, standIn)
 	if slices.ContainsFunc(results, pull.Result.TooLarge) {
 		return nil, length
@@ -224,7 +224,7 @@ func (f *forecasts) make(ctx context.Context, s *shard, c *contributor, p *plan.
 		s.log.Debug("cannot keep the panes of a host that is gone", "err", err)
 		return nil, 0
 	}
-	file.edition = sh.edition
+	file.edition = asked.edition
 	if file.until() < span.To {
 		tooLarge = length
 	}

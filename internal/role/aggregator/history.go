@@ -130,7 +130,7 @@ func (h *history) include(ctx context.Context, positions ...objectlog.Position) 
 }
 
 // usable reports whether each of an agent's copies has every record up to a cursor, and none that the log lacks.
-// The head then contains those that do. The cut is one of the history's own positions.
+// The head then contains those that do. The cursor is one of the history's own positions.
 func (h *history) usable(ctx context.Context, through objectlog.Position, copies []storeapi.Copy) ([]bool, error) {
 	return h.ask(ctx, storeapi.ConfirmRequest{Through: through, Copies: copies})
 }

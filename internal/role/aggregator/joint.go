@@ -41,25 +41,25 @@ type jointCall struct {
 }
 
 // askJointly is askAgent, with one call for all classes where that serves.
-func (s *shard) askJointly(ctx context.Context, sh share, p *plan.Plan, wants []pull.Want) []pull.Result {
+func (s *shard) askJointly(ctx context.Context, asked assignment, p *plan.Plan, wants []pull.Want) []pull.Result {
 	if schedule.PriorityOf(ctx) != schedule.Live || pull.ClassOf(p.Summary(wants[0].Key)) == pull.Parted {
-		return s.askAgent(ctx, sh, p, wants)
+		return s.askAgent(ctx, asked, p, wants)
 	}
-	call, isFirst := sh.jointCalls.enter(sh, p, wants)
+	call, isFirst := asked.jointCalls.enter(asked, p, wants)
 	if isFirst {
 		defer close(call.done)
-		sh.joint = call
-		return s.askAgent(ctx, sh, p, wants)
+		asked.joint = call
+		return s.askAgent(ctx, asked, p, wants)
 	}
-	results := call.resultsFor(ctx, sh, wants)
+	results := call.resultsFor(ctx, asked, wants)
 	if results == nil {
-		return s.askAgent(ctx, sh, p, wants)
+		return s.askAgent(ctx, asked, p, wants)
 	}
 	return results
 }
 
 // enter returns the contributor's last call of a plan. If that lacks the newest of wants, it is a new one, which the caller must make.
-func (j *jointCalls) enter(sh share, p *plan.Plan, wants []pull.Want) (_ *jointCall, isFirst bool) {
+func (j *jointCalls) enter(asked assignment, p *plan.Plan, wants []pull.Want) (_ *jointCall, isFirst bool) {
 	times := pane.Span{From: math.MaxInt64, To: math.MinInt64}
 	for _, want := range wants {
 		times = pane.Span{From: min(times.From, p.Summary(want.Key).Grid.Next(want.Span.From-1)), To: max(times.To, want.Span.To)}
@@ -69,12 +69,12 @@ func (j *jointCalls) enter(sh share, p *plan.Plan, wants []pull.Want) (_ *jointC
 	if j.last != nil && j.last.planID == p.ID && j.last.through >= times.To {
 		return j.last, false
 	}
-	j.last = &jointCall{planID: p.ID, sources: sh.sources, through: times.To, done: make(chan struct{})}
+	j.last = &jointCall{planID: p.ID, sources: asked.sources, through: times.To, done: make(chan struct{})}
 	for class := range pull.Parted {
 		if class == pull.ClassOf(p.Summary(wants[0].Key)) {
 			continue
 		}
-		if along := wantsOfClass(p, sh.selected, class, pane.Spans{times}); len(along) > 0 {
+		if along := wantsOfClass(p, asked.selected, class, pane.Spans{times}); len(along) > 0 {
 			j.last.along = append(j.last.along, along)
 		}
 	}
@@ -85,9 +85,9 @@ func (j *jointCalls) enter(sh share, p *plan.Plan, wants []pull.Want) (_ *jointC
 //
 // Invariant 10 of docs/design.md: the call may be older than the caches' entries for these wants. It serves only if it asked for the
 // same newest record of each source, so no change lies between the two.
-func (c *jointCall) resultsFor(ctx context.Context, sh share, wants []pull.Want) []pull.Result {
+func (c *jointCall) resultsFor(ctx context.Context, asked assignment, wants []pull.Want) []pull.Result {
 	class, places := c.find(wants)
-	if places == nil || !slices.Equal(c.sources, sh.sources) {
+	if places == nil || !slices.Equal(c.sources, asked.sources) {
 		return nil
 	}
 	select {

@@ -152,10 +152,10 @@ func (s *shard) pastContributors(ctx context.Context, of listing, p *plan.Plan, 
 // fetchOfPast returns the pull.Fetch of one of pastContributors. It keeps no panes and no memos, since no header would reach them.
 func (s *shard) fetchOfPast(c *contributor) pull.Fetch {
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-		sh := s.shareOf(c, p, wants, nil)
-		sh.edition = samples.Edition{}
-		return sh.fetch(ctx, p, wants, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-			return s.fetchOrSplit(ctx, p, wants, s.standInFor(sh))
+		asked := s.assignmentOf(c, p, wants, nil)
+		asked.edition = samples.Edition{}
+		return asked.fetch(ctx, p, wants, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+			return s.fetchOrSplit(ctx, p, wants, s.standInFor(asked))
 		})
 	}
 }

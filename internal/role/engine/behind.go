@@ -67,7 +67,7 @@ type behindRequest struct {
 }
 
 func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (census.Count, error) {
-	compiling := memory.Share{Hold: memory.HoldOf(ctx)}
+	compiling := memory.Charge{Hold: memory.HoldOf(ctx)}
 	defer compiling.Release()
 	compiled, err := compileMatchers(&compiling, request.Selectors...)
 	if err != nil {

@@ -102,7 +102,7 @@ const itemBytes = 192
 
 // decodeRequest charges the call for what its body can become, and then decodes it.
 func decodeRequest[Request any](ctx context.Context, body []byte) (request storeapi.Envelope[Request], _ error) {
-	charged := memory.Share{Hold: memory.HoldOf(ctx)}
+	charged := memory.Charge{Hold: memory.HoldOf(ctx)}
 	defer charged.Release()
 	err := charged.Grow(itemBytes * int64(min(len(body), 2*storeapi.MaxListed)))
 	if err != nil {

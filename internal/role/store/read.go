@@ -199,7 +199,7 @@ func (n *Node) lookUp(ctx context.Context, log *samplelog.Log, request storeapi.
 
 func compileMatchers(ctx context.Context, sent []storeapi.Matcher) (matchers []*labels.Matcher, _ error) {
 	var patterns dialect.Patterns
-	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the call ends
+	charged := memory.Charge{Hold: memory.HoldOf(ctx)} // until the call ends
 	for _, m := range sent {
 		// The two enumerations have the same values.
 		matcher, err := remoteread.Compile(&prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: string(m.Name), Value: string(m.Value)}, &patterns, &charged)

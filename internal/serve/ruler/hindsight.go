@@ -77,7 +77,7 @@ func (r *recorder) memory() (longest int64) {
 func (h hindsight) momentsIn(ctx context.Context, span pane.Span) (all []moment, _ error) {
 	for _, v := range h.rule.versions {
 		own := h.ruler.newAlerting(v.spec)
-		own.share.room = &room{limit: math.MaxInt64} // The moments are charged to the hold.
+		own.allowance.room = &room{limit: math.MaxInt64} // The moments are charged to the hold.
 		labeller := own.newLabeller(h.ruler.asker(v.group, v.spec, h.writesBefore), 0)
 		for times := range slices.Chunk(v.group.times(span.Intersect(v.spec.times)), mendSteps) {
 			err := h.ruler.evaluateAll(ctx, v, times, h.writesBefore, func(at time.Time, result promql.Vector) {

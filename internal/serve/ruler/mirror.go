@@ -351,7 +351,7 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 			for _, incident := range taken {
 				needed += incident.bytes()
 			}
-			err := a.share.cover(needed)
+			err := a.allowance.cover(needed)
 			if err != nil {
 				continue
 			}

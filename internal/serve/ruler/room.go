@@ -18,12 +18,12 @@ const roomShare, mirrorShare = 5, 12
 var errNoRoom = errors.New("the engine has no room for the rule's alerts")
 
 // partOf returns a part of an account's ceiling, which it may lack.
-func partOf(account *memory.Account, share int64) int64 {
+func partOf(account *memory.Account, parts int64) int64 {
 	ceiling := account.Usage().Ceiling
 	if ceiling == 0 {
 		return math.MaxInt64
 	}
-	return ceiling / share
+	return ceiling / parts
 }
 
 // bytes is the most that an alert takes. That is during an evaluation, which expands it again and writes its two series.
@@ -45,20 +45,20 @@ func (s alertSet) bytes() (total int64) {
 // room is the memory for the alerts of all rules that an engine runs.
 type room struct {
 	limit int64
-	// mu also guards the shares.
+	// mu also guards the allowances.
 	mu   sync.Mutex
 	used int64
 }
 
-// share is one rule's part of a room.
-type share struct {
+// allowance is one rule's part of a room.
+type allowance struct {
 	room   *room
 	bytes  int64
 	closed bool
 }
 
-// cover makes the share at least so large. It must leave free half its own size, so a storm in a few rules leaves room for the rest.
-func (s *share) cover(bytes int64) error {
+// cover makes the allowance at least so large. It must leave free half its own size, so a storm in a few rules leaves room for the rest.
+func (s *allowance) cover(bytes int64) error {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	if bytes <= s.bytes {
@@ -74,22 +74,22 @@ func (s *share) cover(bytes int64) error {
 	return nil
 }
 
-// set makes the share what the rule is found to take.
-func (s *share) set(bytes int64) {
+// set makes the allowance what the rule is found to take.
+func (s *allowance) set(bytes int64) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	s.resize(bytes)
 }
 
-// close gives the share back for good, though a job that was stopped may yet use it.
-func (s *share) close() {
+// close gives the allowance back for good, though a job that was stopped may yet use it.
+func (s *allowance) close() {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	s.resize(0)
 	s.closed = true
 }
 
-func (s *share) resize(bytes int64) {
+func (s *allowance) resize(bytes int64) {
 	if !s.closed {
 		s.room.used += bytes - s.bytes
 		s.bytes = bytes

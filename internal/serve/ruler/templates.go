@@ -55,7 +55,7 @@ func (l *labeller) momentOf(ctx context.Context, at time.Time, result promql.Vec
 	if l.limit > 0 && len(result) > l.limit {
 		excess = fmt.Errorf("exceeded limit of %d with %d alerts", l.limit, len(result))
 	} else {
-		excess = l.share.cover(leastAlertBytes * int64(len(result)))
+		excess = l.allowance.cover(leastAlertBytes * int64(len(result)))
 	}
 	m, isActive := moment{at: at, found: map[uint64]*sighting{}}, map[uint64]bool{}
 	if excess != nil {
@@ -118,9 +118,9 @@ func (a *alerting) annotate(ctx context.Context, paths map[uint64]*path, ask rul
 			if way.from != nil && shown == way.to {
 				needed -= way.from.bytes()
 			}
-			excess = a.share.cover(needed)
+			excess = a.allowance.cover(needed)
 			if excess == nil && count == sampleAlerts { // Rules that grew side by side would all run out together.
-				excess = a.share.cover(expanded / sampleAlerts * int64(len(paths)))
+				excess = a.allowance.cover(expanded / sampleAlerts * int64(len(paths)))
 			}
 			if excess == nil && !labels.Equal(shown.Annotations, made.Annotations) { // The mirror and the notifier's queue share the old text.
 				shown.Annotations = made.Annotations

@@ -94,7 +94,7 @@ func readHeader(ctx context.Context, pages *pageSet) (*header, int, error) {
 	// Only the parts are needed from now on, and not the pages that they were copied from.
 	clear(pages.pages)
 	pages.release()
-	err = pages.share.Grow(int64(len(parts[0]) + len(parts[1]) + bytes))
+	err = pages.charged.Grow(int64(len(parts[0]) + len(parts[1]) + bytes))
 	if err != nil {
 		return nil, 0, err
 	}

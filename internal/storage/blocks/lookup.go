@@ -51,8 +51,8 @@ func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matcher
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLookups)
-	found := &foundTexts{limit: limit, texts: []string{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
-	defer found.share.Release()
+	found := &foundTexts{limit: limit, texts: []string{}, charged: memory.Charge{Hold: memory.HoldOf(ctx)}}
+	defer found.charged.Release()
 	for _, r := range q.readers {
 		inBlock := func() error {
 			leave, err := q.awaitRoom(ctx, r.meta.HeaderBytes)
@@ -82,10 +82,10 @@ func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matcher
 
 // foundTexts gathers the first names or values, up to a limit. It has copies, which keep no header in memory.
 type foundTexts struct {
-	limit int
-	mu    sync.Mutex
-	texts []string
-	share memory.Share
+	limit   int
+	mu      sync.Mutex
+	texts   []string
+	charged memory.Charge
 }
 
 // textBytes is about what a text takes apart from its characters, while a list is joined with another.
@@ -110,7 +110,7 @@ func (f *foundTexts) add(more []string) error {
 		}
 		both = append(both, text)
 		bytes += textBytes + len(text)
-		err := f.share.Cover(int64(bytes))
+		err := f.charged.Cover(int64(bytes))
 		if err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func (l *lookup) matching(ctx context.Context) ([]storage.SeriesRef, error) {
 	for matching.Next() {
 		if len(refs) == cap(refs) {
 			more := max(len(refs), 256)
-			err := l.postings.pages.share.Grow(int64(8 * more))
+			err := l.postings.pages.charged.Grow(int64(8 * more))
 			if err != nil {
 				return nil, err
 			}

@@ -92,9 +92,9 @@ func readChecked(body io.Reader, data []byte, checksum uint32) error {
 // They are charged until release. One goroutine at a time uses it.
 type pageSet struct {
 	*reader
-	files []directoryEntry
-	pages map[address][]byte
-	share memory.Share
+	files   []directoryEntry
+	pages   map[address][]byte
+	charged memory.Charge
 }
 
 func (r *reader) newPageSet(ctx context.Context) (*pageSet, error) {
@@ -102,10 +102,10 @@ func (r *reader) newPageSet(ctx context.Context) (*pageSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pageSet{reader: r, files: files, pages: map[address][]byte{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}, nil
+	return &pageSet{reader: r, files: files, pages: map[address][]byte{}, charged: memory.Charge{Hold: memory.HoldOf(ctx)}}, nil
 }
 
-func (s *pageSet) release() { s.share.Release() }
+func (s *pageSet) release() { s.charged.Release() }
 
 // end returns the end of a's file.
 func (s *pageSet) end(a address) address {
@@ -135,7 +135,7 @@ func (s *pageSet) load(ctx context.Context, extents []extent) error {
 			previous = page
 		}
 	}
-	err = s.share.Grow(int64(len(s.pages)-had) * pageBytes)
+	err = s.charged.Grow(int64(len(s.pages)-had) * pageBytes)
 	if err == nil && len(missing) > 0 {
 		slices.Sort(missing)
 		err = s.fetch(ctx, missing)
@@ -238,7 +238,7 @@ func (s *pageSet) read(ctx context.Context, extents ...extent) ([][]byte, error)
 			copied += int64(e.end - e.start)
 		}
 	}
-	err = s.share.Grow(copied)
+	err = s.charged.Grow(copied)
 	if err != nil {
 		return nil, err
 	}

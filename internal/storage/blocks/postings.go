@@ -88,7 +88,7 @@ func (p *postingsReader) fail(err error) index.Postings {
 }
 
 func (p *postingsReader) read(ctx context.Context, extents []extent) ([]index.Postings, error) {
-	err := p.pages.share.Grow(int64(len(extents)) * bytesPerList)
+	err := p.pages.charged.Grow(int64(len(extents)) * bytesPerList)
 	if err != nil {
 		return nil, err
 	}

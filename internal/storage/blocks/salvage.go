@@ -24,8 +24,8 @@ import (
 // the bucket is an error, and never a loss. It reuses its slice of samples.
 func (s Store) Salvage(ctx context.Context, meta Meta) iter.Seq2[series.Series, error] {
 	return func(yield func(series.Series, error) bool) {
-		v := &salvager{reader: &reader{store: s, meta: meta, once: true}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
-		defer v.share.Release()
+		v := &salvager{reader: &reader{store: s, meta: meta, once: true}, charged: memory.Charge{Hold: memory.HoldOf(ctx)}}
+		defer v.charged.Release()
 		err := v.open(ctx)
 		if err == nil {
 			err = v.walk(ctx, yield)
@@ -41,7 +41,7 @@ func isFailure(err error) bool { return err != nil && !errors.Is(err, ErrDamaged
 // salvager reads the entries of a block one after the other, and so needs no postings.
 type salvager struct {
 	*reader
-	share         memory.Share
+	charged       memory.Charge
 	index, chunks pageWindow
 	header        header
 	// entries is the part of the index that has them.
@@ -66,7 +66,7 @@ func (v *salvager) open(ctx context.Context) error {
 	}
 	end := start + 4 + address(binary.BigEndian.Uint32(length)) + crc32.Size
 	// The symbols are copied twice, and each takes a string's header.
-	err = v.share.Grow(4 * int64(end))
+	err = v.charged.Grow(4 * int64(end))
 	if err != nil {
 		return err
 	}

@@ -167,7 +167,7 @@ type writer struct {
 	// segment is the one being filled, and tables are of those before it.
 	segment []byte
 	tables  []table
-	share   memory.Share
+	charged memory.Charge
 	// last is the newest series, which may get more chunks. The index does not have it yet.
 	last entry
 }
@@ -186,11 +186,11 @@ func newWriter(ctx context.Context, store Store) (*writer, error) {
 	if store.NewFolder != nil {
 		meta.Folder = store.NewFolder()
 	}
-	return &writer{store: store, meta: meta, index: index, share: memory.Share{Hold: hold}}, nil
+	return &writer{store: store, meta: meta, index: index, charged: memory.Charge{Hold: hold}}, nil
 }
 
 func (w *writer) close() {
-	w.share.Release()
+	w.charged.Release()
 	w.index.close()
 }
 
@@ -260,7 +260,7 @@ func (w *writer) reserve(more int) error {
 		return nil
 	}
 	size := max(min(2*needed, segmentBytes), needed) * 9 / 8
-	err := w.share.Cover(int64(size))
+	err := w.charged.Cover(int64(size))
 	if err != nil {
 		return err
 	}
@@ -286,7 +286,7 @@ func (w *writer) uploadSegment(ctx context.Context) error {
 	sums, err := w.upload(ctx, w.meta.key(w.meta.Segments), bytes.NewReader(w.segment), int64(len(w.segment)))
 	w.tables = append(w.tables, sums)
 	w.segment = nil
-	w.share.Release()
+	w.charged.Release()
 	return err
 }
 

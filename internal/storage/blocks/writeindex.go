@@ -51,8 +51,8 @@ type indexBuilder struct {
 	// bytes is what the symbols and series count towards Cache.maxIndexBytes.
 	bytes int64
 	// record has room for the longest entry.
-	record []byte
-	share  memory.Share
+	record  []byte
+	charged memory.Charge
 }
 
 func newIndexBuilder(scratch string, hold *memory.Hold) (*indexBuilder, error) {
@@ -73,12 +73,12 @@ func newIndexBuilder(scratch string, hold *memory.Hold) (*indexBuilder, error) {
 		file:    file,
 		out:     bufio.NewWriterSize(file, 64<<10),
 		symbols: map[string]struct{}{"": {}},
-		share:   memory.Share{Hold: hold},
+		charged: memory.Charge{Hold: hold},
 	}, nil
 }
 
 func (b *indexBuilder) close() {
-	b.share.Release()
+	b.charged.Release()
 	b.file.Close()
 	os.RemoveAll(b.dir)
 }
@@ -115,7 +115,7 @@ func (b *indexBuilder) addSymbol(symbol string) error {
 	if _, known := b.symbols[symbol]; known {
 		return nil
 	}
-	err := b.share.Grow(int64(len(symbol) + bytesPerSymbol))
+	err := b.charged.Grow(int64(len(symbol) + bytesPerSymbol))
 	if err != nil {
 		return err
 	}
@@ -126,8 +126,8 @@ func (b *indexBuilder) addSymbol(symbol string) error {
 
 // build returns the index, which the caller must close.
 func (b *indexBuilder) build(ctx context.Context) (*os.File, error) {
-	defer b.share.Release()
-	err := b.share.Grow(int64(indexWriterBytes + b.count*bytesPerSeries))
+	defer b.charged.Release()
+	err := b.charged.Grow(int64(indexWriterBytes + b.count*bytesPerSeries))
 	if err != nil {
 		return nil, err
 	}

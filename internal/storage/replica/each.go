@@ -25,7 +25,7 @@ func withoutShown(matchers []*labels.Matcher) []*labels.Matcher {
 // each has copies under the labels that name their replica with ShownLabel.
 type each struct {
 	byLabels map[string]*renamed
-	share    memory.Share
+	charged  memory.Charge
 }
 
 // renamed is one replica's series. It has several parts if the labels that name targets or replicas were changed.
@@ -67,7 +67,7 @@ func (r *renamed) Bytes() int {
 
 // gatherEach drains a set of copies, and keeps those whose replica satisfies the matchers on ShownLabel.
 func gatherEach(ctx context.Context, copies storage.SeriesSet, span pane.Span, matchers []*labels.Matcher) (*each, error) {
-	e := &each{byLabels: map[string]*renamed{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
+	e := &each{byLabels: map[string]*renamed{}, charged: memory.Charge{Hold: memory.HoldOf(ctx)}}
 	var err error
 	for err == nil && copies.Next() {
 		c := copies.At()
@@ -88,7 +88,7 @@ func gatherEach(ctx context.Context, copies storage.SeriesSet, span pane.Span, m
 		} else {
 			r.parts = append(r.parts, c)
 		}
-		err = charge(&e.share, c)
+		err = charge(&e.charged, c)
 	}
 	err = cmp.Or(err, copies.Err())
 	if err != nil {
@@ -117,5 +117,5 @@ func (e *each) series() []storage.Series {
 
 func (e *each) release() {
 	e.byLabels = nil
-	e.share.Release()
+	e.charged.Release()
 }

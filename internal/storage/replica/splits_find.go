@@ -68,8 +68,8 @@ func unevenTargets(ctx context.Context, q storage.Querier, span pane.Span) (targ
 }
 
 func findSplit(ctx context.Context, q storage.Querier, span pane.Span, target labels.Labels) (_ Split, found bool, _ error) {
-	share := memory.Share{Hold: memory.HoldOf(ctx)}
-	defer share.Release()
+	charged := memory.Charge{Hold: memory.HoldOf(ctx)}
+	defer charged.Release()
 	senders, metrics := map[string]*sender{}, map[string]bool{}
 	set := q.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, copiesOf(targetSet{"": target}.matchers())...)
 	for set.Next() {
@@ -78,7 +78,7 @@ func findSplit(ctx context.Context, q storage.Querier, span pane.Span, target la
 			continue
 		}
 		times, err := lastRun(set.At(), span)
-		err = cmp.Or(err, charge(&share, set.At()))
+		err = cmp.Or(err, charge(&charged, set.At()))
 		if err != nil {
 			return Split{}, false, err
 		}

@@ -181,8 +181,8 @@ func readParts(data []byte) iter.Seq2[batchPart, error] {
 // decodeParts yields a series for each part. It reuses the slice of samples.
 func decodeParts(data []byte, hold *memory.Hold) iter.Seq2[series.Series, error] {
 	return func(yield func(series.Series, error) bool) {
-		d := partDecoder{share: memory.Share{Hold: hold}}
-		defer d.share.Release()
+		d := partDecoder{charged: memory.Charge{Hold: hold}}
+		defer d.charged.Release()
 		for part, err := range readParts(data) {
 			if err == nil {
 				err = d.decode(part)
@@ -195,7 +195,7 @@ func decodeParts(data []byte, hold *memory.Hold) iter.Seq2[series.Series, error]
 }
 
 type partDecoder struct {
-	share   memory.Share
+	charged memory.Charge
 	times   []int64
 	cells   []segment.Cell
 	samples []series.Sample
@@ -203,7 +203,7 @@ type partDecoder struct {
 
 func (d *partDecoder) decode(part batchPart) error {
 	d.times, d.samples = d.times[:0], d.samples[:0]
-	err := d.share.Cover(partExpansion * int64(len(part.times)+len(part.cells)))
+	err := d.charged.Cover(partExpansion * int64(len(part.times)+len(part.cells)))
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ type existingSamples struct {
 	// decoded is the samples of chunk, which was used last.
 	chunk   chunkenc.Chunk
 	decoded []series.Sample
-	share   memory.Share
+	charged memory.Charge
 }
 
 // metricWindow is one metric in the blocks.Window that starts at a time. A backlog stays in one for many writes.
@@ -78,8 +78,8 @@ type window struct {
 // begin prepares for a transaction.
 func (e *existingSamples) begin(v view) {
 	if e.blockChanges != v.source.blockChanges {
-		e.share.Release()
-		*e = existingSamples{blockChanges: v.source.blockChanges, share: e.share}
+		e.charged.Release()
+		*e = existingSamples{blockChanges: v.source.blockChanges, charged: e.charged}
 	}
 	e.wanted = nil
 	e.wantsActive = false
@@ -233,7 +233,7 @@ func (e *existingSamples) fillWindows(set storage.ChunkSeriesSet, start int64, r
 				continue
 			}
 		}
-		stored, size, err := copyChunks(set.At().Iterator(nil), times, &e.share)
+		stored, size, err := copyChunks(set.At().Iterator(nil), times, &e.charged)
 		if err != nil {
 			return err
 		}
@@ -245,14 +245,14 @@ func (e *existingSamples) fillWindows(set storage.ChunkSeriesSet, start int64, r
 }
 
 // copyChunks returns copies of the chunks that overlap a span, and their size. They outlive their querier.
-func copyChunks(it chunks.Iterator, span pane.Span, share *memory.Share) (copied []chunks.Meta, size int, err error) {
+func copyChunks(it chunks.Iterator, span pane.Span, charged *memory.Charge) (copied []chunks.Meta, size int, err error) {
 	for it.Next() {
 		meta := it.At()
 		if meta.MaxTime < span.From || meta.MinTime > span.To {
 			continue
 		}
 		cost := 160 + len(meta.Chunk.Bytes())
-		err := share.Grow(int64(cost))
+		err := charged.Grow(int64(cost))
 		if err != nil {
 			return nil, 0, err
 		}
@@ -275,7 +275,7 @@ func (l *Log) readActive(ctx context.Context, v view, e *existingSamples, now in
 	set := querier.Select(ctx, false, hints, sourceMatchers(l.sourceLabels, v.source.name)[0]...)
 	for set.Next() {
 		name := set.At().Labels()
-		err := e.share.Grow(knownSeriesBytes + int64(name.ByteSize()))
+		err := e.charged.Grow(knownSeriesBytes + int64(name.ByteSize()))
 		if err != nil {
 			return err
 		}

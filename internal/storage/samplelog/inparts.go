@@ -85,10 +85,10 @@ func (p *Pending) appendInParts(ctx context.Context, w *Write, r *rules, g *grou
 
 // appendCharged is appendSource with a charge for the group's own samples, which also covers its verdicts.
 func (p *Pending) appendCharged(ctx context.Context, w *Write, r *rules, g *group) error {
-	share := memory.Share{Hold: memory.HoldOf(ctx)}
-	defer share.Release()
+	charged := memory.Charge{Hold: memory.HoldOf(ctx)}
+	defer charged.Release()
 	for _, index := range g.indexes {
-		err := share.Grow(2 * int64(series.Bytes(w.Series[index])))
+		err := charged.Grow(2 * int64(series.Bytes(w.Series[index])))
 		if err != nil {
 			return err
 		}

@@ -33,8 +33,8 @@ func (q *querier) LabelValues(ctx context.Context, name string, hints *storage.L
 type blockLookUp func(selector []*labels.Matcher) ([]string, annotations.Annotations, error)
 
 func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, inBlocks blockLookUp, inPart func(*lookUp)) ([]string, annotations.Annotations, error) {
-	share := memory.Share{Hold: memory.HoldOf(ctx)}
-	defer share.Release()
+	charged := memory.Charge{Hold: memory.HoldOf(ctx)}
+	defer charged.Release()
 	u := &lookUp{search: newSearch(matchers, q.span), texts: map[string]bool{}, missing: map[segment.PairID]bool{}}
 	for _, selector := range q.blockSelectors(q.span, matchers) {
 		texts, _, err := inBlocks(selector)
@@ -52,7 +52,7 @@ func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matcher
 				inPart(u)
 			}
 		}
-		err := errors.Join(ctx.Err(), share.Cover(64*int64(len(u.texts))))
+		err := errors.Join(ctx.Err(), charged.Cover(64*int64(len(u.texts))))
 		if err != nil {
 			return nil, nil, err
 		}

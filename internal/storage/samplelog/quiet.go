@@ -49,7 +49,7 @@ func (l *Log) countQuiet(ctx context.Context) (failure error) {
 func (l *Log) countSeriesOf(ctx context.Context, name plan.Source) error {
 	ctx, hold, end := l.maintenanceContext(ctx)
 	defer end()
-	found := &existingSamples{share: memory.Share{Hold: hold}}
+	found := &existingSamples{charged: memory.Charge{Hold: hold}}
 	for {
 		a, v, err := l.lockAppender(ctx, name, func() func() { return func() {} })
 		if err != nil {

@@ -137,7 +137,7 @@ func (l *Log) sourcesInBlock(ctx context.Context, meta blocks.Meta) (importedSou
 	querier := l.blockStore().Querier([]blocks.Meta{meta}, meta.MinTime, meta.MaxTime)
 	defer querier.Close()
 	found := importedSources{}
-	charged := memory.Share{Hold: hold}
+	charged := memory.Charge{Hold: hold}
 	times := pane.Spans{{From: meta.MinTime, To: meta.MaxTime}}
 	set := querier.Select(ctx, false, &storage.SelectHints{Start: meta.MinTime, End: meta.MaxTime, Func: "series"})
 	for set.Next() {

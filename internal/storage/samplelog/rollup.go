@@ -171,7 +171,7 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 			uploads.Go(func() error { return l.objects.Data().Put(ctx, folder+name, object, object.size()) })
 		}
 	}
-	buffer := memory.Share{Hold: hold}
+	buffer := memory.Charge{Hold: hold}
 	mergeRoom := l.resources.percent(mergedPercent)
 	var piece pieceWriter
 	flush := func() {

@@ -28,7 +28,7 @@ type selection struct {
 
 	// mu guards the memory of parts and of the largest series that has been decoded.
 	mu               sync.Mutex
-	listed, decoding memory.Share
+	listed, decoding memory.Charge
 }
 
 // partSeries is at least one series of a part.

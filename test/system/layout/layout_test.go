@@ -146,3 +146,17 @@ func TestFilesStayShort(t *testing.T) {
 		assert.LessOrEqual(t, bytes.Count(f.text, []byte("\n")), 600, "split %s by job", f.path)
 	}
 }
+
+// The glossary of docs/design.md gives each of these words one meaning, where the code once had several.
+func TestShareAndCutKeepOneMeaning(t *testing.T) {
+	share := regexp.MustCompile(`(?m)^type [sS]hares? .*`)
+	cut := regexp.MustCompile(`(?m)^(type |func (\(.*?\) )?)Cut\b.*`)
+	for _, f := range sources(t) {
+		if !within(f.path, "planning/planner") {
+			assert.Empty(t, string(share.Find(f.text)), "%s: a share is a fraction of a budget", f.path)
+		}
+		if !within(f.path, "storage/samplelog", "test") {
+			assert.Empty(t, string(cut.Find(f.text)), "%s: a cut moves a log's samples into blocks", f.path)
+		}
+	}
+}

@@ -21,9 +21,9 @@ import (
 type meter struct {
 	dialect.Estimate
 	storage.Queryable
-	root  parser.Expr
-	steps Steps
-	share *memory.Share
+	root    parser.Expr
+	steps   Steps
+	charged *memory.Charge
 	// selectors finds a selector by the address of its matchers, which is all that a Select is told of it.
 	selectors map[**labels.Matcher]selection
 	// size adds up all the series met, and estimated is what it was at the last estimate.
@@ -102,7 +102,7 @@ func (m *meter) groupsAbove(path []parser.Node) *distinct {
 func (n *Session) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s Steps) (storage.Queryable, error) {
 	m := &meter{
 		Estimate:  dialect.Estimate{Met: map[parser.Expr]*dialect.Shape{}, Paired: map[*parser.BinaryExpr]dialect.Pairs{}, MostPoints: float64(n.points)},
-		Queryable: over, root: expr, steps: s, share: n.NewShare(ctx), selectors: map[**labels.Matcher]selection{},
+		Queryable: over, root: expr, steps: s, charged: n.NewCharge(ctx), selectors: map[**labels.Matcher]selection{},
 	}
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
@@ -135,7 +135,7 @@ func (m *meter) charge() error {
 		return nil
 	}
 	m.estimated = m.size
-	return NoRoom(m.share.Cover(m.Peak(m.root, m.steps.End-m.steps.Start, m.steps.Step)))
+	return NoRoom(m.charged.Cover(m.Peak(m.root, m.steps.End-m.steps.Start, m.steps.Step)))
 }
 
 // countValues returns what sees each step's operand of a count_values, and counts the series that it is about to make.

@@ -96,7 +96,7 @@ func (g *Graph) checkMissing() error {
 // a ranking or a count of very many groups. It evaluates up to width steps at a time, and keeps only their results.
 func (n *Session) inSlices(ctx context.Context, g *Graph, width int) (*Partial, error) {
 	result := &Partial{Steps: g.Steps, Missing: g.Missing}
-	kept, points := n.NewShare(ctx), 0
+	kept, points := n.NewCharge(ctx), 0
 	for _, held := range Stretches(g.Missing, false) {
 		for from := held.From; from < held.To; {
 			to := min(from+width, held.To)

@@ -104,7 +104,7 @@ func (n *Session) Stitch(ctx context.Context, parts []parser.Value) (parser.Valu
 			points += len(s.Floats) + len(s.Histograms)
 		}
 	}
-	err := n.NewShare(ctx).Grow(stitchedPointBytes * int64(points))
+	err := n.NewCharge(ctx).Grow(stitchedPointBytes * int64(points))
 	if err != nil {
 		return nil, NoRoom(err)
 	}

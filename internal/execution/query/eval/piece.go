@@ -42,7 +42,7 @@ func (n *Session) Evaluate(ctx context.Context, q *Query, s Steps) (p *Piece, er
 func (n *Session) evaluateInTurn(ctx context.Context, q *Query, s Steps) (_ *Piece, err error) {
 	run := kernel.NewRun(n.Layouts, s.Times(0), n.points)
 	n.OnClose(run.Release)
-	tables := n.NewShare(ctx)
+	tables := n.NewCharge(ctx)
 	run.Charge = func(bytes int64) error { return NoRoom(tables.Grow(bytes)) }
 	p := &Piece{Steps: s, query: q, run: run}
 	ev := &evaluation{

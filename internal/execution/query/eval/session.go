@@ -80,11 +80,11 @@ func (n *Session) releaseFrom(first int) {
 	n.cleanups = n.cleanups[:first]
 }
 
-// NewShare returns a part of the request's memory that is given back when the session is closed.
-func (n *Session) NewShare(ctx context.Context) *memory.Share {
-	share := &memory.Share{Hold: memory.HoldOf(ctx)}
-	n.OnClose(share.Release)
-	return share
+// NewCharge returns a part of the request's memory that is given back when the session is closed.
+func (n *Session) NewCharge(ctx context.Context) *memory.Charge {
+	charged := &memory.Charge{Hold: memory.HoldOf(ctx)}
+	n.OnClose(charged.Release)
+	return charged
 }
 
 // Compute runs an evaluation over some steps that reads no raw samples. One that outlasts its lane is stopped,

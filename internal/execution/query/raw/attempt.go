@@ -38,7 +38,7 @@ type Attempt struct {
 	turn            *schedule.Turn
 	series, samples int64
 	// fetched is the memory of what has been read.
-	fetched memory.Share
+	fetched memory.Charge
 }
 
 var errEvicted = errors.New("the query gave way to others")

@@ -34,23 +34,23 @@ func (f *fleetEvaluation) gather(ctx context.Context, q *fleetQuery) error {
 	}
 	defer func(began time.Time) { f.result.Stats.Waited += time.Since(began) }(time.Now())
 	f.result.Asked = q.plan.Summaries
-	share, missing := f.query.Session.NewShare(ctx), q.times()
+	charged, missing := f.query.Session.NewCharge(ctx), q.times()
 	if q.joinsTimes() {
 		if err := f.admit(ctx, q); err != nil {
 			return err
 		}
-		return f.call(ctx, q, missing.Hull(), share)
+		return f.call(ctx, q, missing.Hull(), charged)
 	}
 	if earlier := f.cachedPanesOf(q); earlier != nil {
 		var err error
-		missing, err = f.refresh(ctx, q, earlier, share)
+		missing, err = f.refresh(ctx, q, earlier, charged)
 		if err != nil {
 			return err
 		}
 	} else if err := f.admit(ctx, q); err != nil {
 		return err
 	}
-	if err := f.ask(ctx, q, missing, share); err != nil {
+	if err := f.ask(ctx, q, missing, charged); err != nil {
 		return err
 	}
 	f.cachePanes(q)
@@ -58,7 +58,7 @@ func (f *fleetEvaluation) gather(ctx context.Context, q *fleetQuery) error {
 }
 
 // ask adds the panes of some times to q.
-func (f *fleetEvaluation) ask(ctx context.Context, q *fleetQuery, times pane.Spans, share *memory.Share) error {
+func (f *fleetEvaluation) ask(ctx context.Context, q *fleetQuery, times pane.Spans, charged *memory.Charge) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(spansAtOnce)
 	if f.asksRawNodes() && !f.narrow {
@@ -67,14 +67,14 @@ func (f *fleetEvaluation) ask(ctx context.Context, q *fleetQuery, times pane.Spa
 	q.unanswered.Store(times.Length())
 	for _, span := range slices.Backward(times) {
 		for _, call := range q.cut(span, q.most) {
-			calls.Go(func() error { return guard.Run(func() error { return f.call(ctx, q, call, share) }) })
+			calls.Go(func() error { return guard.Run(func() error { return f.call(ctx, q, call, charged) }) })
 		}
 	}
 	return calls.Wait()
 }
 
 // call asks once for some times, and then for halves of them if that was too much for some tier.
-func (f *fleetEvaluation) call(ctx context.Context, q *fleetQuery, times pane.Span, share *memory.Share) error {
+func (f *fleetEvaluation) call(ctx context.Context, q *fleetQuery, times pane.Span, charged *memory.Charge) error {
 	var wants []pull.Want
 	var most int64
 	for i, s := range q.plan.Summaries {
@@ -96,7 +96,7 @@ func (f *fleetEvaluation) call(ctx context.Context, q *fleetQuery, times pane.Sp
 	}
 	if wire.LessMayFit(err) && most > 1 && !q.joinsTimes() {
 		for _, half := range q.cut(times, (most+1)/2) {
-			if err := f.call(ctx, q, half, share); err != nil {
+			if err := f.call(ctx, q, half, charged); err != nil {
 				return err
 			}
 		}
@@ -130,7 +130,7 @@ func (f *fleetEvaluation) call(ctx context.Context, q *fleetQuery, times pane.Sp
 	if stats.Agents > 0 || !readStore {
 		q.via |= ViaAgents
 	}
-	return eval.NoRoom(share.Grow(bytes))
+	return eval.NoRoom(charged.Grow(bytes))
 }
 
 // send returns a block for each want. The query has so many calls like it left.

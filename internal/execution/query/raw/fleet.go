@@ -292,7 +292,7 @@ type fleetPanes struct {
 var _ eval.Sized = fleetPanes{}
 
 func (v fleetPanes) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
-	room := memory.Share{Hold: memory.HoldOf(ctx)}
+	room := memory.Charge{Hold: memory.HoldOf(ctx)}
 	defer room.Release() // The evaluation is charged for the table next.
 	read.Summary = summary.Stored(read.Summary)
 	return v.query.panes[v.i].Read(read, times, room.Grow)

@@ -55,7 +55,7 @@ func (q *fleetQuery) missingFrom(k *cachedPanes) pane.Spans {
 }
 
 // refresh fills q with its new panes and with those of k that still hold. It returns the times that are left to ask for.
-func (f *fleetEvaluation) refresh(ctx context.Context, q *fleetQuery, k *cachedPanes, share *memory.Share) (pane.Spans, error) {
+func (f *fleetEvaluation) refresh(ctx context.Context, q *fleetQuery, k *cachedPanes, charged *memory.Charge) (pane.Spans, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	touched, fleet := make(chan pane.Spans, 1), f.fleet.marker()
@@ -74,7 +74,7 @@ func (f *fleetEvaluation) refresh(ctx context.Context, q *fleetQuery, k *cachedP
 	}()
 	fresh := q.missingFrom(k)
 	q.most = k.most
-	if err := f.ask(ctx, q, fresh, share); err != nil {
+	if err := f.ask(ctx, q, fresh, charged); err != nil {
 		return nil, err
 	}
 	stale := q.times()

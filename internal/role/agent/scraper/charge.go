@@ -67,7 +67,7 @@ type chargedConn struct {
 	failed   func(cause error)
 
 	mu   sync.Mutex
-	page memory.Share
+	page memory.Charge
 	// bytes is how much of the page has arrived.
 	bytes int64
 }

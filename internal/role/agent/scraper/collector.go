@@ -75,7 +75,7 @@ type appender struct {
 	// bytes is the size of the scrape as a write, and memory what its series take until it is committed.
 	bytes, memory int
 	// charged has a hold from the first series of a scrape to its end.
-	charged memory.Share
+	charged memory.Charge
 }
 
 // naming is all that the labels of a series depend on, besides those that its loop gives.
@@ -202,7 +202,7 @@ func (a *appender) admit(s scraped, isNew bool) error {
 		return fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
 	}
 	if a.charged.Hold == nil {
-		a.charged = memory.Share{Hold: a.account.Open(memory.Upkeep, func(error) {})}
+		a.charged = memory.Charge{Hold: a.account.Open(memory.Upkeep, func(error) {})}
 	}
 	charge := func() error { return a.charged.Cover(int64(a.memory + pieceCopies*min(a.weight(), a.pieceBytes))) }
 	if s.sample.Stale() || isReport(s.sent) {
@@ -223,7 +223,7 @@ func (a *appender) release() {
 		buffers.Put(new(a.scraped[:0]))
 	}
 	a.charged.Hold.Close()
-	a.scraped, a.charged = nil, memory.Share{}
+	a.scraped, a.charged = nil, memory.Charge{}
 	a.bytes, a.memory = 0, 0
 }
 

@@ -26,8 +26,8 @@ const gatherChild = "children = append(children, pull.Child{Fetch: s.cachedFetch
 // bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
 var bugs = []bug{
 	{"during a rollout, an agent's panes of the old generation pass for the new", inAggregator("contributor.go",
-		"	peer, request := sh.agent.peer(), sh.request(p, wants)\n	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
-	peer, request := sh.agent.peer(), sh.request(p, slices.Clone(wants))
+		"	peer, request := asked.agent.peer(), asked.request(p, wants)\n	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
+	peer, request := asked.agent.peer(), asked.request(p, slices.Clone(wants))
 	old := s.follower.State().Plans[p.Generation-1]
 	alike := func(w pull.Want) bool {
 		return old != nil && w.Key.Summary < len(old.Summaries) && old.Summaries[w.Key.Summary].Kind == p.Summary(w.Key).Kind
@@ -44,7 +44,7 @@ var bugs = []bug{
 			b.Key = wants[i].Key
 		}
 	}
-	request = sh.request(p, wants)
+	request = asked.request(p, wants)
 `)},
 	{"a late agent's pane is counted twice", inAggregator("cohort.go", gatherChild,
 		gatherChild+"; if c.agent != nil && c.agent.isSilent() { "+gatherChild+" }")},
@@ -110,11 +110,11 @@ var rareBugs = []bug{
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/dormant_writer", queryAtOldCut},
 	{"TestAQueryFindsAWriteThatNoRoundHasSeen/silent_host", queryAtOldCut},
 	{"TestADormantWriterWakes", inAgent("holding.go", "h.markIncomplete(next.Written.Times())", "")},
-	{"TestALongerPlanServesARetiredSourcesTime", inAggregator("share.go", "!times.Hull().Intersect(src.span).Empty()",
+	{"TestALongerPlanServesARetiredSourcesTime", inAggregator("assignment.go", "!times.Hull().Intersect(src.span).Empty()",
 		"!times.Hull().Intersect(src.span).Empty() && src.span.To > s.now().UnixMilli()-51*3_600_000")},
 	{"TestAnAgentIsAskedBeforeItHearsOfItsOwnWrite", slices.Concat(
 		inAgent("available.go", "behind := held.Whole.Seq < asked.Newest.Seq ||", "behind :="),
-		inAggregator("confirm.go", "if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if i < 0 {"))},
+		inAggregator("confirm.go", "if c.Whole != asked.sources[i].Newest || c.Newest != c.Whole {", "if i < 0 {"))},
 	{"TestAHostThatGainsAMetricIsInItsPanes/late", inAggregator("sourcetable.go", "if len(c.metrics) != before {", "if before < 0 {")},
 	{"TestARoundShowsTheStoreWhatAReadHasSeen", inCollector("positions.go", "	c.trackLastReads()\n", "")},
 	{"TestAnEngineForgetsThatAPeerWasSilent", []edit{{

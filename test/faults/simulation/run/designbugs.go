@@ -22,7 +22,7 @@ var designBugs = []bug{
 	{"TestAPaneGoesWithAPositionBeyondItsCursor/from_a_stand-in", inAggregator("standin.go", "s.history.addUnconfirmed(view.Position)", "")},
 	// An agent's position is compared with the cursor by number.
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go",
-		"if c.Whole != sh.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < sh.sources[i].Newest.Seq {")},
+		"if c.Whole != asked.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < asked.sources[i].Newest.Seq {")},
 	// A merge of history leaves its shard with copies that nobody has confirmed.
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go", "{ return confirm(c.ctx) })", "{ return nil })")},
 	// An engine takes new cursors, and keeps its panes.

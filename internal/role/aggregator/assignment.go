@@ -11,8 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// share is what one call asks of a contributor, as the source table had it at one cursor.
-type share struct {
+// assignment is what one call asks of a contributor, as the source table had it at one cursor.
+type assignment struct {
 	// agent is nil if only a stand-in can answer.
 	agent   *agent
 	cursor  objectlog.Position
@@ -31,18 +31,18 @@ type share struct {
 	joint      *jointCall
 }
 
-// shareOf returns a contributor's share of wants, over the sources in only, or over all if that is empty.
+// assignmentOf returns a contributor's assignment of wants, over the sources in only, or over all if that is empty.
 // It goes by whole bundles: an agent may show a write that no round has read, which a blank pane of the same bundle would lack.
-func (s *shard) shareOf(c *contributor, p *plan.Plan, wants []pull.Want, only map[plan.Source]bool) share {
+func (s *shard) assignmentOf(c *contributor, p *plan.Plan, wants []pull.Want, only map[plan.Source]bool) assignment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sh := share{agent: c.agent, cursor: c.cursor, edition: c.editions.Current(), jointCalls: &c.jointCalls}
+	asked := assignment{agent: c.agent, cursor: c.cursor, edition: c.editions.Current(), jointCalls: &c.jointCalls}
 	var times pane.Spans
 	for _, bundle := range pull.Bundles(p, wants) {
 		if !slices.ContainsFunc(pull.Pick(wants, bundle), func(want pull.Want) bool { return c.meets(p, want) }) {
 			continue
 		}
-		sh.wants = append(sh.wants, bundle...)
+		asked.wants = append(asked.wants, bundle...)
 		for _, i := range bundle {
 			times = times.Union(pane.Spans{dependsOn(p, wants[i])})
 		}
@@ -53,8 +53,8 @@ func (s *shard) shareOf(c *contributor, p *plan.Plan, wants []pull.Want, only ma
 			sources = append(sources, src)
 		}
 	}
-	sh.sources = neededOf(sources)
-	return sh
+	asked.sources = neededOf(sources)
+	return asked
 }
 
 // dependsOn returns the times of the samples that a want's panes are made of.
@@ -66,20 +66,20 @@ func (e extent) meets(p *plan.Plan, want pull.Want) bool {
 	return !dependsOn(p, want).Intersect(e.span).Empty() && e.metrics.Meets(pane.MetricsOf(p.Whole(want.Key).Metrics...))
 }
 
-func (sh share) isEmpty() bool { return len(sh.sources) == 0 || len(sh.wants) == 0 }
+func (asked assignment) isEmpty() bool { return len(asked.sources) == 0 || len(asked.wants) == 0 }
 
-// fetch gets the share's wants, and answers all others with blank panes.
-func (sh share) fetch(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
-	if sh.isEmpty() {
+// fetch gets the assignment's wants, and answers all others with blank panes.
+func (asked assignment) fetch(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
+	if asked.isEmpty() {
 		return pull.Blank(wants)
 	}
-	return pull.Only(sh.wants, fetch)(ctx, p, wants)
+	return pull.Only(asked.wants, fetch)(ctx, p, wants)
 }
 
-func (sh share) request(p *plan.Plan, wants []pull.Want) pull.PanesRequest {
-	request := pull.PanesRequest{Agent: sh.agent.id, PlanID: p.ID, Through: sh.cursor, Sources: sh.sources, Wants: wants}
-	if sh.joint != nil {
-		request.Along = sh.joint.along
+func (asked assignment) request(p *plan.Plan, wants []pull.Want) pull.PanesRequest {
+	request := pull.PanesRequest{Agent: asked.agent.id, PlanID: p.ID, Through: asked.cursor, Sources: asked.sources, Wants: wants}
+	if asked.joint != nil {
+		request.Along = asked.joint.along
 	}
 	return request
 }

@@ -6,48 +6,48 @@ import (
 	"time"
 )
 
-// share is what one origin, or one of its users, has of a queue. It lasts while they have work there.
-type share struct {
-	key shareKey
+// standing is what one origin, or one of its users, has of a queue. It lasts while they have work there.
+type standing struct {
+	key standingKey
 	// present counts the turns that wait or run.
 	present, running int
-	// served is the queue's count of turns when the share last got one.
+	// served is the queue's count of turns when the standing last got one.
 	served uint64
 	// lastLong is how long its last turn in the lane for the longest work took, and refused when one was last refused.
 	lastLong time.Duration
 	refused  time.Time
 }
 
-type shareKey struct {
+type standingKey struct {
 	Client
 	wholeOrigin bool
 }
 
-// compare puts first the share that holds fewer slots, and then the one that has gone longer without a turn.
-func (s *share) compare(other *share) int {
+// compare puts first the standing that holds fewer slots, and then the one that has gone longer without a turn.
+func (s *standing) compare(other *standing) int {
 	return cmp.Or(cmp.Compare(s.running, other.running), cmp.Compare(s.served, other.served))
 }
 
-func (t *Turn) shares() [2]*share { return [2]*share{t.origin, t.user} }
+func (t *Turn) standings() [2]*standing { return [2]*standing{t.origin, t.user} }
 
 func (q *Queue) join(t *Turn, c Client) {
-	enter := func(key shareKey) *share {
-		s := q.shares[key]
+	enter := func(key standingKey) *standing {
+		s := q.standings[key]
 		if s == nil {
-			s = &share{key: key}
-			q.shares[key] = s
+			s = &standing{key: key}
+			q.standings[key] = s
 		}
 		s.present++
 		return s
 	}
-	t.origin, t.user = enter(shareKey{Client{Origin: c.Origin}, true}), enter(shareKey{c, false})
+	t.origin, t.user = enter(standingKey{Client{Origin: c.Origin}, true}), enter(standingKey{c, false})
 }
 
 func (q *Queue) part(t *Turn) {
-	for _, s := range t.shares() {
+	for _, s := range t.standings() {
 		s.present--
 		if s.present == 0 {
-			delete(q.shares, s.key)
+			delete(q.standings, s.key)
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (q *Queue) cedeTo(t *Turn) {
 	}
 }
 
-func holdsSeveral(l *lane, s *share) bool {
+func holdsSeveral(l *lane, s *standing) bool {
 	held := 0
 	for _, t := range l.running {
 		if t.origin == s || t.user == s {
