@@ -198,6 +198,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 
 - [A newcomer adds a kind of summary](a-newcomer-adds-a-kind.md)
 - [Names that say what they do, and a request in stages](names-and-states.md)
+- [What a review's list of deletions came to, and two words](deletions-and-two-words.md)
 - [Layers, headers and the tests' folders](layers-and-headers.md)
 - [The query package in three parts](query-in-three-parts.md)
 
