@@ -34,7 +34,7 @@ func faults() (all []fault) {
 		}
 		all = append(all, clockFault(role), oneHoursAhead(role))
 	}
-	return append(slices.Concat(all, identityFaults(), regionFaults(), copyFaults(), ruleFaults()),
+	return append(slices.Concat(all, identityFaults(), regionFaults(), copyFaults(), ruleFaults(), lateRuleFaults()),
 		sharedClock("all controllers"),
 		fault{name: "fill the leader's disk", prepare: func(w *world) harm { return controllersFull(w, w.victim("controller")) }},
 		fault{name: "fill all controllers' disks", prepare: func(w *world) harm { return controllersFull(w, w.all("controller")...) }},

@@ -90,13 +90,17 @@ func gapsLeft(w *world) harm {
 		store.restart()
 		back := time.Now()
 		w.awaitWholeStore(back)
+		w.storeBack.Wait()
+		over := w.Begin(trial.Excuse{Fault: "the restarts", AllEnginesRefuse: true})
 		for _, n := range append(w.all("raw"), engine) {
 			w.Must(n.Kill(w.T.Context()))
 		}
+		w.storeBack.Go(w.watchForTheStore)
 		r := storeCount()
 		r.Draw = len(w.destroyed) > 0 // Nobody has given those up, so the gaps stay unmended.
 		w.Must(cluster.AwaitUntil(back.Add(trial.GapHold+time.Minute), "engines answer rules again", func() error { return w.allWarn(r, true) }))
 		w.endLoss()
+		over()
 	}
 	return h
 }

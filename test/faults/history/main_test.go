@@ -113,7 +113,7 @@ func checkHistories(t *testing.T, kind storeKind) {
 				t.Logf("%s memory is short, so one cluster fewer runs", time.Now().Format(time.TimeOnly))
 				return false
 			}
-			first, ok := todo.next(altered)
+			first, ok := todo.next(altered, true)
 			if !ok {
 				return false
 			}
@@ -123,7 +123,7 @@ func checkHistories(t *testing.T, kind storeKind) {
 				w.Live(&total, func() {
 					w.play(first)
 					for played := 1; played < faultsPerCluster && !shortOfMemory(t); played++ {
-						if e, ok := todo.next(altered); ok {
+						if e, ok := todo.next(altered, len(w.destroyed) == 0); ok {
 							w.play(e)
 						}
 					}
@@ -176,10 +176,10 @@ func newAgenda(all []fault, chosen *regexp.Regexp, random *rand.Rand) *agenda {
 }
 
 // next takes the first episode that a cluster can play.
-func (a *agenda) next(altered bool) (e episode, ok bool) {
+func (a *agenda) next(altered, hasEveryAgent bool) (e episode, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	i := slices.IndexFunc(a.episodes, func(e episode) bool { return altered || !e.altered })
+	i := slices.IndexFunc(a.episodes, func(e episode) bool { return (altered || !e.altered) && (hasEveryAgent || !e.needsEveryAgent) })
 	if i < 0 || *until > 0 && time.Since(a.began) > *until {
 		return e, false
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -36,6 +37,31 @@ func (w *world) expectLoss() {
 func (w *world) lose(step func()) {
 	w.followed = w.CatalogRestored(w.savedGeneration)
 	step()
+	w.storeBack.Go(w.watchForTheStore)
+	w.T.Cleanup(w.storeBack.Wait)
+}
+
+// watchForTheStore notes when the store is back: every log answers, and none is of the store that a restore has replaced.
+func (w *world) watchForTheStore() {
+	hasGap := func(log storeapi.LogStatus) bool { return len(log.Gaps) > 0 }
+	isRestored := func(log storeapi.LogStatus) bool {
+		return slices.ContainsFunc(log.Gaps, func(gap objectlog.Gap) bool { return gap.Cause == objectlog.Restored })
+	}
+	isReplaced := func(log storeapi.LogStatus) bool { return log.Log != objectlog.Catalog && !isRestored(log) }
+	for deadline := time.Now().Add(2 * mendWithin); await.Sleep(w.T.Context(), time.Second); {
+		ctx, cancel := context.WithTimeout(w.T.Context(), 5*time.Second)
+		logs, err := w.Store.Status(ctx)
+		cancel()
+		partlyRestored := slices.ContainsFunc(logs, isRestored) && slices.ContainsFunc(logs, isReplaced)
+		if err == nil && slices.ContainsFunc(logs, hasGap) && !partlyRestored {
+			w.NoteStoreBack()
+			return
+		}
+		if time.Now().After(deadline) {
+			w.T.Errorf("the store is not back with its gaps: %v, %+v", err, logs)
+			return
+		}
+	}
 }
 
 // awaitWholeStore waits until the raw store has every acknowledged sample.
@@ -83,6 +109,7 @@ func (w *world) endLoss() {
 
 	gaps := w.Gaps()
 	require.True(w.T, slices.ContainsFunc(gaps, func(gap objectlog.Gap) bool { return gap.Log != objectlog.Catalog }))
+	w.storeBack.Wait()
 	for _, gap := range gaps {
 		assert.GreaterOrEqual(w.T, gap.Written, w.faultBegan.UnixMilli(), "%+v is older than the loss", gap)
 	}
@@ -91,6 +118,7 @@ func (w *world) endLoss() {
 	args := []string{"store", "clear-gap", "--all", "--url", w.RawQuery}
 	for _, id := range slices.Concat(w.destroyed, w.killedMidWrite(gaps)) {
 		args = append(args, "--give-up", id)
+		w.gaveUpAt = time.Now()
 	}
 	_, err := rig.Command(ctx, w.Binary, args...)
 	w.Must(err)

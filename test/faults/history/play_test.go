@@ -19,6 +19,8 @@ type fault struct {
 	prepare func(*world) harm
 	// altered says that it needs the build whose clock can be stepped, and whose logs soon cut blocks.
 	altered bool
+	// needsEveryAgent says that it needs a cluster that has lost no agent for good.
+	needsEveryAgent bool
 }
 
 // harm says how to make a fault and mend it, and what may stop working meanwhile. All else must go on.
@@ -27,6 +29,8 @@ type harm struct {
 	// during runs once the fault and any rollout are under way.
 	during func()
 	mend   func()
+	// after runs once the fault excuses nothing any more.
+	after func()
 	// down are the nodes that need not answer clients, and cut are those that need not take part in summaries.
 	down, cut rig.Nodes
 	// cutFromRaw are those of cut that cannot reach the store, and so may refuse queries.
@@ -85,7 +89,7 @@ func (w *world) play(e episode) {
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
 	over := w.Begin(trial.Excuse{
 		Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cutFromRaw.URLs(), CutOff: h.cut.URLs(),
-		AllEnginesRefuse: h.noRaw, GraphsGoOn: h.graphsGoOn,
+		AllEnginesRefuse: h.noRaw, GraphsGoOn: h.graphsGoOn, NoSummaries: h.noSummaries,
 	})
 	h.begin()
 	if e.rollout && !installFirst {
@@ -118,6 +122,7 @@ func (w *world) play(e episode) {
 		made := w.GenerationsBesideAuto(before, w.newestGeneration(w.Nodes))
 		assert.LessOrEqual(w.T, made, installs, "%s made a generation", e)
 	}
+	call(h.after)
 }
 
 func (w *world) newestGeneration(among rig.Nodes) uint64 {

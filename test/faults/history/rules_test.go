@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -48,13 +49,24 @@ const (
 type watchedHost struct {
 	w    *world
 	name string
-	// stop ends its sender, which has writes to itself until then.
-	stop   func()
+	// firstPoint is the time of the rules' first evaluation that had a sample.
+	firstPoint time.Time
+	// stop ends its sender.
+	stop func()
+	// held keeps its samples in the sender's queue.
+	held atomic.Bool
+
+	mu     sync.Mutex
 	writes []watchedWrite
+	// spikeFrom and spikeTo bound the samples whose value is 1. The others are 0.
+	spikeFrom, spikeTo time.Time
 }
 
 // watchedWrite was never acknowledged if that time is zero.
-type watchedWrite struct{ sampled, acknowledged time.Time }
+type watchedWrite struct {
+	sampled, acknowledged time.Time
+	value                 float64
+}
 
 func ruleFaults() (all []fault) {
 	for _, f := range []namedHarm{{"kill", killed}, {"pause", paused}} {
@@ -65,11 +77,7 @@ func ruleFaults() (all []fault) {
 
 // rulesMove harms the engine that runs a group. Another must take the group over, and give it back.
 func rulesMove(w *world, how func(*world, *rig.Node) harm) harm {
-	host := newWatchedHost(w)
-	file := cluster.File(w.T, "rules.yaml", fmt.Sprintf(ruleFile, host.name))
-	w.Await("the rules are admitted", func() error { return w.Terrace(w.Nodes, "plan", "install", "--owner", rulesOwner, "--evaluate", file) })
-	w.Settle()
-	host.awaitPoint(w.one("engine"))
+	host := watchByRules(w, ruleFile)
 	engine := w.engineOfGroup(host.name)
 	h := how(w, engine)
 	h.during = func() { host.awaitPoint(w.another(engine)) }
@@ -78,12 +86,31 @@ func rulesMove(w *world, how func(*world, *rig.Node) harm) harm {
 		host.stop()
 		host.judgePoints()
 		host.judgeAlert()
-		none := cluster.QueryFile(w.T)
-		w.Await("the rules are removed", func() error {
-			return w.Terrace(w.Nodes, "plan", "install", "--owner", rulesOwner, "--no-evaluate", none)
-		})
 	})
+	h.after = func() {
+		host.awaitMendedPoints(host.lastSampled())
+		w.removeRules()
+	}
 	return h
+}
+
+// watchByRules starts a host, and returns once the rules of a file have recorded a point of it.
+func watchByRules(w *world, rules string) *watchedHost {
+	time.Sleep(time.Until(w.gaveUpAt.Add(ruleWindow)))
+	host := newWatchedHost(w)
+	file := cluster.File(w.T, "rules.yaml", fmt.Sprintf(rules, host.name))
+	w.Await("the rules are admitted", func() error { return w.Terrace(w.Nodes, "plan", "install", "--owner", rulesOwner, "--evaluate", file) })
+	w.Settle()
+	host.awaitPoint(w.one("engine"))
+	host.firstPoint = time.UnixMilli(host.points(host.recorded())[0].T)
+	return host
+}
+
+func (w *world) removeRules() {
+	none := cluster.QueryFile(w.T)
+	w.Await("the rules are removed", func() error {
+		return w.Terrace(w.Nodes, "plan", "install", "--owner", rulesOwner, "--no-evaluate", none)
+	})
 }
 
 func newWatchedHost(w *world) *watchedHost {
@@ -91,18 +118,66 @@ func newWatchedHost(w *world) *watchedHost {
 	var sender sync.WaitGroup
 	host := &watchedHost{w: w, name: fmt.Sprint("watched-", len(w.Faults())), stop: inOrder(cancel, sender.Wait)}
 	w.T.Cleanup(host.stop)
-	agent, name := w.one("agent"), labels.FromStrings("__name__", "watched", "host", host.name)
+	agent := w.one("agent")
 	sender.Go(func() {
 		for next := time.Now().Truncate(time.Second); await.Sleep(ctx, time.Until(next)+senderDelay); next = next.Add(time.Second) {
-			write := watchedWrite{sampled: next}
-			reply := w.Write(agent, series.Series{Labels: name, Samples: []series.Sample{{T: next.UnixMilli()}}})
-			if reply.Taken() {
-				write.acknowledged = time.Now()
+			host.sample(next)
+			// After a slow write, the samples that have fallen due go together.
+			if !host.held.Load() && time.Since(next) < senderDelay+time.Second {
+				host.sendQueue(agent)
 			}
-			host.writes = append(host.writes, write)
 		}
 	})
 	return host
+}
+
+func (host *watchedHost) sample(at time.Time) {
+	host.mu.Lock()
+	defer host.mu.Unlock()
+	write := watchedWrite{sampled: at}
+	if at.After(host.spikeFrom) && at.Before(host.spikeTo) {
+		write.value = 1
+	}
+	host.writes = append(host.writes, write)
+}
+
+// sendQueue sends all samples that are not acknowledged, once. Only the sender may call it.
+func (host *watchedHost) sendQueue(agent *rig.Node) {
+	first := slices.IndexFunc(host.writes, func(write watchedWrite) bool { return write.acknowledged.IsZero() })
+	queue, batch := host.writes[first:], series.Series{Labels: labels.FromStrings("__name__", "watched", "host", host.name)}
+	for _, write := range queue {
+		batch.Samples = append(batch.Samples, series.Sample{T: write.sampled.UnixMilli(), F: write.value})
+	}
+	if !host.w.Write(agent, batch).Taken() {
+		return
+	}
+	host.mu.Lock()
+	defer host.mu.Unlock()
+	for i := range queue {
+		queue[i].acknowledged = time.Now()
+	}
+}
+
+// window returns the writes of the samples that a range selector reads at a time.
+func (host *watchedHost) window(at time.Time, length time.Duration) (writes []watchedWrite) {
+	host.mu.Lock()
+	defer host.mu.Unlock()
+	for _, write := range host.writes {
+		if !write.sampled.After(at) && at.Sub(write.sampled) < length {
+			writes = append(writes, write)
+		}
+	}
+	return writes
+}
+
+// lastSampled returns the time of the newest sample that was acknowledged.
+func (host *watchedHost) lastSampled() (last time.Time) {
+	for _, write := range host.window(time.Now(), time.Hour) {
+		if !write.acknowledged.IsZero() {
+			last = write.sampled
+		}
+	}
+	return last
 }
 
 func (w *world) engineOfGroup(name string) *rig.Node {
@@ -171,10 +246,7 @@ func (host *watchedHost) judgePoints() {
 
 // mayCount bounds the samples that the evaluation for a time may see.
 func (host *watchedHost) mayCount(at time.Time) (least, most float64) {
-	for _, write := range host.writes {
-		if write.sampled.After(at) || at.Sub(write.sampled) >= ruleWindow {
-			continue
-		}
+	for _, write := range host.window(at, ruleWindow) {
 		most++
 		if !write.acknowledged.IsZero() && write.acknowledged.Sub(at) < ruleDelay {
 			least++

@@ -41,10 +41,14 @@ type world struct {
 	// savedGeneration is the newest in the backup of the present loss, and followed ends that loss in the diary.
 	savedGeneration uint64
 	followed        func()
+	// storeBack ends once the store has been seen to answer after the present loss.
+	storeBack sync.WaitGroup
 	// destroyed has the ids of the agents that are gone for good. An admin must give them up after a loss.
 	destroyed []string
 	// killedAtLoss has the ids of the nodes that were killed just before the last loss.
 	killedAtLoss []string
+	// gaveUpAt is when an admin last gave an agent's samples up. No recorded point that reads earlier times is mended.
+	gaveUpAt time.Time
 }
 
 var stepped struct {

@@ -48,8 +48,12 @@ type Excuse struct {
 	AllEnginesRefuse     bool
 	// GraphsGoOn leaves planned graphs out of AllEnginesRefuse, since only the store is away.
 	GraphsGoOn bool
+	// NoSummaries says that no pane is built meanwhile.
+	NoSummaries bool
 
 	from, to time.Time
+	// storeBack is when the store served again after a loss, or zero. See NoteStoreBack.
+	storeBack time.Time
 }
 
 // harms reports whether the fault has the node with a base URL among its victims.

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -12,6 +13,9 @@ import (
 
 // GapHold is the least time after a gap for which engines refuse the requests that reach it, unless they are for drawing.
 const GapHold = 2 * time.Minute
+
+// storeNoticedWithin is how long an engine may take to notice that the store is back.
+const storeNoticedWithin = 10 * time.Second
 
 // loss is one time that the store goes back. Answers may warn of its gaps, and of no other.
 type loss struct {
@@ -36,6 +40,29 @@ func (d *Diary) ExpectSameLoss() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.losses = append(d.losses, &loss{saved: d.losses[len(d.losses)-1].saved})
+}
+
+// NoteStoreBack notes that every log answers again after a loss. Soon after, the faults that are under way
+// excuse only the refusals that the guarantees allow: those for an unmended gap, and for overload.
+func (d *Diary) NoteStoreBack() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	for _, x := range d.excuses {
+		if x.to.After(now) && x.storeBack.IsZero() {
+			x.storeBack = now
+		}
+	}
+}
+
+// letsRefuse reports whether a fault that has every engine without the store excuses one refusal.
+func (d *Diary) letsRefuse(x *Excuse, r *check.Result) bool {
+	if x.storeBack.IsZero() || r.Sent < x.storeBack.Add(storeNoticedWithin).UnixMicro() {
+		return true
+	}
+	refusal := r.Envelope.Error
+	l, _ := d.lossOf(r, refusal)
+	return l != nil && !r.Draw || strings.Contains(refusal, "the raw store is overloaded") || catchingUp.MatchString(refusal)
 }
 
 // NoteWhole notes that the store has just been seen with every sample again, having been back since a time. It reports whether that is news.
@@ -86,7 +113,7 @@ var gapWarning = regexp.MustCompile(`the raw store may lack samples .*\(gap (\S+
 // WarnsOfGap reports whether a warning is that of a gap.
 func WarnsOfGap(warning string) bool { return gapWarning.MatchString(warning) }
 
-// lossOf returns the loss and the gap that explain one of an answer's warnings, or nil.
+// lossOf returns the loss and the gap that explain a warning or a refusal, or nil.
 // A loss that was never cleared has ended its test. Its gaps are unknown, so it explains any.
 func (d *Diary) lossOf(r *check.Result, warning string) (*loss, objectlog.Gap) {
 	match := gapWarning.FindStringSubmatch(warning)

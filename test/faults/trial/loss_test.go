@@ -14,6 +14,43 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
+func TestOnceTheStoreIsBackOnlyAGapOrOverloadExcusesARefusal(t *testing.T) {
+	lost := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	d := Diary{
+		losses:  []*loss{{saved: lost, cleared: lost.Add(5 * time.Minute), gaps: []objectlog.Gap{{ID: "known"}}}},
+		excuses: []*Excuse{{AllEnginesRefuse: true, from: lost, storeBack: lost.Add(time.Minute), to: lost.Add(6 * time.Minute)}},
+	}
+	const (
+		down       = "the raw store has not answered for 5s or more"
+		overloaded = "the raw store is overloaded: one of its nodes has 64 queries under way"
+		unmended   = "the raw store may lack samples up to noon (gap known of log 0: restore), and agents have yet to send them again"
+		otherGap   = "the raw store may lack samples up to noon (gap other of log 0: restore), and agents have yet to send them again"
+	)
+	for name, c := range map[string]struct {
+		second  int
+		draw    bool
+		refusal string
+		broken  string
+	}{
+		"a store that is down":       {30, true, down, ""},
+		"a store that is just back":  {65, true, down, ""},
+		"a store that is long back":  {75, false, down, "refused"},
+		"an overloaded store":        {75, true, overloaded, ""},
+		"overload after the restore": {400, true, overloaded, "refused"},
+		"a rule over the gap":        {75, false, unmended, ""},
+		"a graph over the gap":       {75, true, unmended, "refused"},
+		"a rule over another gap":    {75, false, otherGap, "refused"},
+		"a rule over a cleared gap":  {310, false, unmended, "refused"},
+	} {
+		at := lost.Add(time.Duration(c.second) * time.Second).UnixMicro()
+		r := &check.Result{
+			Answer:  &load.Answer{Request: load.Request{Source: "store", Draw: c.draw}, Sent: at, Ended: at, Status: http.StatusServiceUnavailable},
+			Verdict: check.Refused, Envelope: &check.Envelope{ErrorType: "unavailable", Error: c.refusal},
+		}
+		assert.Equal(t, c.broken, d.broken(r, new(fleet.Record)), name)
+	}
+}
+
 func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 	saved := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 	gap := objectlog.Gap{ID: "known", To: 1, Written: saved.Add(time.Minute).UnixMilli()}
@@ -48,7 +85,9 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 		r := &check.Result{
 			Answer:  &load.Answer{Request: load.Request{Source: "store", Draw: c.draw}, Sent: at.UnixMicro(), Ended: at.UnixMicro(), Status: http.StatusOK},
 			Verdict: c.verdict, Checked: true,
-			Envelope: &check.Envelope{Warnings: c.warnings, Terrace: &check.Terrace{Source: "raw", Via: "store", AsOf: new(float64(saved.Unix() + 60*int64(c.asOf)))}},
+			Envelope: &check.Envelope{Warnings: c.warnings, Terrace: &check.Terrace{
+				Source: "raw", Via: "store", EvaluatedAt: new(float64(at.Unix())), AsOf: new(float64(saved.Unix() + 60*int64(c.asOf))),
+			}},
 		}
 		assert.Equal(t, c.broken, d.broken(r, new(fleet.Record)), name)
 	}
