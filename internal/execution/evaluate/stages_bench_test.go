@@ -87,7 +87,8 @@ func BenchmarkStages(b *testing.B) {
 				for _, s := range summaries {
 					wants = append(wants, pull.Want{Key: s.Key, Span: span})
 				}
-				askInHalves(b, e, store, []plan.Source{plan.Source("host=" + fleet.HostName(7))}, wants)
+				sources := []plan.Source{plan.Source("host=" + fleet.HostName(7))}
+				askInHalves(b, func(wants []pull.Want) []pull.Result { return e.Panes(b.Context(), store, sources, wants) }, wants)
 			})
 		}
 		var run samples.Run
