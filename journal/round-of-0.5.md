@@ -174,7 +174,7 @@ The first four rows are of [three runs in turn](measurements/history-timed-in-tu
 | The values of all kinds are checked in four regions | | [A tester](measurements/trying-history-in-swaths.md) compared 18,790 answers under 290 faults, on folders and MinIO, with at most 12 hosts. None was wrong. |
 
 CI found that [a plan installed before its data could wait for ever](bugs/plans/a-staged-plan-waited-for-its-second-pass.md), which is fixed.
-Two patches were not ready: [more turns for the fine pass](decisions/a-shard-keeps-each-evaluation.md#the-pace), which took the deep shape from 52 s to 26, and [busier links](unmerged/swaths-newest-first.md).
+Two patches were not ready: [more turns for the fine pass](decisions/a-shard-keeps-each-evaluation.md#the-pace), which took the deep shape from 52 s to 26, and [busier links](decisions/every-aggregator-merges-history.md).
 Without the first, hosts that give 5% of a core miss four minutes, by arithmetic.
 
 ### 500 teams, and the drill-down

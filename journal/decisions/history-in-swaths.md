@@ -100,7 +100,7 @@ All 595 answers of the first `scaled` run were checked, and were right. The 99th
 
 **So `scaled` misses its targets, and 120 s is under its roofline.** The planner puts the summaries of one metric on one pair of engines, and two such pairs each take about a third of all bytes.
 The second pass also brings the coarse panes again, a seventh of the total. The other 50 s are mostly the start of each pass, in which nothing reaches an engine.
-[A patch for that](../unmerged/swaths-newest-first.md) is written.
+[Both the placement and the order have changed since](every-aggregator-merges-history.md).
 
 ### Under overload it is much worse
 

@@ -44,4 +44,13 @@ A day in calls of one metric and one hour takes 4.3 s, decodes 37 million sample
 | The collector and allocation, partly within the others | 14% |
 
 We guessed that the cache of stretches was too small for an hour's windows. Raising it from 1,536 to 4,096 times changed nothing (4.2 and 4.4 s, against 4.2 and 4.2), and was dropped.
+**The guess was right, and the benchmark wrong.** It asked for an hour at a time, and real swaths of long windows have six hours, or 2,160 steps. Those fell off the cache, so each series divided anew at each step.
+A profile of real agents showed it at once. The cache is now bounded by bytes, at 512 KiB, and the benchmark's calls are as long as swaths.
+
+| `compare run far`, seed 7, one run each | A real agent's day | Windows' share |
+|---|---|---|
+| At most 1,536 times | 7.7 core-s | 51% |
+| At most 512 KiB | 5.1 core-s | 29% |
+
+The rest of a real agent's 5.1 is 19% adding, 14% reading, 17% allocation and the collector, and 10% making and coding blocks. So the target of 3 needs two fifths off a profile with no peak.
 The profile is flat, and an addition takes about 3 ns. So the next gain is fewer panes: most of a day's fine steps belong to tables, which nobody asks for the past.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,9 +14,6 @@ import (
 
 // Each region has most of a summary's groups, so an engine that merged the regions would take its history several times over.
 // One aggregator, the root, merges them instead, once for both holders. See journal/decisions/history-in-swaths.md.
-
-// rootFrom is the shortest run of panes that goes through a root. For a usual repair the extra hop would cost more than the bytes.
-const rootFrom = 30 * time.Minute
 
 func only(region string) func(string) bool {
 	return func(other string) bool { return other == region }
@@ -35,10 +31,10 @@ func regionsOf(floors []Floor) (regions []string) {
 }
 
 // needsRoot reports whether the wants of a bundle are history, and enough of it, from several regions.
-func (g *pulling) needsRoot(ctx context.Context, bundle []Want) bool {
-	isLong := func(want Want) bool { return pane.Set(want.Span).Length() >= rootFrom.Milliseconds() }
+// For a usual repair the extra hop would cost more than the bytes.
+func (g *pulling) needsRoot(ctx context.Context, p *plan.Plan, bundle []Want) bool {
 	isElsewhere := func(floor Floor) bool { return floor.Region != g.shards.Floors[0].Region }
-	return g.batch.Plan == nil && !schedule.PriorityOf(ctx).Newest() && slices.ContainsFunc(bundle, isLong) &&
+	return g.batch.Plan == nil && !schedule.PriorityOf(ctx).Newest() && isLong(p, bundle) &&
 		len(g.shards.Floors) >= g.shards.MergeFrom && slices.ContainsFunc(g.shards.Floors, isElsewhere)
 }
 
@@ -53,7 +49,7 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 		mergers = max(mergers, len(g.dealt(0, only(region))))
 	}
 	// Engines' edges differ by seconds.
-	end := pane.Grid{rootFrom.Milliseconds()}.Next(g.batch.Along[0].Span.To - 1)
+	end := pane.Grid{longRun.Milliseconds()}.Next(g.batch.Along[0].Span.To - 1)
 	turn := int(xxhash.Sum64(binary.AppendVarint(nil, end)) % uint64(len(regions)))
 	byRegions := func(ctx context.Context, p *plan.Plan, wants []Want) []Result {
 		g.metrics.rootless.Inc()
@@ -65,9 +61,20 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 			if len(roots) == 0 || stamps == nil {
 				return []Fetch{byRegions}
 			}
-			return []Fetch{g.through(roots[:1], func() []Floor { return stamps }), byRegions}
+			return []Fetch{g.explained(g.through(roots[:1], func() []Floor { return stamps }), roots[0]), byRegions}
 		})
 	})
+}
+
+// explained returns a root's Fetch that logs why it has failed to merge. No error does, since the regions are asked next.
+func (g *pulling) explained(fetch Fetch, root string) Fetch {
+	return func(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+		results := fetch(ctx, p, wants)
+		if i := slices.IndexFunc(results, Result.isUnmerged); i >= 0 && ctx.Err() == nil {
+			g.rootWarnings.Do(func() { g.Log.Info("a root could not merge history", "root", root, "err", results[i].Err) })
+		}
+		return results
+	}
 }
 
 // part is some of a request's shards, of which a merger gets one reply.

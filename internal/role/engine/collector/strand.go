@@ -117,23 +117,12 @@ func strandOfBundle(summaries []*plan.Summary) *strand {
 		allHaveCoarse = allHaveCoarse && summary.HasCoarse()
 		isFiner = isFiner || slices.Min(summary.Grid) < pane.CoarseStep
 		if summary.Twin == 0 {
-			s.agentFill += historyDensity(summary, plan.Agent) / swathAgentBytes
-			s.shardFill += historyDensity(summary, plan.Aggregator) / swathShardBytes
+			s.agentFill += pull.HistoryDensity(summary, plan.Agent) / swathAgentBytes
+			s.shardFill += pull.HistoryDensity(summary, plan.Aggregator) / swathShardBytes
 		}
 	}
 	s.hasCoarse = allHaveCoarse && isFiner
 	return s
-}
-
-// historyDensity estimates the bytes that a node of some tier sends of a summary, for each millisecond of history.
-func historyDensity(s *plan.Summary, tier plan.Tier) float64 {
-	const valueBytes = 8
-	held := s.Reserved[plan.Engine]
-	ofGroup := float64(held.Disk) / float64(max(1, s.History)) / float64(max(1, held.Groups))
-	if s.Leaders.Only() || held.Disk == 0 { // The disk then says little of all the groups.
-		ofGroup = valueBytes / float64(slices.Min(s.Grid))
-	}
-	return ofGroup * float64(s.Reserved[tier].Groups)
 }
 
 // compareKind is 0 for strands that may be joined.
