@@ -27,5 +27,5 @@ A size that is too small is caught as growth is, by the caps at run time.
 
 ## Result
 
-On 125 hosts the teams' install was staged 36 s after it began. Before, its admission alone took two minutes, and its fold was planned afterwards. That run was more loaded, so the gain is mostly by count: one plan and one measurement for two or three of each.
+On 125 hosts the teams' install was staged 36 s after it began. Before, its admission alone took over 80 s, and its fold was planned afterwards. That run was more loaded, so the gain is mostly by count: one plan and one measurement for two or three of each.
 Six edits were admitted in 0.4 to 1.1 s, and served in 2.4 to 4.0 s.
