@@ -32,6 +32,9 @@ func (c *controller) installEdit(ctx context.Context, a *attempt) (admin.Planned
 	if err != nil {
 		return admin.Planned{}, err
 	}
+	if a.trial != nil {
+		c.trial = *a.trial
+	}
 	c.warn(ctx, "Cannot stage the small plan", c.advanceSmallPlan(ctx)) // Its duty tries again.
 	state := c.catalogCopy.current()
 	generation := state.GenerationFor(a.Owner)
@@ -94,12 +97,18 @@ func (c *controller) admit(ctx context.Context, a *attempt, queries []plan.Query
 	a.Use = d.record.Use
 	err = a.computeAfter()
 	takesRoom := len(d.record.Plan.Summaries) > 0 || a.before.Revives(&a.Wanted)
-	if err != nil || !takesRoom || a.after.FoldUse().Admissible() {
+	if err != nil || !takesRoom || a.after.FoldUse(c.trial).Admissible() {
 		return d.Planned, err
 	}
-	whole, err := c.checkWhole(ctx, a.intent())
-	if err != nil || whole.Fits {
+	whole, err := c.draftWhole(ctx, a.intent())
+	if err != nil {
 		return d.Planned, err
+	}
+	if whole.Fits {
+		if len(whole.Notes) == 0 { // Otherwise its sizes may be too small.
+			a.trial = &rules.Trial{Large: a.before.Basis(plan.Large).Newest(), Needs: whole.record.Needs, Use: whole.record.Use}
+		}
+		return d.Planned, nil
 	}
 	d.report.Fits, d.report.Reason = false, "beside the queries that are installed, "+whole.Reason
 	return admin.PlannedOf(d.report)

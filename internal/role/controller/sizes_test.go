@@ -45,6 +45,27 @@ func TestAnIncompleteMeasurementIsNotShared(t *testing.T) {
 	})
 }
 
+func TestInstallsCountFromTheLastPlanOfEverything(t *testing.T) {
+	servingMany(t, func(c *cluster) {
+		sized := func(owner, metric string, groups int) admin.PlanRequest {
+			return admin.PlanRequest{Owner: owner, IfChanged: true, Queries: []plan.Query{{Name: "large", Expr: "sum by (k) (" + metric + ")", Groups: groups}}}
+		}
+		groups := 100
+		for ask(c, admin.CheckMethod, sized("red", "shared", groups*3/2)).Fits {
+			groups = groups * 3 / 2
+		}
+		c.holdBack(plan.Large)
+		rebuild := summing(many...)
+		require.True(c, ask(c, admin.InstallMethod, rebuild).Fits, "this keeps any fold from starting")
+		// The two share one summary, but their uses add up to more than the room.
+		for _, owner := range []string{"red", "blue"} {
+			require.True(c, ask(c, admin.InstallMethod, sized(owner, "shared", groups)).Fits)
+		}
+		require.Less(c, c.measuredBy(func() { c.installAs("green", "g") }), len(many), "not everything was planned again")
+		require.Contains(c, ask(c, admin.InstallMethod, sized("black", "other", groups)).Reason, "beside the queries that are installed")
+	})
+}
+
 func TestAnInstallThatBringsMostQueriesIsPlannedOnce(t *testing.T) {
 	servingMany(t, func(c *cluster) {
 		installed := c.installAs("platform", numbered("p", 520)...)

@@ -185,13 +185,28 @@ func (s *State) Taken(track plan.Track, queries int) planner.Shares {
 	return planner.Shares{}
 }
 
+// Trial is a plan of all owners' queries that was made only to see that they fit. The zero value is none.
+type Trial struct {
+	// Large is the number of the large plan's newest generation at the time.
+	Large uint64
+	Needs []planner.Need
+	Use   planner.Use
+}
+
 // FoldUse returns the most that a plan of all owners' queries would take, going by their sizes when they were planned.
-func (s *State) FoldUse() planner.Use {
+// It counts from the large plan, or from a later trial that has all of that.
+func (s *State) FoldUse(trial Trial) planner.Use {
 	large := s.Newest(plan.Large)
 	use := cmp.Or(large, &Installed{}).Use
+	isUntried := func(need planner.Need) bool { return !contains(trial.Needs, need) }
+	if large != nil && trial.Large == large.Plan.Generation && !slices.ContainsFunc(large.Needs, isUntried) {
+		use = trial.Use
+	} else {
+		trial = Trial{}
+	}
 	for _, o := range s.Catalog().Owners {
 		w := s.Wanted(o.Install.ID)
-		if slices.ContainsFunc(w.Needs, func(need Need) bool { return !large.has(need) }) {
+		if slices.ContainsFunc(w.Needs, func(need Need) bool { return !large.has(need) && isUntried(need.Digest) }) {
 			use = use.Plus(w.Use)
 		}
 	}
