@@ -111,6 +111,7 @@ func (w *world) play(e episode) {
 	<-least
 
 	w.T.Logf("%s mending", time.Now().Format(time.TimeOnly))
+	w.NoteMending()
 	call(h.mend)
 	w.AwaitReady(w.Nodes...)
 	mended := time.Now()

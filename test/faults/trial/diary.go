@@ -52,6 +52,8 @@ type Excuse struct {
 	NoSummaries bool
 
 	from, to time.Time
+	// mending is when its victims began to be brought back, or zero.
+	mending time.Time
 	// storeBack is when the store served again after a loss, or zero. See NoteStoreBack.
 	storeBack time.Time
 }
@@ -71,6 +73,18 @@ func (d *Diary) Begin(x Excuse) (mended func()) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		x.to = time.Now().Add(time.Second)
+	}
+}
+
+// NoteMending notes that the victims of the faults under way are about to be brought back.
+func (d *Diary) NoteMending() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	for _, x := range d.excuses {
+		if x.to.After(now) && x.mending.IsZero() {
+			x.mending = now
+		}
 	}
 }
 

@@ -12,21 +12,25 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
-func TestCatchingUpIsExcusedOnlyJustAfterAnOutageOfTheStore(t *testing.T) {
+func TestCatchingUpIsExcusedOnlyJustAfterAnOutage(t *testing.T) {
 	ended := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 	const reason = "the raw store has just come back, and summaries need it to catch up"
 	for name, c := range map[string]struct {
-		wasOutage, graph bool
-		second           int
-		refusal, broken  string
+		wasOutage, noSummaries, graph bool
+		second                        int
+		refusal, broken               string
 	}{
 		"just after an outage":      {wasOutage: true, second: 19, refusal: reason},
 		"long after an outage":      {wasOutage: true, second: 21, refusal: reason, broken: "refused"},
 		"after another fault":       {second: 1, refusal: reason, broken: "refused"},
+		"while no pane is built":    {noSummaries: true, second: -10, refusal: reason, broken: "refused"},
+		"as panes are built again":  {noSummaries: true, second: -4, refusal: reason},
 		"for another reason":        {wasOutage: true, second: 1, refusal: "the raw store has not answered", broken: "refused"},
 		"a graph, which can be old": {wasOutage: true, graph: true, second: 1, refusal: reason, broken: "refused"},
 	} {
-		d := Diary{excuses: []*Excuse{{AllEnginesRefuse: c.wasOutage, from: ended.Add(-time.Minute), to: ended}}}
+		d := Diary{excuses: []*Excuse{{
+			AllEnginesRefuse: c.wasOutage, NoSummaries: c.noSummaries, from: ended.Add(-time.Minute), mending: ended.Add(-5 * time.Second), to: ended,
+		}}}
 		at := ended.Add(time.Duration(c.second) * time.Second)
 		request := load.Instant("sum(up)", at)
 		if c.graph {
