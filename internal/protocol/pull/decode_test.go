@@ -69,7 +69,7 @@ func TestABlankResultTakesOneByte(t *testing.T) {
 func FuzzResultList(f *testing.F) {
 	p := testPlan(1)
 	blank := Blank(want(p, 10, 30))[0]
-	data, _ := ResultList{blank, blank.Spelled(p, want(p, 10, 30)[0]), blank, {Err: wire.Errorf(wire.Busy, "busy")}, {Samples: 7}}.MarshalBinary()
+	data, _ := ResultList{blank, blank.ExpandBlank(p, want(p, 10, 30)[0]), blank, {Err: wire.Errorf(wire.Busy, "busy")}, {Samples: 7}}.MarshalBinary()
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var read, again ResultList

@@ -159,7 +159,7 @@ func (n *RawNodes) evaluateLogs(ctx context.Context, request LogPanesRequest) ([
 		results = n.Room.Gather(ctx, request.Plan, request.Wants, children, LiveFanOut, MergeAt(plan.Engine))
 	}
 	for i, want := range request.Wants {
-		results[i] = results[i].Spelled(request.Plan, want)
+		results[i] = results[i].ExpandBlank(request.Plan, want)
 		tally.Add(Stats{Bytes: results[i].Bytes()})
 	}
 	return results, tally.Stats(), context.Cause(ctx)

@@ -62,7 +62,7 @@ type shortfall struct {
 
 var (
 	errResending = wire.Errorf(wire.NotReady, "the agent is checking its samples against the raw store, or sending back what that has lost")
-	errBehind    = wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
+	errBehind    = wire.Errorf(wire.NotReady, "the agent lacks records up to the cursor")
 	errLacking   = wire.Errorf(wire.NotReady, "the agent lacks samples that this depends on, and leaves it to the raw store for now")
 	errFetching  = wire.Errorf(wire.Fetching, "the agent is fetching samples that this depends on")
 )

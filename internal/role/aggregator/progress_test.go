@@ -51,7 +51,7 @@ func TestAnAgentThatSaysItIsCatchingUpIsNotSilent(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a := w.agent("a")
 		pull.AgentProgress.Handle(a.handlers, func(context.Context, pull.ProgressRequest) (pull.ProgressReply, error) {
-			return pull.ProgressReply{}, wire.Errorf(wire.NotReady, "the agent lacks records up to the cut")
+			return pull.ProgressReply{}, wire.Errorf(wire.NotReady, "the agent lacks records up to the cursor")
 		})
 		a.write(sample("x", "h", w.at, 1))
 		w.round()

@@ -150,7 +150,7 @@ func (l *lane) put(f *paneFetch, results []pull.Result) *wire.Error {
 		}
 		want := f.want()
 		want.Key = unit.Key
-		blocks[i] = slices.Clone(results[i].Spelled(l.plan, want).Blocks)
+		blocks[i] = slices.Clone(results[i].ExpandBlank(l.plan, want).Blocks)
 	}
 	err := l.store.Put(s, blocks)
 	if wire.Is(err, wire.OverBudget) && len(blocks) == 1 && !s.Leaders.Only() && summary.Shed(s, blocks[0]) {
