@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -122,7 +123,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	p := d.ports[r.URL.Host]
 	d.mu.Unlock()
 	if p == nil || p.ctx.Err() != nil {
-		return nil, errors.New("connection refused")
+		return nil, syscall.ECONNREFUSED
 	}
 	ctx, cancel := context.WithCancel(wire.WithCaller(p.ctx, d.caller))
 	body, pipe := io.Pipe()

@@ -2,6 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,9 +44,10 @@ func (k *logManager) watch(log int, first objectlog.Status) {
 		k.slots[log].watched = false
 		k.slots[log].silentFor = 0
 	}()
+	var portRefuses atomic.Bool
 	k.workers.Go(func() {
 		for await.Sleep(ctx, time.Second) {
-			k.pingOwner(ctx, ownerOf(first), log)
+			portRefuses.Store(errors.Is(k.pingOwner(ctx, ownerOf(first), log), syscall.ECONNREFUSED))
 		}
 	})
 
@@ -61,7 +65,7 @@ func (k *logManager) watch(log int, first objectlog.Status) {
 			return
 		}
 		silentFor += min(time.Since(began), mostPerRound)
-		over := k.noteSilence(log, status, silentFor)
+		over := k.noteSilence(log, status, silentFor, k.timers.takeoverWait(status, portRefuses.Load()))
 		if over {
 			return
 		}
@@ -81,16 +85,17 @@ func (k *logManager) probeAndReadStatus(ctx context.Context, log int) (status ob
 }
 
 // pingOwner calls a node for a log. A successor then takes the log. An owner that answers is called again, and beats.
-func (k *logManager) pingOwner(ctx context.Context, holder objectlog.Owner, log int) {
+func (k *logManager) pingOwner(ctx context.Context, holder objectlog.Owner, log int) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout+k.store.TimeFor(pingRequests))
 	defer cancel()
 	request := storeapi.Envelope[storeapi.ConfirmRequest]{Store: k.layout.Store, Log: log, Unheard: true}
 	_, err := storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
 	if err != nil {
-		return
+		return err
 	}
 	request.Unheard = false
-	_, _ = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
+	_, err = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
+	return err
 }
 
 // holdAgainstClone makes up for a clone's calls to this node, which reach the clone itself. Without them any short
@@ -101,13 +106,13 @@ func (k *logManager) holdAgainstClone(owned *ownedLog) {
 	owned.objects.Beat()
 }
 
-// noteSilence takes a log whose owner has been silent for long enough, and reports whether the watch is over.
-func (k *logManager) noteSilence(log int, status objectlog.Status, silentFor time.Duration) (over bool) {
+// noteSilence takes a log whose owner has been silent for the whole wait, and reports whether the watch is over.
+func (k *logManager) noteSilence(log int, status objectlog.Status, silentFor, wait time.Duration) (over bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := k.slots[log]
 	s.silentFor = silentFor
-	if silentFor < k.timers.takeoverWait(status) {
+	if silentFor < wait {
 		return false
 	}
 	err := k.takeIfAble(log, status)

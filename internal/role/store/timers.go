@@ -37,10 +37,15 @@ func (t Timers) check() error {
 	return nil
 }
 
-// takeoverWait returns how long the owner of a log must be silent.
-func (t Timers) takeoverWait(status objectlog.Status) time.Duration {
+// takeoverWait returns how long the owner of a log must be silent. One whose port refuses connections has half of that,
+// since its process has most likely ended. See journal/decisions/a-refused-port-halves-the-wait.md.
+func (t Timers) takeoverWait(status objectlog.Status, portRefuses bool) time.Duration {
+	wait := cmp.Or(t.TakeoverAfter, defaultTakeoverAfter)
 	if status.Takeovers > 0 {
-		return cmp.Or(t.NextTakeoverAfter, defaultNextTakeoverAfter)
+		wait = cmp.Or(t.NextTakeoverAfter, defaultNextTakeoverAfter)
 	}
-	return cmp.Or(t.TakeoverAfter, defaultTakeoverAfter)
+	if portRefuses {
+		return wait / 2
+	}
+	return wait
 }

@@ -19,7 +19,7 @@ const (
 	ownClaimInterval = time.Second
 	// relistAfter is how long after the last look the next also lists the manifests. It is less than any wait for a takeover.
 	// The bucket's steady delays do not count. Otherwise each slow listing would call for the next.
-	relistAfter = 5 * time.Second
+	relistAfter = 4 * time.Second
 )
 
 // fenceRound is all that one look at the fence confirms: the segments whose writes returned, and the reads that arrived,
