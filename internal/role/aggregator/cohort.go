@@ -11,17 +11,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// One late host has its shard's last minutes merged again in every round. Of a large plan, each contributor's own panes of those minutes
-// do not fit in memory, so every agent would evaluate them again too. The shard then keeps just the sum of its punctual contributors.
+// One late host has its shard's last minutes merged again in every round. Each contributor's own panes of those minutes would be half of
+// an aggregator's heap, and those of a large plan would not fit. So the shard keeps just the sum of its punctual contributors.
 // See journal/decisions/a-cohort-of-punctual-hosts.md.
 
-const (
-	// cohortFrom is how many of a plan's summaries a shard must have for that. Each takes about 100 bytes a second for each agent that has it,
-	// so at this number 250 agents would take twice the cache.
-	cohortFrom = 256
-	// A contributor leaves the cohort once so many of its writes in a row were late. One late write costs less than a new cohort.
-	lateWritesToLeave = 3
-)
+// A contributor leaves the cohort once lateWritesToLeave of its writes in a row were late. One late write costs less than a new cohort.
+const lateWritesToLeave = 3
 
 // cohort is the punctual contributors of a shard, and their merged panes. Its members never change: another cohort takes its place.
 // The shard's lock guards it.
@@ -85,7 +80,6 @@ func (s *shard) childrenFor(ctx context.Context, p *plan.Plan, wants []pull.Want
 	for i := 0; isNewest && i < len(wants); i++ {
 		s.table.askedThrough = max(s.table.askedThrough, wants[i].Span.To)
 	}
-	hasCohort := isNewest && selections.all.Len() >= cohortFrom
 	var punctual []*contributor
 	for i, selected := range selections.each {
 		c, asked := s.table.contributors[i], among(selected, wants)
@@ -93,7 +87,7 @@ func (s *shard) childrenFor(ctx context.Context, p *plan.Plan, wants []pull.Want
 			s.markPrepared(c.agent, p)
 		}
 		switch {
-		case hasCohort && c.isPunctual():
+		case isNewest && c.isPunctual():
 			punctual = append(punctual, c)
 		case len(asked) > 0:
 			children = append(children, pull.Child{Fetch: s.cachedFetchOf(c, selected, agents, pending), Wants: asked})

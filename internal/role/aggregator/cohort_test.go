@@ -11,7 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// cohortWorld has a plan that is large enough for a cohort, two punctual hosts, and one that has just been found late.
+// cohortWorld has a plan of two summaries, two punctual hosts, and one that has just been found late.
 // Each sample is a new series with the value 1.
 type cohortWorld struct {
 	*world
@@ -21,9 +21,7 @@ type cohortWorld struct {
 
 func withACohort(t *testing.T, story func(*cohortWorld)) {
 	inWorld(t, func(w *world) {
-		for range cohortFrom {
-			w.plan.Summaries = append(w.plan.Summaries, new(*w.plan.Summaries[0]))
-		}
+		w.plan.Summaries = append(w.plan.Summaries, new(*w.plan.Summaries[0]))
 		w.plan.Summaries[1].Input, w.plan.Summaries[1].Metrics = "y", []string{"y"}
 		w.plan.SetGeneration(1)
 		w.env.Follower = followerOf(t, w.follower.Catalog(), w.plan)
