@@ -28,6 +28,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Fencing a log in a bucket](object-log.md)
 - [Judging conflicts once, at a log's owner](judging-once.md)
 - [Finding a log's owner](finding-a-logs-owner.md)
+- [A refused port halves the wait for a takeover](a-refused-port-halves-the-wait.md)
 - [The tail of a log in memory](the-tail-in-memory.md)
 - [Blocks in a bucket](blocks-in-a-bucket.md)
 - [What the store assumes of S3](s3-client.md)
@@ -74,6 +75,8 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [The agents' chart, and an image without Docker](the-agents-chart.md)
 - [HA pairs: replicas that are both short, holes of slow targets, and recorded counters](pairs-crossed-and-slow-faults.md)
 - [Agents only dial out](agents-only-dial-out.md)
+- [Fewer calls: one for all classes, and none for an agent's aggregators](one-call-for-all-classes.md)
+- [The memory of aggregators and raw nodes](room-for-garbage.md)
 - [HA pairs: a changing label follows its group's rounds at any interval (29.3)](pairs-labels-at-any-interval.md)
 
 ## Summaries and their bounds

@@ -29,7 +29,7 @@ It was then too heavy for the cores, its live panes were late, and its successor
 | Count each list of keys once | Kept. It is not enough for 250 agents. |
 | Cohorts of 64, which a host leaves at its first late write | An earlier trial. One slow moment of the store would dissolve them all for 15 minutes. |
 | **One cohort for the shard, which a host leaves at its third late write in a row** | **Chosen.** A host that is late once has the others evaluate a pane or two again. A new cohort has them evaluate the last minutes once. |
-| Cohorts for every plan | The trial found no gain for the 50 panels, whose panes fit. So they begin at 256 summaries in a shard. |
+| Cohorts for every plan | The trial found no gain for the 50 panels, whose panes fit. So they began at 256 summaries in a shard. [Measured again](room-for-garbage.md), they halve an aggregator, and every plan now has them. |
 | Repair live panes less often | Argued. It would halve the work, and put answers over 30 s behind. |
 
 ## Each change's own gain

@@ -11,6 +11,7 @@ import (
 
 // The runtime lets garbage grow as large as the live heap, which doubles a process that mostly keeps what it has.
 // The functions of this file each replace that rule until their context ends. GOGC overrides them all.
+// See journal/decisions/room-for-garbage.md.
 
 const (
 	// smallestHeap is scaled by the runtime's percentage too.
