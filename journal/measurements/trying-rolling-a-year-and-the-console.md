@@ -51,7 +51,7 @@ This was the README's demo in headless Chromium, with the series of 122 teams ad
 |---|---|
 | The demo's query | It came from summaries. Two graphs of an hour had the store's 14,836 points, to 5e-14. |
 | Costs | All 124 owners were listed, and the filter found the last team. The counts of series that we looked at were right. |
-| The raw node is paused for two minutes. | Every page named the store. An open graph said that it was 80 s old, and a new one had the warning. Costs showed series as unknown. |
+| The raw node is paused for two minutes. | Each page that we opened named the store. An open graph said that it was 80 s old, and a new one had the warning. Costs showed series as unknown. |
 | The controllers are paused too. | A new page said "Loading…" for 15 s, and then that the state of writes is unknown. |
 | A rule waits for the paused store. | Its owner was charged those 15 s, as the manual says of waits. |
 
@@ -59,8 +59,21 @@ This was the README's demo in headless Chromium, with the series of 122 teams ad
 
 The four of the export's losses hold, against real Cortex and VictoriaMetrics, and so does that of pod churn.
 
+Of the 34 on rules, 31 hold on 0e8fb7e1. The other three expect what the ruler no longer does, and their successors in `test/faults/paging` hold.
+One of those allows 70 s for a mend, where its original allowed 30.
+
 ## Fresh seeds of the rules' test
 
 | Seeds | Code | Passed | Failures |
 |---|---|---|---|
 | 500 from 1100000 | 87c5c562 | 498 | [A wrong check](fourth-review-of-tests-and-limits.md#changed-tests), and [a second stale marker](../bugs/rules/an-alert-ended-twice-after-a-restore.md). No page was lost. |
+| 500 from 1200000 | The same, with both put right | 500 | None |
+
+Each run took about an hour of one core. Three runs of four have now found something, so rarer flaws are likely.
+
+## Later changes
+
+| Change | Trial | Outcome |
+|---|---|---|
+| A shard keeps one sum of its punctual hosts. That takes 256 summaries, which no fault test has. | On 0e8fb7e1: 300 summaries, 24 hosts and 6 agents for 7 minutes. Hosts were late, moved and gained metrics, and agents were killed and paused. | All 1,653 graphs came from summaries. Their 22,217 points were within what had been acknowledged and sent, which left one value for 19,945. |
+| Panes are asked for and cached in new ways. | On 45c7ac3c: random queries on untidy data against a real Prometheus, in two runs of 4 minutes | No answer of about 5,800 differed, but for three that the store shared, which we did not trace. |
