@@ -268,7 +268,7 @@ func (k *logManager) leave() {
 			}
 			successor := successors.choose(owned)
 			if k.release(ctx, owned, successor) == nil && successor != (objectlog.Owner{}) {
-				k.pingOwner(ctx, successor, owned.objects.Number())
+				_ = k.pingOwner(ctx, successor, owned.objects.Number()) // A successor that does not hear of it is asked by the next caller.
 			}
 		})
 	}
