@@ -30,6 +30,11 @@ func folds(s *plan.Summary, tier plan.Tier) bool {
 	return !s.Exact && (tier == s.Tier || tier == plan.Engine || tier == plan.Aggregator && s.Tier == plan.Agent)
 }
 
+// FoldedByEngines reports whether an engine's merge changes the form of what aggregators send of s.
+func FoldedByEngines(s *plan.Summary) bool {
+	return (s.Kind == plan.Quantile || s.Kind == plan.Pooled) && folds(s, plan.Engine) && !folds(s, plan.Aggregator)
+}
+
 // Buckets are numbered in the order in which Prometheus sorts values: NaN, -Inf, negatives, zero (which is
 // bucket 0), positives, +Inf. Positive bucket b ends at 2^(b/2^scale - exponentBias), and -b mirrors it.
 const exponentBias = 1075

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -36,6 +37,53 @@ func (g *pulling) needsRoot(ctx context.Context, p *plan.Plan, bundle []Want) bo
 	isElsewhere := func(floor Floor) bool { return floor.Region != g.shards.Floors[0].Region }
 	return g.batch.Plan == nil && !schedule.PriorityOf(ctx).Newest() && isLong(p, bundle) &&
 		len(g.shards.Floors) >= g.shards.MergeFrom && slices.ContainsFunc(g.shards.Floors, isElsewhere)
+}
+
+// fromRoots returns what gather would of the roots' panes, but with a block for each slice.
+//
+// They are merged over all shards already. To merge them again would take the memory of all slices at once, which for
+// sketches and native histograms is more than an engine has room for. Only values that engines fold into sketches need that.
+func (g *pulling) fromRoots(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+	results := Child{Fetch: g.rooted}.fetchEach(ctx, p, wants)
+	for i, want := range wants {
+		if s := p.Summary(want.Key); summary.FoldedByEngines(s) {
+			results[i] = g.gather(ctx, p, wants[i:i+1], []Fetch{func(context.Context, *plan.Plan, []Want) []Result { return results[i : i+1] }})[0]
+		} else {
+			results[i] = results[i].completed(s, want.Span, want.Times(p))
+		}
+	}
+	return results
+}
+
+// completed returns a result that is blank, or has each of the panes at times in a block. It fails unless r has each exactly once.
+func (r Result) completed(s *plan.Summary, span pane.Span, times []int64) Result {
+	switch {
+	case r.Err != nil:
+		return Result{Err: r.Err}
+	case !covers(r.Blocks, outside(times, r.Blank)):
+		return Result{Err: errIncomplete}
+	case r.Empty():
+		return Result{Blank: pane.Set(span)}
+	}
+	var blocks []*summary.Block
+	spell := func(n int) {
+		if n > 0 {
+			blocks, times = append(blocks, summary.NewBlock(s, times[:n:n], nil, make([]summary.Pane, n))), times[n:]
+		}
+	}
+	for _, b := range r.Blocks {
+		if len(b.Times) == 0 {
+			continue
+		}
+		before, _ := slices.BinarySearch(times, b.Times[0])
+		spell(before)
+		if !covers([]*summary.Block{b}, times[:len(b.Times)]) { // It has a blank pane in its midst.
+			return Result{Err: errIncomplete}
+		}
+		blocks, times = append(blocks, b), times[len(b.Times):]
+	}
+	spell(len(times))
+	return Result{Blocks: blocks}
 }
 
 // rooted is the Fetch of all shards through roots. The wants are dealt as they would be in a region, and the swath chooses the

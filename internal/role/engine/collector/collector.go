@@ -126,6 +126,8 @@ type Collector struct {
 	asOf int64
 	// lateSince is when the first of an unbroken run of rounds ended that found live panes late, or zero.
 	lateSince time.Time
+	// repairsOverdueSince is the same for stale panes that have long waited for their repair.
+	repairsOverdueSince time.Time
 	// rounds counts the rounds that have begun. completed is the number of the last complete one, or 0 if the era has had none.
 	rounds, completed int
 	// roundBegan is when the latest round began, complete or not. demanded is set while a query waits for another to begin.

@@ -37,6 +37,10 @@ type generation struct {
 	strands  []*heldStrand
 	// knowsUnfinished is unset by a round, and set by findUnfinished.
 	knowsUnfinished bool
+	// hasOlderPanes is set once this engine has had the first pass of all the history from before begunAt. See noteFirstPass.
+	hasOlderPanes bool
+	// begunAt is the newest time that was sealed when history was first looked for, or 0.
+	begunAt int64
 	// pulling ends when the generation is retired.
 	pulling context.Context
 	stop    context.CancelFunc

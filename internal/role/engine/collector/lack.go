@@ -17,7 +17,7 @@ type lack struct {
 func (l *lane) lacking(s *heldStrand, n need, stage stage) (found lack) {
 	for _, b := range s.unfinished {
 		for _, held := range b.ledgers {
-			if n == outdated && len(held.stale) == 0 || l.isResting(held) || l.awaitsNewest(held) {
+			if n == outdated && len(held.stale) == 0 || l.isResting(held) || stage != staged && l.awaitsNewest(held) {
 				continue
 			}
 			lacks := l.lacks(held, stage)

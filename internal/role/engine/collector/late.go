@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -66,12 +67,29 @@ func (c *Collector) noteLateness() {
 // LateRounds returns how many rounds have found live panes late.
 func (c *Collector) LateRounds() int64 { return c.lateRounds.Load() }
 
-// holdsBack reports whether the lane must leave the fleet to live panes for now. The caller holds the lock.
+// noteOverdueRepairs is called as a round ends. The caller holds the lock.
+func (c *Collector) noteOverdueRepairs() {
+	since := c.clock.Now().Add(-query.LateAfter).UnixMilli()
+	isOverdue := func(l *ledger) bool { return l.moved.IsZero() && oldestOf(l.stale, since) < since }
+	for number, g := range c.generations {
+		if c.listed(number).State != plan.Staged && g.retired.IsZero() && slices.ContainsFunc(g.ledgers, isOverdue) {
+			c.repairsOverdueSince = cmp.Or(c.repairsOverdueSince, time.Now())
+			return
+		}
+	}
+	c.repairsOverdueSince = time.Time{}
+}
+
+// holdsBack reports whether the lane must leave the fleet to live panes for now, or to repairs. Queries lack those panes,
+// and can do without a second pass. The caller holds the lock.
 func (l *lane) holdsBack(priority schedule.Priority) bool {
+	if priority == schedule.Background && !l.repairsOverdueSince.IsZero() && time.Since(l.repairsOverdueSince) < longestHoldBack {
+		return true
+	}
 	return priority >= schedule.History && !l.hasWaitedOut() && l.isLate()
 }
 
-// awaitsNewest reports whether a ledger's older panes must wait for its newest. The caller holds the lock.
+// awaitsNewest reports whether the older panes of a ledger that serves must wait for its newest. The caller holds the lock.
 func (l *lane) awaitsNewest(ledger *ledger) bool {
 	if l.hasWaitedOut() {
 		return false

@@ -34,14 +34,21 @@ func (c *Collector) startLiveLane(g *generation, class pull.Class) {
 func (l *liveLane) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		var batch []bundleFetch
+		var priority schedule.Priority
 		waiting, cancel := ctx, func() {}
 		if len(l.retryAt) > 0 {
 			waiting, cancel = context.WithTimeout(ctx, RetryAfter)
 		}
-		err := l.await(waiting, func() bool { batch = l.pick(); return len(batch) > 0 })
+		err := l.await(waiting, func() bool {
+			batch = l.pick()
+			if len(batch) > 0 {
+				priority = l.priority()
+			}
+			return len(batch) > 0
+		})
 		cancel()
 		if err == nil {
-			l.pull(ctx, batch)
+			l.pull(ctx, batch, priority)
 		}
 	}
 }
@@ -71,24 +78,28 @@ func (l *liveLane) pick() []bundleFetch {
 			}
 		}
 	}
-	if len(all) == 0 || l.holdsBack(l.priority()) {
+	if len(all) == 0 {
 		return nil
 	}
 	l.newestFirst(needs)
 	return l.beginBatch(bundles, needs, all.Hull(), math.MaxInt64)
 }
 
+// priority returns that of the lane's next pull. The caller holds the lock.
+//
+// A generation becomes active only once all its newest panes are fresh together. On a large fleet with late hosts, Staged pulls are
+// too slow for that. So after the first pass they have the priority that they will have when it serves, unless that makes another late.
 func (l *liveLane) priority() schedule.Priority {
-	if l.stageOf(l.generation) == staged {
+	if l.stageOf(l.generation) == staged && (!l.generation.hasOlderPanes || l.isLate()) {
 		return schedule.Staged
 	}
 	return schedule.Live
 }
 
 // pull brings a batch in, and ends its fetches.
-func (l *liveLane) pull(ctx context.Context, batch []bundleFetch) {
+func (l *liveLane) pull(ctx context.Context, batch []bundleFetch, priority schedule.Priority) {
 	var reflected pull.Reflected
-	l.bringWatched(ctx, batch, &reflected)
+	l.bringWatched(ctx, batch, priority, &reflected)
 	l.land(batch, reflected.Positions(), func(f *paneFetch) bool {
 		l.confirmSoon(f)
 		return false
@@ -97,8 +108,7 @@ func (l *liveLane) pull(ctx context.Context, batch []bundleFetch) {
 
 // bringWatched is bring, and has a round begin if live panes take twice as long as they do at worst. Only a round finds
 // an aggregator that has lost its links in mid-pull, and the next may be 15 seconds away.
-func (l *liveLane) bringWatched(ctx context.Context, batch []bundleFetch, reflected *pull.Reflected) {
-	priority := l.priority()
+func (l *liveLane) bringWatched(ctx context.Context, batch []bundleFetch, priority schedule.Priority, reflected *pull.Reflected) {
 	if priority != schedule.Live {
 		l.bring(ctx, batch, nil, priority, reflected)
 		return

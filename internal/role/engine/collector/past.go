@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -113,7 +114,13 @@ func (p *pastPicker) pick() *pastPull {
 	for _, l := range p.byAge[history:] {
 		l.endRests()
 	}
-	job := p.pickRepair()
+	p.noteFirstPass()
+	var job *pastPull
+	// Nothing reads a staged generation, and late hosts leave it stale panes in every round. Each repair calls all of a shard's agents,
+	// and takes the place of a swath there. So they wait for the end of the first pass, and then go as one.
+	if p.generation.hasOlderPanes || p.stageOf(p.generation) != staged {
+		job = p.pickRepair()
+	}
 	if job == nil {
 		job = p.pickSwath()
 	}
@@ -121,6 +128,28 @@ func (p *pastPicker) pick() *pastPull {
 		p.count(job, 1)
 	}
 	return job
+}
+
+// noteFirstPass sets hasOlderPanes once the first pass has only repairs and the newest minutes left.
+func (p *pastPicker) noteFirstPass() {
+	g := p.generation
+	if g.hasOlderPanes {
+		return
+	}
+	g.begunAt = cmp.Or(g.begunAt, p.through)
+	for _, s := range g.strands {
+		for _, b := range s.unfinished {
+			for _, l := range b.ledgers {
+				older := l.older(p.through)
+				older.To = min(older.To, l.summary.Grid.Floor(g.begunAt-pull.Recent.Milliseconds()))
+				absent := pane.Set(older).Subtract(l.fresh).Subtract(l.coarse).Subtract(l.outdated())
+				if l.lastProblem() == nil && slices.ContainsFunc(absent, hasCoarseStep) { // One that fails must not hold up the rest.
+					return
+				}
+			}
+		}
+	}
+	g.hasOlderPanes = true
 }
 
 // count adds to the pulls that are under way.

@@ -82,6 +82,7 @@ func (c *Collector) round(ctx context.Context) error {
 	absent := census.New(reports...)
 	c.update(func() {
 		c.noteLateness()
+		c.noteOverdueRepairs()
 		c.asOf = began.Add(shift).UnixMilli()
 		if c.completed == 0 {
 			c.forgetSavedStamps()
