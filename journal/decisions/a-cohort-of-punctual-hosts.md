@@ -46,6 +46,23 @@ One window of 30 s gave 457 ms with the cohort. It followed an install, whose gu
 
 With all of that, the 125 hosts' plan built in 305 s. Beside an edit every 30 s, all 5,450 answers were right. The simulation passed 40 seeds with cohorts for every plan.
 
+## On 250 hosts
+
+Three seeds ran on 32 cores at a541afde, which has the cohort and lacks the change to an agent's round. They had 12 engines, 4 aggregators, one region and 50 queries a second.
+One owner installed all dashboards, and a team added a panel every 20 s. Agents were paused, and an aggregator was killed.
+
+| | Seeds | Target |
+|---|---|---|
+| Built | 211, 95 and 113 s | Met |
+| Answers | All 17,985 right | |
+| p99 | 75, 106 and 86 ms | 100: missed in one |
+| Behind, at p99 | 19 to 20 s | 30: met |
+| An edit is served | 2 to 3 s, but 10, 13 and 14 s for the second of each run | 10: missed for those |
+| An agent, beside the edits | 383, 373 and 432 ms | 80: missed |
+| A controller | At most 403 MiB | 1 GiB: met |
+
+The slow edits were near the faults, and are not traced. On 40 hosts, the edit just after a kill took 5.3 s. **In the third run one engine reached 11 GiB, and the others 2.2. That is not traced either.**
+
 ## The planner's price
 
 It now charges four more merges for each pane that is likely to have a late host, in the shard and in the region. That is fitted to the first table.

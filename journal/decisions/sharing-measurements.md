@@ -29,3 +29,17 @@ A size that is too small is caught as growth is, by the caps at run time.
 
 On 125 hosts the teams' install was staged 36 s after it began. Before, its admission alone took over 80 s, and its fold was planned afterwards. That run was more loaded, so the gain is mostly by count: one plan and one measurement for two or three of each.
 Six edits were admitted in 0.4 to 1.1 s, and served in 2.4 to 4.0 s.
+
+## 500 owners
+
+An edit is admitted if the large plan's use and those of all unfolded installs add up to less than the room. Teams share summaries, so that sum is far too high.
+Once it passed the room, each install planned everything, for up to 30 s, until the next fold was staged. The leader now counts from the last such plan.
+
+On 30 hosts and four cores, with four installs at a time, one run each:
+
+| | Installs |
+|---|---|
+| Counting from the large plan | 425 in 9 minutes, and then stopped. Twice there were under 5 in a minute. |
+| Counting from the last plan of everything | 500 in 7.5 minutes. All were served after 14 minutes, and all 633 answers were right. |
+
+The rest of the time is the cores', which build a fold and a small plan all along. Each install still calls every agent that has a metric which it reads.
