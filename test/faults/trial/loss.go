@@ -62,7 +62,7 @@ func (d *Diary) letsRefuse(x *Excuse, r *check.Result) bool {
 	}
 	refusal := r.Envelope.Error
 	l, _ := d.lossOf(r, refusal)
-	return l != nil && !r.Draw || strings.Contains(refusal, "the raw store is overloaded") || catchingUp.MatchString(refusal)
+	return l != nil && !r.Draw || strings.Contains(refusal, " is overloaded: ") || catchingUp.MatchString(refusal)
 }
 
 // NoteWhole notes that the store has just been seen with every sample again, having been back since a time. It reports whether that is news.
