@@ -4,7 +4,9 @@ package upgrade
 
 import (
 	"bufio"
+	"flag"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -259,9 +261,16 @@ func TestALossIsMendedBeforeTheUpgradeOrWarnedOfAfterIt(t *testing.T) {
 	})
 }
 
+var everyBackup = flag.Bool("every-backup", false, "Also start on backups of the first two releases. Each waits two minutes for its gap.")
+
 func TestTerraceUpStartsOnABackupFromBeforeItsUpgrade(t *testing.T) {
-	long(t)
-	s, backup := newSite(t, trial.Released(t, peers.ThirdRelease)), t.TempDir()
+	releases := maps.Clone(releasesToConvert)
+	maps.DeleteFunc(releases, func(_ string, release peers.Program) bool { return !*everyBackup && release != peers.ThirdRelease })
+	forEachRelease(t, releases, startsOnAnEarlierBackup)
+}
+
+func startsOnAnEarlierBackup(t *testing.T, release peers.Program) {
+	s, backup := newSite(t, trial.Released(t, release)), t.TempDir()
 	s.start()
 	s.install(firstPlan)
 	s.writeHosts(time.Hour, 10*time.Minute)
