@@ -16,6 +16,8 @@ Another model judged the one change that this reviewer wrote. The verdicts come 
 | A takeover's wait is halved if the owner's port refuses connections. Two tests now kill the owner behind a proxy. | As strict. They keep every limit, and a plain kill has new cases with tighter ones. |
 | f68ad2c7: the history checker judges mended rules, bounds `sources_silent` from below, and excuses fewer refusals after a restore. | Stricter. Its three new faults shift each seed's order. |
 | The same: it excuses an answer that says that summaries are catching up, until 20 s after an outage. | **Weaker** as proposed, and narrowed before it landed. It covered the whole time that the aggregators are down, when the manual promises answers from the store. It now begins with their return. The rest is the contract's. |
+| ce2a77e6: while a restore is mended, an engine's overload excuses a refusal, as a raw node's did. | Accepted. The guarantee names any node, and before f68ad2c7 every refusal there was excused. |
+| f6a02455 and 3992762c: the tests of a shard's punctual hosts need no large plan, and an upgrade test can take two more releases. | As strict |
 | The marked test of 29.3 gives way to a judge of each series, which needs no sound replica. | As strict for its seeds, and it covers more worlds. It asks both replicas to have sent a recorded label, which limit E explains. |
 | Two tests of a read's span drop a series with no sample in the compared hour, and step by a part of the world's length. | As strict. The former worlds keep their step. |
 | A pair's join is compared only while the store stands still. | Accepted, now that `TestAServedJoinFollowsANewElection` makes that change at a known moment, with no retry. |

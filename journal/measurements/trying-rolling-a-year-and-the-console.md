@@ -75,5 +75,8 @@ Each run took about an hour of one core. Three runs of four have now found somet
 
 | Change | Trial | Outcome |
 |---|---|---|
-| A shard keeps one sum of its punctual hosts. That takes 256 summaries, which no fault test has. | On 0e8fb7e1: 300 summaries, 24 hosts and 6 agents for 7 minutes. Hosts were late, moved and gained metrics, and agents were killed and paused. | All 1,653 graphs came from summaries. Their 22,217 points were within what had been acknowledged and sent, which left one value for 19,945. |
+| A shard keeps one sum of its punctual hosts. At first that took 256 summaries, which no fault test has. | On 0e8fb7e1: 300 summaries, 24 hosts and 6 agents for 7 minutes. Hosts were late, moved and gained metrics, and agents were killed and paused. | All 1,653 graphs came from summaries. Their 22,217 points were within what had been acknowledged and sent, which left one value for 19,945. |
 | Panes are asked for and cached in new ways. | On 45c7ac3c: random queries on untidy data against a real Prometheus, in two runs of 4 minutes | No answer of about 5,800 differed, but for three that the store shared, which we did not trace. |
+| That sum is kept for every plan. | On 2bff9692: the first trial again, with another seed, and the 15 scripts of closed bugs on tiers and answers | None of 17,381 points was wrong, and all 15 hold. |
+| A refused port halves the wait for a takeover. | On 2bff9692: one of two raw nodes on MinIO was killed, with certificates. | Writes stalled for 6.0 s, and the count of samples was exact. |
+| Repairs overtake swaths, and engines keep a root's slices. | On 04140b5f: 300 fresh seeds of the simulation, from 4400000 | None failed, in 51,952 answers. |
