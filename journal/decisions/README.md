@@ -109,6 +109,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [A new plan's history comes in swaths](history-in-swaths.md)
 - [Shards stay where they are under a rollout's load](shards-stay-under-load.md)
 - [Every aggregator merges history, and every engine receives it](every-aggregator-merges-history.md)
+- [A rollout beside late hosts](a-rollout-beside-late-hosts.md)
 - [Confirming agents' copies beside the calls](confirming-beside-the-calls.md)
 - [A shard keeps each evaluation of history, and paces them](a-shard-keeps-each-evaluation.md)
 - [The calls of a round](calls-of-a-round.md)

@@ -50,5 +50,10 @@ The two were not timed apart. The bytes are the placement's own gain.
 ## Not explained
 
 - In the fleet's first wave, each engine had 5 to 23 merges fail at their roots, and the two holders had the same number. No shard moved then. The cause was not logged, and now is.
-- Agents had 145 calls when the plan's first pass has 65 swaths. The guess is that the ten mergers had no room, so that engines asked for less, and then named no swath. That is now logged too.
+- Agents had 145 calls when the plan's first pass has 65 swaths. [Repairs of late hosts](a-rollout-beside-late-hosts.md) are one cause. Another may be that engines found no room, asked for less, and then named no swath. That is now logged too.
   Such a strand could also stay shortened for good, if its batches were full before they were long. A full batch now lengthens the next.
+
+## Wrong guesses
+
+- The roots were first thought to fail because 22 shards had moved at the install. The logs put those moves ten minutes earlier.
+- The extra calls were first blamed on swaths of a few minutes for sketches. The fleet's plan gives them two hours.
