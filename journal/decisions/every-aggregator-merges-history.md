@@ -46,6 +46,8 @@ The planner put all summaries of one metric on one pair of engines, so that agen
 | Spread, and with [the agent's longer rhythms](../measurements/merging-and-evaluating-history.md#an-agent) | 45 s | 145 s | 72 MB | 109 s |
 
 The two were not timed apart. The bytes are the placement's own gain.
+The whole `scaled`, with 16 cores and three seeds, then had every step in 89 to 92 s, for 138 to 158, and so met its target of 120. Its fullest engine took 100 to 119 MB, for 166 to 197, which at 1.32 MB/s is 76 to 90 s.
+So the link still bounds it. What is left there is the single largest summary, and the seventh that the second pass brings again.
 
 ## Not explained
 
