@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -64,6 +65,9 @@ func (m *Machine) drive(ctx context.Context, name string, s situation, config lo
 	if err != nil {
 		return nil, err
 	}
+	if m.CoarseFrom > 0 {
+		config.Draw = withMinuteSteps(config.Draw, m.CoarseFrom)
+	}
 	config.Engines, config.Seed = m.urls(wire.Engine), m.Model.Seed+xxhash.Sum64String(name)
 	if config.Client == nil {
 		config.Client = m.newClient()
@@ -87,6 +91,20 @@ func (m *Machine) drive(ctx context.Context, name string, s situation, config lo
 		return nil, err
 	}
 	return m.judgeClaims(ctx, m.out("answers", name))
+}
+
+type drawer = func(*rand.Rand, time.Time) load.Request
+
+// withMinuteSteps gives graphs from some length on a step of at least a minute. The first pass of history serves those.
+func withMinuteSteps(draw drawer, from time.Duration) drawer {
+	minute := time.Minute.Milliseconds()
+	return func(random *rand.Rand, now time.Time) load.Request {
+		r := draw(random, now)
+		if r.End-r.Start >= from.Milliseconds() && r.Step < minute {
+			r.Start, r.End, r.Step = r.Start-r.Start%minute, r.End-r.End%minute, minute
+		}
+		return r
+	}
 }
 
 func (m *Machine) newClient() *load.Client {

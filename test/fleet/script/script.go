@@ -33,6 +33,7 @@ type Settings struct {
 	Ramp       time.Duration `yaml:"ramp"`
 	Rate       float64       `yaml:"rate"`
 	Climb      []float64     `yaml:"climb"`
+	CoarseFrom time.Duration `yaml:"coarse_from"`
 	Long       time.Duration `yaml:"long"`
 	Short      time.Duration `yaml:"short"`
 	Absent     int           `yaml:"absent"`
