@@ -13,6 +13,7 @@ import (
 //
 // The rules that join two copies go by the series' own samples, of which one that begins or ends has too few. So near such an edge
 // the group's rounds are merged as if they were a series that never ends, and the series shows what it has in just those rounds.
+// That holds for a short round too, and for one that was left out and rescued. Only a series that it has nothing of may fill in.
 // What is shown at a time depends on no later sample of the series than a join does, so a Watch needs to know nothing of this.
 
 // edgeRounds is for how many intervals an edge is near. Another replica sees it within one, and a join can pass over two.
@@ -38,8 +39,9 @@ func edgeAt(copies []*copyOf, round pick, t int64) []edge {
 // edgesOf returns those of a series at which its group is known, in order.
 func edgesOf(copies []*copyOf, picks []pick) (edges []edge) {
 	for _, c := range copies {
-		for i, s := range c.samples {
-			begins := i == 0 || !isLive(c.samples[i-1]) || c.samples[i-1].T < s.T-lookback
+		sent := c.withSpare().samples
+		for i, s := range sent {
+			begins := i == 0 || !isLive(sent[i-1]) || sent[i-1].T < s.T-lookback
 			if p := (pick{Sample: s, copy: c}); begins || !isLive(s) || p.isLastAtJoin(copies) {
 				edges = append(edges, edgeAt(copies, p, s.T)...)
 			}
@@ -108,17 +110,18 @@ func (e edge) removeOthers(picks []pick) []pick {
 			return false
 		}
 		last, found := lastAt(e.shown, p.T)
-		if found && last.T == p.T || p.copy != nil && !e.isRound(p) {
+		isPutOff := found && !isLive(p.Sample) && e.standsIn(last)
+		if found && last.T == p.T && !isPutOff || p.copy != nil && !e.isRound(p) {
 			return false
 		}
 		if isLive(p.Sample) {
-			return !p.fillsInAmongShort()
+			return !e.fillsInForShort(p)
 		}
 		if !found || p.T >= last.T+2*e.interval {
 			return false
 		}
 		own, hasSample := e.sampleOf(last.copy, last.T)
-		if !hasSample || !isLive(own.Sample) {
+		if !isPutOff && (!hasSample || !isLive(own.Sample)) {
 			return false // It is late already.
 		}
 		ends = append(ends, p.T)
@@ -132,12 +135,10 @@ func (e edge) removeOthers(picks []pick) []pick {
 	return picks
 }
 
-// fillsInAmongShort reports whether a pick fills in for a leader that owes series, from a round that is short too.
-// No replica has the group whole then, so the round that is shown may lack the series.
-func (p pick) fillsInAmongShort() bool {
-	line := p.copy.line
-	leader := line.witness(line.at(p.T).replica)
-	return leader != p.copy.witness() && leader.owesAtLastBeat(p.T) && p.copy.witness().isShortAt(p.T)
+// fillsInForShort reports whether a pick continues its copy's series, after a round that is shown and does not tell of it.
+func (e edge) fillsInForShort(p pick) bool {
+	n := picksThrough(e.shown, p.T)
+	return n > 0 && !e.tells(e.shown[n-1]) && p.copy.hasSentBetween(p.T-e.interval*3/2, p.T-1)
 }
 
 // isRound reports whether a pick is of one of the group's rounds. The marker of a target that was removed is not.
@@ -145,12 +146,15 @@ func (e edge) isRound(p pick) bool {
 	return copyIn(e.rounds, p.copy.line, p.copy.replica).liveBetween(p.T, p.T)
 }
 
-// nextAfter returns what the series has at the first round that is shown after a time.
+// nextAfter returns what the series has at the first round that is shown after a time, and tells of it.
 // If there is none for two intervals, the series ends then.
 func (e edge) nextAfter(t int64) pick {
 	last, _ := lastAt(e.shown, t)
 	latest := min(last.T+2*e.interval, e.knownUntil)
 	i := picksThrough(e.shown, t)
+	for i < len(e.shown) && e.shown[i].T <= latest && (!e.tells(e.shown[i]) || e.standsIn(e.shown[i])) {
+		i++
+	}
 	if i == len(e.shown) || e.shown[i].T > latest {
 		return pick{Sample: marker(latest)}
 	}
@@ -160,14 +164,30 @@ func (e edge) nextAfter(t int64) pick {
 	return pick{Sample: marker(e.shown[i].T)}
 }
 
-// decisive returns the rounds that are shown in the edge's span, and that tell whether the series is there.
+// decisive returns the rounds that are shown in the edge's span, and that may begin or end the series.
 func (e edge) decisive() (rounds []pick) {
 	for _, round := range e.shown[picksThrough(e.shown, e.span.From-1):picksThrough(e.shown, e.span.To)] {
-		if !round.copy.witness().isShortAt(round.T) && e.isAgreedAt(round.T) {
+		if !e.standsIn(round) && e.isAgreedAt(round.T) {
 			rounds = append(rounds, round)
 		}
 	}
 	return rounds
+}
+
+// standsIn reports whether a follower's short round is shown only because no other replica has made it.
+// It then only continues series, since it could have a new label and lack the old one's marker.
+func (e edge) standsIn(round pick) bool {
+	c := round.copy
+	hasMadeIt := func(other *copyOf) bool {
+		return other != c && other.hasSentBetween(round.T-e.interval+jitter, round.T)
+	}
+	return round.rescued && c.witness().isShortAt(round.T) && c.line.at(round.T).replica != c.replica && !slices.ContainsFunc(e.rounds, hasMadeIt)
+}
+
+// tells reports whether a round tells whether the series is there. A short one that has nothing of it does not.
+func (e edge) tells(round pick) bool {
+	_, found := e.sampleOf(round.copy, round.T)
+	return found || !round.copy.witness().isShortAt(round.T)
 }
 
 // addSamples adds the series' samples of the rounds that are shown.
@@ -189,11 +209,12 @@ func (e edge) addSamples(picks []pick) []pick {
 func (e edge) addMarker(picks []pick) []pick {
 	for _, round := range e.decisive() {
 		hasEnded := func(c *copyOf) bool {
-			return slices.ContainsFunc(c.between(e.span.From, round.T), series.Sample.Stale)
+			sent := slices.Concat(c.between(e.span.From, round.T), c.spare.between(e.span.From, round.T))
+			return slices.ContainsFunc(sent, series.Sample.Stale)
 		}
 		own := copyIn(e.copies, round.copy.line, round.copy.replica)
-		hasHadIt := own.liveBetween(round.T-lookback, round.T)
-		if shownAt(picks, round.T) && (!hasHadIt || slices.ContainsFunc(e.copies, hasEnded)) {
+		neverHadIt := !own.hasSentBetween(round.T-lookback, round.T) && e.tells(round)
+		if shownAt(picks, round.T) && (neverHadIt || slices.ContainsFunc(e.copies, hasEnded)) {
 			picks = union(picks, []pick{{Sample: marker(round.T)}}) // A sample of that round goes before it.
 		}
 	}
@@ -204,6 +225,9 @@ func (e edge) addMarker(picks []pick) []pick {
 func (e edge) sampleOf(rounds *copyOf, t int64) (pick, bool) {
 	c := copyIn(e.copies, rounds.line, rounds.replica)
 	s, found := c.newest(t, t)
+	if !found {
+		s, found = c.spare.newest(t, t)
+	}
 	return pick{Sample: s, copy: c, aligned: true}, found
 }
 
@@ -213,7 +237,7 @@ func (e edge) isAgreedAt(t int64) bool {
 	recent := pane.Span{From: t - e.interval - (edgeRounds-1)*min(e.interval, lookback), To: t}
 	having := pane.Span{From: math.MaxInt64, To: math.MinInt64}
 	for _, c := range e.copies {
-		if c.hidesAny(recent.From, recent.To) {
+		if anyIn(c.partial, recent) {
 			return false // The other buckets of its histogram decide.
 		}
 		for _, s := range c.between(recent.From, recent.To) {

@@ -125,7 +125,8 @@ func (c *copyOf) endsAtOmittedRound(i int, copies []*copyOf) (t int64, found boo
 			continue
 		}
 		t, found := leader.omittedRound(c, last, end-last)
-		if found && t > last && t >= end-backdate && t < end && c.line.at(t).replica == leader.replica {
+		isOmitted := found && len(leader.spare.between(t, t)) == 0 // A round that is left out may have the series.
+		if isOmitted && t > last && t >= end-backdate && t < end && c.line.at(t).replica == leader.replica {
 			return t, true
 		}
 	}

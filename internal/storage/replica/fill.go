@@ -60,17 +60,22 @@ func (o offer) isTaken() bool {
 func (o offer) replacesNextRound(leading term) bool {
 	half := o.run.intervalAt(o.t) / 2
 	isPassedOver := o.copy.line.witness(leading.replica).isPassedOverIn(pane.Span{From: o.t, To: o.t + min(half, backdate)})
-	return isPassedOver && o.wasLed() && o.isAloneSince(o.t-half)
+	return isPassedOver && o.wasLed(leading) && o.isAloneSince(o.t-half)
 }
 
 // followsPassedOver reports whether a round of the leader's that would have had the series was passed over in the last interval.
 func (o offer) followsPassedOver(leading term) bool {
-	return o.copy.line.witness(leading.replica).isPassedOverIn(pane.Span{From: o.t - o.interval(), To: o.t}) && o.wasLed()
+	return o.copy.line.witness(leading.replica).isPassedOverIn(pane.Span{From: o.t - o.interval(), To: o.t}) && o.wasLed(leading)
 }
 
-// wasLed reports whether the leaders have lately shown the series, and not ended it.
-func (o offer) wasLed() bool {
+// wasLed reports whether the leaders have lately had the series, and not ended it. Their rounds that are left out count too:
+// to leave one out changes whose sample is shown, and never whether the series exists.
+func (o offer) wasLed(leading term) bool {
 	last, found := o.led.newest(o.t-longestRound, o.t)
+	spare, hasSpare := copyIn(o.all, o.copy.line, leading.replica).spare.newest(o.t-longestRound, o.t)
+	if hasSpare && (!found || spare.T > last.T) && isLive(spare) {
+		return true
+	}
 	return found && isLive(last)
 }
 

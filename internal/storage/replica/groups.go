@@ -67,14 +67,21 @@ func (l *timeline) findGroup(own *witness, t int64) group {
 	if i := slices.IndexFunc(own.ups, func(up samples) bool { return up.liveBetween(t, t) }); i >= 0 {
 		return l.scrapeGroup(own.upNames[i], t)
 	}
-	if slices.ContainsFunc(own.upNames, func(name uint64) bool { return l.isScrape(own, name, t) }) {
-		return group{} // A scrape that lacks its `up` has come in part, and must not pass for a round of rules that is just as near.
+	for _, w := range l.witnesses {
+		i := slices.IndexFunc(w.upNames, func(name uint64) bool { return l.isScrape(own, name, t) })
+		switch {
+		case i < 0:
+		case own.isShortAt(t):
+			return l.scrapeGroup(w.upNames[i], t)
+		default:
+			return group{} // It has come in part with no grade to say so, and must not pass for a round of rules that is just as near.
+		}
 	}
 	return l.scheduledGroup(own, t)
 }
 
 // rotaOf returns the rota of some replicas' rounds, and merges those unless the cache has it by its key.
-// Like any other copy, a replica's lacks the rounds that are passed over.
+// They are merged by all the rules of a series that never ends, so such a series shows just the same rounds.
 func (l *timeline) rotaOf(key string, members []*witness, isRound func(w *witness, t int64) bool) *rota {
 	if r := l.groups.rotas[key]; r != nil {
 		return r
@@ -83,7 +90,11 @@ func (l *timeline) rotaOf(key string, members []*witness, isRound func(w *witnes
 	for _, w := range members {
 		rounds := &copyOf{replica: w.replica, line: l}
 		for _, b := range w.beats {
-			if isRound(w, b.t) && !w.isPassedOverIn(pane.Span{From: b.t, To: b.t}) {
+			switch {
+			case !isRound(w, b.t):
+			case w.isPassedOverIn(pane.Span{From: b.t, To: b.t}):
+				rounds.spare = append(rounds.spare, series.Sample{T: b.t})
+			default:
 				rounds.samples = append(rounds.samples, series.Sample{T: b.t})
 			}
 		}
@@ -92,6 +103,7 @@ func (l *timeline) rotaOf(key string, members []*witness, isRound func(w *witnes
 	// A group never ends, and a marker between two picks would hide that they are of one round.
 	r.shown = join(r.rounds, pane.Span{From: -farFuture, To: farFuture})
 	r.shown = withoutRepeats(slices.DeleteFunc(r.shown, func(p pick) bool { return !isLive(p.Sample) }))
+	r.shown = addRescues(r.shown, rescues(r.rounds, r.shown))
 	l.groups.rotas[key] = r
 	return r
 }
@@ -108,6 +120,9 @@ func (l *timeline) scrapeGroup(name uint64, t int64) group {
 	g := group{interval: interval, knownUntil: farFuture}
 	for _, w := range l.witnesses {
 		if len(w.upNamed(name).between(t-cadenceReach, t)) > 0 || !w.hasRunThrough(t-interval, t) {
+			continue
+		}
+		if slices.ContainsFunc(w.short.between(t-interval-jitter, t), func(round series.Sample) bool { return l.isScrape(w, name, round.T) }) {
 			continue
 		}
 		// A replica that has long had no such `up` may be scraping all the same. That does not matter while it is short and does not lead.
@@ -131,11 +146,23 @@ func (l *timeline) isScrape(w *witness, name uint64, t int64) bool {
 		return near.liveBetween(t, t) // Another group's beat may be just as near.
 	}
 	last, found := up.newest(t-cadenceReach, t)
-	if !found || !isLive(last) || !isSchedule(t-last.T) {
+	if found && !isLive(last) {
 		return false
 	}
-	interval := l.scrapeInterval(name, last.T)
-	return interval > 0 && w.isRoundOf(cadence{round: last.T, interval: interval}, t)
+	if interval := l.scrapeInterval(name, last.T); found && interval > 0 {
+		return isSchedule(t-last.T) && w.isRoundOf(cadence{round: last.T, interval: interval}, t)
+	}
+	return w.isShortAt(t) && w.isOnlyShortRound(t, l.scrapeInterval(name, t))
+}
+
+// isOnlyShortRound reports whether a short round is the replica's only one in an interval that keeps to it, and has neither
+// an `up` nor the offset of a group of rules. Such are the rounds of a scrape whose `up` has been late for too long to tell them.
+func (w *witness) isOnlyShortRound(t, interval int64) bool {
+	keepsInterval := func(round series.Sample) bool {
+		before := round.T - interval
+		return len(w.short.between(before-jitter, before+jitter)) > 0 && w.scrapeAt(round.T) == nil && len(w.offset.between(round.T, round.T)) == 0
+	}
+	return interval > 0 && keepsInterval(gradeAt(t)) && !slices.ContainsFunc(w.short.between(t-interval+jitter+1, t-1), keepsInterval)
 }
 
 // scrapeInterval returns the shortest interval that any replica's `up` series has lately shown, or 0.

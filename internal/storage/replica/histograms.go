@@ -84,6 +84,8 @@ type partialRound struct {
 	t int64
 	// hasRival is set if another replica had the whole histogram at that time.
 	hasRival bool
+	// isSuspect is set if what the round lacks was last sent a while ago, within a longest round. That may be gone, so it is never left out.
+	isSuspect bool
 }
 
 // hiddenTimes returns the times of the rounds that a merge leaves out of a replica's buckets, in order. A nil histogram has none.
@@ -95,14 +97,26 @@ func (h *classicHistogram) hiddenTimes(replica string, line *timeline) ([]int64,
 	partial, err := h.partial()
 	var times []int64
 	for _, round := range partial[replica] {
-		if round.hasRival || line.isAboutToLose(replica, round.t) {
+		if round.hasRival || !round.isSuspect && line.isAboutToLose(replica, round.t) {
 			times = append(times, round.t)
 		}
 	}
 	return times, err
 }
 
-// absentCopies returns an empty copy for each replica that lacks a bucket, and has rounds of its histogram left out.
+// partialTimes returns the times of all a replica's rounds that may lack a bucket, in order. hiddenTimes must have had no error.
+func (h *classicHistogram) partialTimes(replica string) (times []int64) {
+	if h == nil {
+		return nil
+	}
+	partial, _ := h.partial()
+	for _, round := range partial[replica] {
+		times = append(times, round.t)
+	}
+	return times
+}
+
+// absentCopies returns an empty copy for each replica that lacks a bucket, and has partial rounds of its histogram.
 // A longer read might find that replica's copy, and a merge must not depend on that.
 func (h *classicHistogram) absentCopies(found []*copyOf) (absent []*copyOf, _ error) {
 	if h == nil || len(found) == 0 {
@@ -117,8 +131,8 @@ func (h *classicHistogram) absentCopies(found []*copyOf) (absent []*copyOf, _ er
 		if err != nil {
 			return nil, err
 		}
-		if len(hidden) > 0 {
-			absent = append(absent, &copyOf{replica: w.replica, line: first.line, acrossTargets: first.acrossTargets, hidden: hidden})
+		if partial := h.partialTimes(w.replica); len(partial) > 0 {
+			absent = append(absent, &copyOf{replica: w.replica, line: first.line, acrossTargets: first.acrossTargets, hidden: hidden, partial: partial})
 		}
 	}
 	return absent, nil
@@ -156,6 +170,11 @@ func (h *classicHistogram) findPartialRounds() (map[string][]partialRound, error
 			hasRival := slices.ContainsFunc(replicas, func(other string) bool { return other != replica && r.isPartOf(other) })
 			if hasRival || r.isPartOf(replica) {
 				partial[replica] = append(partial[replica], partialRound{t: t, hasRival: hasRival})
+				continue
+			}
+			r.pause = longestRound
+			if slices.ContainsFunc(replicas, r.isPartOf) {
+				partial[replica] = append(partial[replica], partialRound{t: t, isSuspect: true})
 			}
 		}
 	}

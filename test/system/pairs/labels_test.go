@@ -45,7 +45,10 @@ func TestALabelIsOfItsOwnGroupAmongSeveralThatAreOutOfPhase(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		w := withRulesApart(seed)
-		require.Empty(t, w.judge(t)[strayLabel], "seed %d: %v", seed, w)
+		found := w.judge(t)
+		for _, f := range append([]flaw{strayLabel}, flawsOfSeries...) {
+			require.Empty(t, found[f], "seed %d: %s: %v", seed, f, w)
+		}
 	}
 }
 

@@ -151,6 +151,38 @@ func TestASeriesThatTheLeaderDropsWithNoMarkerLooksLikeALateQueue(t *testing.T) 
 	require.InDelta(t, 1, healthyAnswer(t, a, dropped, "count(x)", 30*minute), 0)
 }
 
+// The leader misses a round, and the follower's has a new series and nothing of an old one, whose queue is late.
+// That queue may hold its marker or its sample. Only the leader's view suits both histories, so the new series begins a round later.
+func TestAShortRoundThatStandsInBeginsNoSeries(t *testing.T) {
+	const interval, missed = minute, 30 * minute
+	a := scraper{name: "a", interval: interval, downIn: []pane.Span{{From: missed, To: missed}}}
+	b := scraper{name: "b", phase: 10 * second, interval: interval}
+	b.loses = func(metric string, t int64) bool { return metric == "old" && t >= 20*minute }
+	endsAt := func(end int64) page {
+		return func(t int64) map[string]float64 {
+			has := steady(t)
+			if t < end {
+				has["old"] = 1
+			}
+			if t >= missed {
+				has["new"] = 1
+			}
+			return has
+		}
+	}
+	replaced, overlaps := endsAt(missed), endsAt(missed+interval/2)
+	stored := func(target page) Trace { return traceOf(a.play(target, hour), b.play(target, hour)) }
+	requireAlike(t, stored(replaced), stored(overlaps))
+	require.InDelta(t, 2, healthyAnswer(t, b, replaced, "count(x)", missed+b.phase), 0)
+	require.InDelta(t, 3, healthyAnswer(t, b, overlaps, "count(x)", missed+b.phase), 0)
+
+	for expr, want := range map[string]float64{"count(x)": 2, `timestamp(x{m="steady"})`: float64((missed + b.phase) / second)} {
+		answer, err := stored(replaced).Merged()(t.Context(), expr, missed+b.phase, missed+b.phase)
+		require.NoError(t, err)
+		require.InDelta(t, want, answer[0].Floats[0].F, 0, expr)
+	}
+}
+
 // Terrace shows the fall to a plain read, and hides it from a function of counters.
 func TestAGaugeThatFallsLooksLikeACounterThatLags(t *testing.T) {
 	const death = 20 * minute

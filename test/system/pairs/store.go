@@ -55,8 +55,10 @@ func newStore(sent []Sent) *store {
 
 // stored returns what Terrace stores of a trace.
 func (tr Trace) stored() []Sent {
-	scheme := replica.Scheme{Replica: []string{replica.ShownLabel}}
-	var kept []Sent
+	type copyKey struct{ series, replica string }
+	type storedLabels struct{ copy, beats labels.Labels }
+	scheme, names := replica.Scheme{Replica: []string{replica.ShownLabel}}, map[copyKey]storedLabels{}
+	kept := make([]Sent, 0, 2*len(tr.Sent))
 	for _, s := range tr.Sent {
 		if s.At < tr.Upgrade {
 			if s.Replica == "b" {
@@ -64,10 +66,17 @@ func (tr Trace) stored() []Sent {
 			}
 			continue
 		}
-		s.Labels = scheme.Stored(labels.NewBuilder(s.Labels).Set(replica.ShownLabel, s.Replica).Labels())
+		key := copyKey{string(s.Labels.Bytes(nil)), s.Replica}
+		name, isKnown := names[key]
+		if !isKnown {
+			name.copy = scheme.Stored(labels.NewBuilder(s.Labels).Set(replica.ShownLabel, s.Replica).Labels())
+			name.beats = replica.Beats([]series.Series{{Labels: name.copy, Samples: []series.Sample{{}}}})[0].Labels
+			names[key] = name
+		}
+		s.Labels = name.copy
 		kept = append(kept, s)
-		for _, beat := range replica.Beats([]series.Series{{Labels: s.Labels, Samples: []series.Sample{s.Sample}}}) {
-			kept = append(kept, Sent{Labels: beat.Labels, Replica: s.Replica, Sample: beat.Samples[0], At: s.At})
+		if !s.Stale() {
+			kept = append(kept, Sent{Labels: name.beats, Replica: s.Replica, Sample: series.Sample{T: s.T, F: 1}, At: s.At})
 		}
 	}
 	if tr.Ungraded {
