@@ -46,6 +46,10 @@ type account struct {
 	awaited map[uint64]int64
 	// absences has the turns after which the replica may have missed a round.
 	absences map[turn]*absence
+	// gaps are by the turns before them, while another replica's samples may yet come for them.
+	gaps map[turn]gap
+	// substitutes are the times of those samples that take the place of a missed round, until they are graded.
+	substitutes []int64
 	// sweptAt is what newest was when abandoned series were last dropped, and bytes the size that the grader last counted.
 	sweptAt, bytes int64
 }
@@ -53,7 +57,7 @@ type account struct {
 func newAccount(beats labels.Labels) *account {
 	return &account{
 		beats: beats, series: map[uint64]entry{}, buckets: map[uint64]int{}, waiting: map[turn]int{}, next: map[turn]int64{},
-		holes: map[uint64]debt{}, awaited: map[uint64]int64{}, absences: map[turn]*absence{},
+		holes: map[uint64]debt{}, awaited: map[uint64]int64{}, absences: map[turn]*absence{}, gaps: map[turn]gap{},
 		early: map[turn]int64{}, firstScrapes: map[turn]bool{}, ups: map[uint64]bool{},
 		newest: math.MinInt64, knownFrom: math.MinInt64,
 	}
@@ -338,6 +342,7 @@ func (a *account) settle(newest int64) (grades []series.Series) {
 		}
 		given[r.given] = append(given[r.given], r.t)
 	}
+	given[missed], a.substitutes = a.substitutes, nil
 	a.settleAbsences(newest, given)
 	for _, v := range allGrades {
 		if len(given[v]) > 0 {
@@ -361,6 +366,9 @@ func (a *account) forgetRounds() {
 	for _, hole := range a.holes {
 		keptFrom = min(keptFrom, hole.From)
 	}
+	for at := range a.gaps {
+		keptFrom = min(keptFrom, at.last)
+	}
 	if len(a.rounds) > keptRounds {
 		keptFrom = max(keptFrom, a.rounds[len(a.rounds)-keptRounds].t)
 	}
@@ -380,7 +388,9 @@ func (a *account) forgetAbandoned() {
 	}
 	a.sweptAt = a.newest
 	for hash, e := range a.series {
-		if max(e.last, e.owedUntil) >= a.newest-remembered {
+		moved, hasMoved := a.firstMove(e.turn)
+		mayBeOwed := hasMoved && moved >= a.newest-longestRound // Another replica's next round will tell.
+		if mayBeOwed || max(e.last, e.owedUntil) >= a.newest-remembered {
 			continue
 		}
 		if due, isDue := a.next[e.turn]; isDue {
@@ -394,6 +404,6 @@ func (a *account) forgetAbandoned() {
 func (a *account) recount() int64 {
 	const accountBytes, seriesBytes, turnBytes, roundBytes = 1024, 128, 48, 80
 	before := a.bytes
-	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.early)+len(a.firstScrapes)+len(a.buckets)+len(a.holes)+len(a.awaited)+len(a.absences)) + roundBytes*cap(a.rounds))
+	a.bytes = int64(accountBytes + seriesBytes*len(a.series) + turnBytes*(len(a.waiting)+len(a.next)+len(a.early)+len(a.firstScrapes)+len(a.buckets)+len(a.holes)+len(a.awaited)+len(a.absences)+len(a.gaps)) + roundBytes*cap(a.rounds))
 	return a.bytes - before
 }

@@ -68,12 +68,14 @@ func (g *Grader) Grade(kept []series.Series) (grades []series.Series) {
 			a.findHoles(sent, target.accounts)
 			a.expectBuckets(sent, target.accounts)
 			if len(target.accounts) <= mostVoters {
+				a.noteGaps(sent, target.accounts)
 				a.announce(sent, target.accounts)
 				a.expectAwaited(sent, target.accounts)
 				grades = append(grades, a.timetablesOf(sent, target.accounts)...)
 				for _, other := range target.accounts {
 					if other != a {
 						other.noteAbsences(sent)
+						other.judgeGaps(sent)
 					}
 				}
 			}

@@ -68,7 +68,7 @@ func subjectOf(vote labels.Labels) (replica string, _ grade) {
 // on returns the series that gives the grade of some rounds, given the labels of their replica's beats.
 func (v grade) on(beats labels.Labels, times []int64) series.Series {
 	s := series.Series{Labels: labels.NewBuilder(beats).Set(Label, beats.Get(Label)+string(v)).Labels()}
-	for _, t := range slices.Sorted(slices.Values(times)) {
+	for _, t := range slices.Compact(slices.Sorted(slices.Values(times))) {
 		s.Samples = append(s.Samples, gradeAt(t))
 	}
 	return s

@@ -38,10 +38,11 @@ func TestAQueueThatIsLateJustAfterMissedRoundsMixesNoRound(t *testing.T) {
 		assert.Empty(t, drawAgreeing(seed, anyMishap...).judge(t)[mixed], seed)
 	}
 	assert.Empty(t, drawUnsteady(1156).judge(t)[mixed], "the first round after the return is short")
+	assert.Empty(t, drawUnsteady(7_001_174).judge(t)[mixed], "that round comes just before the series would be forgotten")
 
 	for i := range longtest.Size(uint64(100), 400) {
 		w := drawUnsteady(*first + i)
-		assert.Empty(t, w.judge(t)[mixed], "seed %d: %v", *first+i, w)
+		assert.Empty(t, assertSoundSeries(t, *first+i, w)[mixed], "seed %d: %v", *first+i, w)
 	}
 }
 
