@@ -51,6 +51,60 @@ func TestALateBatchOfAReplicaChangesEveryMetric(t *testing.T) {
 	requireLeader(1, minute(47))
 }
 
+// Both replicas scrape each second. The first is killed and comes back, and then the second is killed. The first's election then
+// changes a pane of a join that has been served, and that every series has left behind. No comparison is retried.
+func TestAServedJoinFollowsANewElection(t *testing.T) {
+	longtest.Skip(t)
+	t.Parallel()
+	const joined = `sum by (version) (rate(requests_total[20s]) * on(instance) group_left(version) build_info)`
+	for name, agentOf := range map[string]map[string]int{"one agent": {"a": 0, "b": 0}, "two agents": {"a": 0, "b": 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := Start(t, rig.Config{Queries: []string{QueryFile(t, joined)}, Agents: 1 + agentOf["b"]})
+			start := time.Now().Truncate(15 * time.Second).Add(-75 * time.Second)
+			at := start.Add(45 * time.Second)
+			// The replicas read one counter, but b a little later in its scrape.
+			send := func(replica string, from, to int, metrics ...string) {
+				for _, metric := range metrics {
+					s := Steady(start, start, "__name__", metric, "__replica__", replica, "instance", "i")
+					if metric == "build_info" {
+						s.Labels = append(s.Labels, prompb.Label{Name: "version", Value: "1"})
+					}
+					s.Samples = nil
+					for second := from; second <= to; second++ {
+						sample := prompb.Sample{Timestamp: start.UnixMilli() + int64(second)*1000, Value: 1}
+						if metric == "requests_total" {
+							sample.Value = 1e6 + float64(second) + map[string]float64{"b": 0.5}[replica]
+						}
+						s.Samples = append(s.Samples, sample)
+					}
+					c.Write(agentOf[replica], s)
+				}
+			}
+			agreed := func() float64 {
+				t.Helper()
+				c.Wait()
+				stored := c.Value(joined, at, "store")
+				for _, source := range []string{"summary", "raw"} {
+					require.InEpsilon(t, stored, c.Value(joined, at, source), 1e-9, source)
+				}
+				return stored
+			}
+			all := []string{"up", "build_info", "requests_total"}
+			send("a", 0, 15, all...)
+			send("b", 5, 47, all...)
+			send("a", 38, 53, all...)
+			require.InEpsilon(t, 1, agreed(), 1e-9, "the whole window is b's")
+
+			send("a", 54, 60, "up") // It is of neither side of the join.
+			require.InEpsilon(t, 18.5/19, agreed(), 1e-9, "a's term begins in the window")
+
+			send("b", 48, 60, all...)
+			require.InEpsilon(t, 1, agreed(), 1e-9, "b was only late")
+		})
+	}
+}
+
 func TestADeadReplicaPutsNoSourceBehindWhileItsPartnerSends(t *testing.T) {
 	longtest.Skip(t)
 	t.Parallel()

@@ -51,6 +51,7 @@ func requireServed(t *testing.T, c *cluster.Cluster, expr string, at time.Time) 
 
 // requireServedOfPair is requireServed just after a change of replica. Later writes can then change the past,
 // and summaries follow within their lag. So the two are compared while the store stands still.
+// TestAServedJoinFollowsANewElection makes such a change at a known moment.
 func requireServedOfPair(t *testing.T, c *cluster.Cluster, expr string, at time.Time) {
 	t.Helper()
 	var stored model.Vector
