@@ -77,6 +77,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Agents only dial out](agents-only-dial-out.md)
 - [Fewer calls: one for all classes, and none for an agent's aggregators](one-call-for-all-classes.md)
 - [The memory of aggregators and raw nodes](room-for-garbage.md)
+- [What a host still costs, and what stands in the way](what-a-host-still-costs.md)
 - [HA pairs: a changing label follows its group's rounds at any interval (29.3)](pairs-labels-at-any-interval.md)
 
 ## Summaries and their bounds
