@@ -32,7 +32,7 @@ With pulls of 40 or 60 s that small simulation activates either way, so it shows
 
 ## Roots' replies
 
-An engine now checks that the slices have each pane once, and stores them as they are. Only values that engines fold into sketches are merged again.
+An engine now checks that the slices have each pane once, and stores them as they are. In a fleet of one region, its mergers count as roots. Only values that engines fold into sketches are merged again.
 Merging each slice by itself was set aside: three slices of sketches at once would still fill the room.
 
 None of these changes was timed by itself.

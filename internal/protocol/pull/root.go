@@ -31,12 +31,10 @@ func regionsOf(floors []Floor) (regions []string) {
 	return regions
 }
 
-// needsRoot reports whether the wants of a bundle are history, and enough of it, from several regions.
+// needsRoot reports whether the wants of a bundle are history, and enough of it, from enough shards.
 // For a usual repair the extra hop would cost more than the bytes.
 func (g *pulling) needsRoot(ctx context.Context, p *plan.Plan, bundle []Want) bool {
-	isElsewhere := func(floor Floor) bool { return floor.Region != g.shards.Floors[0].Region }
-	return g.batch.Plan == nil && !schedule.PriorityOf(ctx).Newest() && isLong(p, bundle) &&
-		len(g.shards.Floors) >= g.shards.MergeFrom && slices.ContainsFunc(g.shards.Floors, isElsewhere)
+	return g.batch.Plan == nil && !schedule.PriorityOf(ctx).Newest() && isLong(p, bundle) && len(g.shards.Floors) >= max(2, g.shards.MergeFrom)
 }
 
 // fromRoots returns what gather would of the roots' panes, but with a block for each slice.
@@ -92,6 +90,9 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 	regions, all, mergers := regionsOf(g.shards.Floors), make([]int, len(g.shards.Floors)), 1
 	for i := range all {
 		all[i] = i
+	}
+	if len(regions) == 1 { // Its mergers are the roots.
+		return g.merged(all, only(regions[0]), liveMergers)(ctx, p, wants)
 	}
 	for _, region := range regions {
 		mergers = max(mergers, len(g.dealt(0, only(region))))
