@@ -29,6 +29,7 @@ With pulls of 40 or 60 s that small simulation activates either way, so it shows
 
 - A repair now takes its panes away from an unhurried fetch that has yet to land, as a change would, and fetches them itself. Raising the swath's priority was set aside: the repair would still wait for hours of panes.
 - The second pass begins no swath while a generation that serves has panes that have been stale for 45 s. As for late live panes, it waits five minutes at most. A first pass does not wait, or one team's backlog would hold up another's install.
+- The first version of that held back all pulls of the lowest priority. An automatic plan's repairs have it too, so they waited for themselves. Two seeds of the simulation then failed in one run of five.
 
 ## Roots' replies
 

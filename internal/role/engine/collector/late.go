@@ -80,12 +80,14 @@ func (c *Collector) noteOverdueRepairs() {
 	c.repairsOverdueSince = time.Time{}
 }
 
-// holdsBack reports whether the lane must leave the fleet to live panes for now, or to repairs. Queries lack those panes,
-// and can do without a second pass. The caller holds the lock.
+// awaitsRepairs reports whether a swath must wait for overdue repairs. Queries lack those panes, and can do without a second pass.
+// It is not asked of a repair, though that of an automatic plan has the same priority. The caller holds the lock.
+func (l *lane) awaitsRepairs(priority schedule.Priority) bool {
+	return priority == schedule.Background && !l.repairsOverdueSince.IsZero() && time.Since(l.repairsOverdueSince) < longestHoldBack
+}
+
+// holdsBack reports whether the lane must leave the fleet to live panes for now. The caller holds the lock.
 func (l *lane) holdsBack(priority schedule.Priority) bool {
-	if priority == schedule.Background && !l.repairsOverdueSince.IsZero() && time.Since(l.repairsOverdueSince) < longestHoldBack {
-		return true
-	}
 	return priority >= schedule.History && !l.hasWaitedOut() && l.isLate()
 }
 

@@ -189,7 +189,7 @@ func (p *pastPicker) pickSwath() *pastPull {
 			}
 			job := &pastPull{lane: l, need: missing, priority: l.pastPriority(stage)}
 			lacking := l.lacking(s, missing, stage)
-			if len(lacking.all) > 0 && !l.holdsBack(job.priority) && job.takeSwath(s, lacking, stage) {
+			if len(lacking.all) > 0 && !l.holdsBack(job.priority) && !l.awaitsRepairs(job.priority) && job.takeSwath(s, lacking, stage) {
 				return job
 			}
 		}
