@@ -59,3 +59,15 @@ So the link still bounds it. What is left there is the single largest summary, a
 
 - The roots were first thought to fail because 22 shards had moved at the install. The logs put those moves ten minutes earlier.
 - The extra calls were first blamed on swaths of a few minutes for sketches. The fleet's plan gives them two hours.
+
+## The second run
+
+With 04140b5f, 39,166 hosts and 65 minutes of history, the plan was active after 123 s, and had every step after 305. That is a shorter history, so it does not time the changes above.
+
+The six mergers of a region's live panes were its first six aggregators by name, five of them on one machine. That machine was 90% busy and the others 30%, and a live pull took 5.5 s.
+The six are now spaced evenly through the region's list. That goes by names and not by addresses, and has not been measured.
+
+Roots failed 15 to 41 times for each engine, and the log named an aggregator of that machine that "does not answer". So one missed ping to one of 355 shards sends a whole slice to the regions.
+That likely explains the first run's too. **It is open:** a merger should ask such a shard again before it gives up.
+
+Also open, and unconfirmed: engines that were restarted while the plan was partial came back with 5% of its history, for 17%.

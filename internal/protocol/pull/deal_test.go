@@ -104,3 +104,13 @@ func TestARunOfLargePanesIsLongBeforeHalfAnHour(t *testing.T) {
 	require.True(t, isLong(p, batch[:1]))
 	require.False(t, isLong(p, batch[1:]))
 }
+
+func TestTheLiveMergersOfARegionAreOnDifferentMachines(t *testing.T) {
+	const aggregators, toAMachine = 40, 5
+	machines := map[int]bool{}
+	for merger := range liveMergers {
+		machines[spaced(merger, liveMergers, aggregators)/toAMachine] = true
+		require.Equal(t, merger, spaced(merger, aggregators, aggregators), "a root and an engine name the same merger of history")
+	}
+	require.Len(t, machines, liveMergers)
+}
