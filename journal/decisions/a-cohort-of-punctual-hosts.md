@@ -66,7 +66,8 @@ The slow edits were near the faults, and are not traced. On 40 hosts, the edit j
 ## The planner's price
 
 It now charges four more merges for each pane that is likely to have a late host, in the shard and in the region. That is fitted to the first table.
-Engines are not charged: with that, a summary of 250,000 groups that was served before became `mixed`.
+Engines are not charged, although their time doubled in that table. The charge applies only where agents have said which metrics they have, as on any running cluster.
+Without that condition two tests failed. One agent's 250,000 groups were charged in every shard. And the widest services were asked for in place of being stored, **which a running cluster may now choose too.**
 
 The sizes of 600 model hosts were measured, and scaled to 40,000. For 160 aggregators:
 
