@@ -179,7 +179,7 @@ func (e edge) decisive() (rounds []pick) {
 func (e edge) standsIn(round pick) bool {
 	c := round.copy
 	hasMadeIt := func(other *copyOf) bool {
-		return other != c && other.hasSentBetween(round.T-e.interval+jitter, round.T)
+		return other != c && other.hasSentBetween(round.T-e.interval+1, round.T)
 	}
 	return round.rescued && c.witness().isShortAt(round.T) && c.line.at(round.T).replica != c.replica && !slices.ContainsFunc(e.rounds, hasMadeIt)
 }

@@ -25,7 +25,7 @@ func (a *account) noteGaps(sent []arrival, all map[string]*account) {
 		at := one.before
 		for _, s := range one.samples {
 			pause := s.T - at.last
-			isGap := pause > at.interval*3/2 && at.keepsTime() && isLive(s) && isWholeRounds(pause, at.interval) && isSchedule(at.gap)
+			isGap := at.interval > 0 && pause > at.interval*3/2 && isLive(s) && isWholeRounds(pause, at.interval) && isSchedule(at.gap)
 			if isGap && s.T > a.gaps[at.turn].end && !a.othersHaveReached(one.series, s.T-at.interval, all) {
 				a.gaps[at.turn] = gap{series: one.series, end: s.T}
 			}

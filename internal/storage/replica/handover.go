@@ -28,12 +28,20 @@ func bridges(copies []*copyOf, line *timeline, span pane.Span) []pick {
 		heir := copyIn(copies, line, t.replica)
 		for _, s := range heir.between(max(t.earliest, t.since), t.from-1) {
 			former := copyIn(copies, line, line.at(s.T).replica)
-			if isLive(s) && former.shortIntervalAt(s.T) > 0 && len(former.between(s.T, t.from-1)) == 0 {
+			if isLive(s) && former.shortIntervalAt(s.T) > 0 && len(former.between(s.T, t.from-1)) == 0 && !line.isUndoneAt(t, s.T) {
 				picks = append(picks, pick{Sample: s, copy: heir})
 			}
 		}
 	}
 	return picks
+}
+
+// isUndoneAt reports whether a further election has taken all of a term from its leader, soon enough to change an earlier time.
+// No change of leader is then left to bridge there.
+func (l *timeline) isUndoneAt(t term, at int64) bool {
+	return slices.ContainsFunc(l.won, func(later term) bool {
+		return later.replica != t.replica && t.wonAt < later.wonAt && later.wonAt <= at+backdate && later.from <= at
+	})
 }
 
 // isOverturnedFor reports whether a further election has taken from the heir the sample that would replace a pick.

@@ -23,7 +23,7 @@ func drawBacklog(seed uint64) *agreeing {
 
 func TestAReplicaThatIsBehindStillReplacesLostAndMissedRounds(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{23, 85, 458, 545}
+	seeds := []uint64{23, 85, 458, 545, 7_000_904}
 	for i := range longtest.Size(uint64(40), 150) {
 		seeds = append(seeds, *first+i)
 	}

@@ -115,7 +115,7 @@ func TestALabelThatTwoShortReplicasBothHaveLosesNoRound(t *testing.T) {
 
 func TestSlowReplicasThatAreBothShortLoseNoRound(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{2, 21, 28, 32, 88, 286, 663, 804}
+	seeds := []uint64{2, 21, 28, 32, 88, 286, 663, 804, 7_002_151}
 	for i := range longtest.Size(uint64(20), 200) {
 		seeds = append(seeds, *first+i)
 	}
@@ -126,7 +126,7 @@ func TestSlowReplicasThatAreBothShortLoseNoRound(t *testing.T) {
 
 func TestReplicasThatAreShortInAnyGroupsLoseNoRound(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{5, 15, 68, 70, 101, 158, 365, 791, 20133} // In 68 and 101 an `up` has been late for hours.
+	seeds := []uint64{5, 15, 68, 70, 101, 158, 365, 791, 20133, 5_500_158} // In 68 and 101 an `up` has been late for hours.
 	for i := range longtest.Size(uint64(20), 200) {
 		seeds = append(seeds, *first+i)
 	}
