@@ -79,6 +79,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [The memory of aggregators and raw nodes](room-for-garbage.md)
 - [What a host still costs, and what stands in the way](what-a-host-still-costs.md)
 - [HA pairs: a changing label follows its group's rounds at any interval (29.3)](pairs-labels-at-any-interval.md)
+- [HA pairs: two short replicas lose no round, and a replica that is behind still counts (29.3)](pairs-both-short-and-behind.md)
 
 ## Summaries and their bounds
 
