@@ -51,6 +51,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [The known issues, tried again](known-issues-tried-again.md)
 - [The history checker on the log store](history-checker-on-the-log.md)
 - [The promise check on the log store](promise-check-on-the-log.md)
+- [The promises of 0.5.0, and how each was checked](promises-of-0.5.md)
 - [A review of the fault tests that changed since 8b12857](changed-fault-tests.md)
 - [Review of the tests that moved to the log store](review-of-the-switched-tests.md)
 - [A review of the changed tests, and of the arguments that something has no fix](review-of-changed-tests-and-limits.md)
