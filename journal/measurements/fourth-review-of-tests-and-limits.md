@@ -30,5 +30,16 @@ For a group that reads no other, the new check demands just what the old one did
 
 | Claim | Verdict | Why |
 |---|---|---|
-| The leader misses a round, and the follower's has a new series while an old one is in its late queue. Both series must then be shown. | **Fell,** and is a choice unless it is fixed | The histories look alike, but the leader's own view is right in both. To show both series gives a count that no server had in one of them. The other price is a new series without its first round. |
+| The leader misses a round, and the follower's has a new series while an old one is in its late queue. Both series must then be shown. | **Fell.** The claim was withdrawn, and is not among the limits. | The histories look alike, but the leader's own view is right in both. To show both series gives a count that no server had in one of them. The other price is a new series without its first round. |
 | The script of agreeing replicas still finds falls in plain reads of a recorded counter, and a follower's series where the leader's stopped with no marker. | Stand, as cases that earlier reviews upheld | We went by their author's description, and traced none. |
+
+## Fresh seeds of pairs
+
+These are worlds in which both replicas are short, under the new judge of each series. The seeds were the reviewer's own.
+
+| Code | Worlds | Flawed | Since |
+|---|---|---|---|
+| Just before 26dbbd7b landed | 6,200 each of `drawBothShort` and `drawSlowCrossed` | 5500158 lost a round. In 5620223 and 5630301 a label is of other rounds than its group. | The first is fixed. The other two still fail, and one is a marked test. |
+| Just before 6cd170f8 landed | 3,000 each, from 5710000 | None | |
+
+`test/system/pairs/open_test.go` has four marked tests. A sample too many or too few changes `count_over_time`, so we count those as open wrong answers, and not as limits.
