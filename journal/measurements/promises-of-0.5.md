@@ -2,7 +2,7 @@
 
 A model that did not write Terrace listed what the brief, the contract and [the guarantees](../../docs/guarantees.md) promise, and held records of clients' requests under faults against them.
 
-**No run lost a sample or had a wrong value. The check is not whole, and some clusters failed.** One graph was wrongly refused (30.2). One count was wrong, and is fixed in part ([30.1](../bugs/answers/a-new-aggregator-counted-too-few-silent-sources.md)).
+**No run lost a sample or had a wrong value. The check is not whole, and some clusters failed.** One count was wrong, and is fixed in part ([30.1](../bugs/answers/a-new-aggregator-counted-too-few-silent-sources.md)).
 
 ## The runs
 
@@ -38,12 +38,12 @@ The outside checker shares no code with Terrace, and is not in the repository. I
 | B | 4 | 271 refusals, and 52 replies after 25 s | The same |
 | B | One of those 4 | 53 answers with `sources_silent` too low, as all aggregators restarted | Probably 30.1, which that commit had |
 | A, B | 2 | 4 true, dated answers, each saying that summaries were catching up | The checker was older than that part of the contract. |
-| Soak | | 5 true, dated answers, as a pause of the raw node for about 70 s ended | It looks the same, and that commit has the old checker. |
-| E | 1 | A planned graph was refused 3 s after an outage of the store. | **An open bug, 30.2.** The cores were not overloaded. |
+| Soak | | 5 true, dated answers, as a pause of the raw node for about 70 s ended | The same. That commit has the old checker. |
+| E | 1 | A planned graph was refused 3 s after an outage of the store. | The contract demands that refusal, and the checker does not know it. |
 
-**30.2.** The store was down for 100 s, during a rollout. The graph was of the last five minutes, so most of its steps were from before the outage, and the contract promises those with a warning.
-The refusal says that raw reads must yield, and that there is no older answer, since the summary "lacks complete panes" for a time in the outage, and is "being built (100% done)".
-So a missing pane failed the dated answer, where it should have been left out. It is not traced further, and has no test. The fault is `kill the store until graphs are old in a rollout`.
+**The refused graph.** The store had been down for 100 s, and a pane of that time was not built yet. We first took the refusal for a bug, since most of the graph's steps were older.
+But its service is in no answer of the whole record, so the other steps were empty. The contract refuses a graph that leaving steps out would make empty.
+The checker knows that exception only for open bounds. It was left so, and can fail in this way again.
 
 **Overload.** In run A the cores were 97 to 100% busy from the 16th minute to the 27th. Replies of over 10 s came in the same minutes in all eight clusters whose records were kept then, and ceased in the same lull.
 In run B they were over 93% busy nearly throughout. Its examples fall in the same few minutes in different clusters, and most while the reviewer compiled or linted on those cores.
@@ -91,7 +91,7 @@ During a restore, the checker at first excused only a raw node's overload. It no
 | A reply comes within 25 s. | History | **Broken** on starved cores, in A and B |
 | A query is refused only for the store, a gap or overload. | History | Held by the guarantee's words, as overload is among them. The checker allows less, and failed in A and B. |
 | Dated answers are true, and warn. A healthy answer has no warning. | History | Held |
-| A planned graph gets a dated answer while nothing fresh can be had. | History | **Broken** once, in E (30.2) |
+| A planned graph gets a dated answer while nothing fresh can be had. | History | Held. One that would have been empty was refused, in E. |
 | Rounding. Remote Read. The console. Commands' output. | | Not checked |
 
 | Plans and rules | How | Result |
