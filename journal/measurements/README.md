@@ -13,6 +13,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 
 ## Speed and cost
 
+- [The comparison of 0.5.0](comparison-of-0.5.md)
 - [The last comparison of 0.4.0](last-comparison.md)
 - [Figures of earlier comparisons](figures-of-earlier-comparisons.md)
 - [Figures of the features](figures-of-the-features.md)
