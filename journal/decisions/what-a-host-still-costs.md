@@ -16,20 +16,32 @@
 
 A raw node that small gets 64 MiB for garbage, which is more than before. Its gain begins at a few hundred hosts. Nothing was changed in engines, whose cost does not follow the hosts.
 
+**[The comparison](../measurements/comparison-of-0.5.md#what-a-host-costs) confirms the times, and not the memory.** With three runs of each build, though not in turn with each other, it has these:
+
+| 100 hosts | 87c5c562 | 3992762c | The peer beside 3992762c |
+|---|---|---|---|
+| Agent, ms | 57 to 64 | 51 to 56 | 65 to 74 |
+| Raw node | 29 to 33 | 23 to 27 | 28 to 32, for all servers |
+| Aggregator | 20 to 25 | 16 to 19 | |
+| Its MiB | 442 to 551 | 424 to 502 | |
+
+It measures from 30 s after half an hour of history has been built, and the runs above had two minutes of history and then three at rest. So its peak may be the rollout's, but that was not checked.
+Against 0.4.1, which ran in turn with it, the times are about the same.
+
 ## The targets
 
 The figures of 87c5c562 are of `test/fleet/compare`, three runs each on an idle machine.
 
 | Target | At 87c5c562 | Since | What stands in the way |
 |---|---|---|---|
-| An agent takes half of vmagent | 57 to 64 ms, against 63 to 84 | 9% less | With no plan an agent took 25 ms, and with one 66, in two runs in turn. So the plan would have to cost about 10, and evaluating alone costs about 15. |
-| The same with a day of history | Not measured apart | | The same, and remaking the memos, which [reads the whole day](rows-and-sheets.md#what-is-left) |
+| An agent takes half of vmagent | 57 to 64 ms, against 63 to 73 | 9% less, which is 0.7 to 0.8 of vmagent | With no plan an agent took 25 ms, and with one 66, in two runs in turn. So the plan would have to cost about 10, and evaluating alone costs about 15. |
+| The same with a day of history | 82 to 84, against 64 to 91 | 74 to 89, against 68 to 76 | The same, and remaking the memos, which [reads the whole day](rows-and-sheets.md#what-is-left) |
 | Raw node, aggregator and engine take no more than VictoriaMetrics' 30 to 40 ms, at 1,000 hosts | Raw node 29 to 33, and aggregator 20 to 25 | 15% and 21% less | **Not run at 1,000 hosts.** With 500 hosts on ten agents, a raw node took 10 ms, so half of its cost at 100 hosts is calls and idle work. An aggregator's 18 to 23 come on top. |
 | Scraping costs no more than vmagent | 276 to 409 ms for 15,000 series | Unchanged | Prometheus's own loop is [half of vmagent's whole time](rows-and-sheets.md#what-is-left). |
-| `links`: a fifth of recording rules' p99, so 49 to 57 ms | 64 to 91 ms | Not worked on | Not profiled in this round. [The slowest are wide graphs](wide-graphs.md). |
-| `incident`: held-out queries 2.5 times as fast as VictoriaMetrics | 0.87 to 1.05 times, with 100 hosts on two cores | Not worked on | **It has regressed:** 0.4.1 had 1.00 to 1.28 in the same runs. That is not traced. |
+| `links`: a fifth of recording rules' p99, so 49 to 57 ms | 64 to 91 ms | Not worked on: 62 to 85 ms, against 214 to 345 | Not profiled in this round. [The slowest are wide graphs](wide-graphs.md). |
+| `incident`: held-out queries 2.5 times as fast as VictoriaMetrics | 0.87 to 1.05 times, with 100 hosts on two cores | Not worked on | **It has regressed:** 0.4.1 had 1.00 to 1.28 in the same runs. That is not traced. On eight cores a later commit had 1.55 to 1.97, for 1.79 to 2.03. |
 | The fleet's servers take 25 cores | 38 at 0.4.1 | About 31, by scaling each role | Aggregators would be 18 of those. See below. |
-| They take 150 GiB | 306 at 0.4.1 | 170 to 240, by scaling | The range is wide, since 100 hosts show little of an aggregator's merges for its region, or a raw node's cuts. |
+| They take 150 GiB | 306 at 0.4.1 | Not measured. At best 170, by scaling. | Only memory at rest fell. A hundred hosts show little of an aggregator's merges for its region, or of a raw node's cuts. |
 | Acknowledgements take 1 s at p99 | 1.7 s at 0.4.1 | No gain | See item 5. |
 
 An aggregator's profile is now flat. Merging is 21%, the scheduler 14%, HTTP/2 to agents 11%, the collector 7%, decoding 6%, and packing replies 6%. No one of those closes a gap of six times.
@@ -42,12 +54,12 @@ The rest are calls for progress. Dropping those was tried before: it gained noth
 ## Item 3: live panes by rows
 
 **Not built.** Evaluating is 18 to 23% of an agent, so 12 to 16 ms against a floor of 1.7. Decoding a write is 8% and adding it to the copy 9%, so 11 ms against 2.6.
-With both at their floors an agent would take about 40 ms, which is still just over half of vmagent. The rest is calls, waking up and the collector. So the target needs this item and a cheaper transport together.
+With both at their floors an agent would take about 40 ms, which is still over half of vmagent. The rest is calls, waking up and the collector. So the target needs this item and a cheaper transport together.
 [Sheets](rows-and-sheets.md) already share a scrape's times among its series. What remains is flat: within evaluating, no function has over 2% of the agent to itself.
 
 ## Item 4: bytes, and not pointers
 
-**Not built as bytes.** Aggregators no longer keep the panes that were most of their pointers, which halved them. Raw nodes' room for garbage went from all of the heap to a quarter.
+**Not built as bytes.** Aggregators no longer keep the panes that were most of their pointers, which halved them at rest. Raw nodes' room for garbage went from all of the heap to a quarter.
 An aggregator with a quarter would be a third smaller again. Before the other changes, even a half cost it 40% more time, and that was not measured again.
 
 ## Item 5: the slowest requests
