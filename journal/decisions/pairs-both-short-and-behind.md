@@ -62,6 +62,10 @@ An account now keeps such a gap for the 2 hours that it remembers a series. It h
 To give only the grade `missed` ended the long gaps, but left 32 of 600 worlds with a mixed round and gave one a hole. So the rounds get `short` too.
 A new owner does not recall gaps. That would need every recall to read 2 hours.
 
+On another 600 (seed 42424) the script found 17 flawed worlds both before and after. `b-rate` went from 1 to 0, `c-falls` stayed at 13, and `f-follower` rose from 2 to 3.
+The new one (w579) shows the follower's scrapes. We think that its rule's gaps, which have no markers, now pass for lost rounds in any order of arrival. That was not traced.
+Nor was the one `a-hidden` (w191), in which both builds hide a recorded label for 8 minutes while the leader loses 30 minutes of a queue.
+
 ## On fresh seeds
 
 These are worlds with each flaw, before and after, of 3,000 from seed 7,000,000 for each kind of world.
@@ -76,7 +80,7 @@ These are worlds with each flaw, before and after, of 3,000 from seed 7,000,000 
 | `withRulesApart` | 46, 1 | 6, 0 | 1, 0 | 0, 0 | 0, 0 | 0, 0 |
 
 Worlds with no grades are unchanged. `drawUnsteady` had one mixed round, in an earlier scan of the same seeds: the grader forgot a series just before the other replica's round proved it owed.
-That is fixed, and so are the slow world and the backlog's gap and mixed round, which were found in this scan. The long gaps and mixed rounds of two short replicas are limit E.
+That is fixed, and so are the slow world and the backlog's gap and mixed round, which were found in this scan. A last scan of the same seeds had none of those. The long gaps and mixed rounds of two short replicas are limit E.
 In 300 of those worlds of each both-short kind, and of backlogs, a read in pieces had the same bits.
 
 The scan also counted labels that show twice while both replicas are faulty, which the judge excuses. Those **rose from 190 to 192** in the last two rows. Labels that are absent there fell from 14 to 9.
