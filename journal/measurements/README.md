@@ -33,6 +33,8 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 
 - [Rehearsing the fleet's run](rehearsing-the-fleet-run.md)
 - [The whole fleet, with a day of history](fleet-run-of-a-day.md)
+- [The whole fleet at 0.5](fleet-run-of-0.5.md)
+- [Where the fleet's time goes](where-the-fleets-time-goes.md)
 - [Figures of the earlier fleet runs](earlier-fleet-figures.md)
 - [The fleet's script, rehearsed for 0.5.0](rehearsing-the-fleets-script.md)
 - [Six large failures](large-failures.md)

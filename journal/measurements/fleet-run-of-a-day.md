@@ -121,3 +121,57 @@ This guard for `onRawNodes` compiles, and **was never run**: a restart of the en
     }
 
 A better fix would keep queries from starting stand-ins for agents that are only slow, and share one allowance among engines. No test shows the collapse yet.
+
+## The figures that the manual had for 0.4
+
+### 40,000 agents with a day's plan
+
+| Situation | Result |
+|---|---|
+| Installing the 50 panels | Day graphs after 13 minutes. The finer steps were given up at 52%, after 33. |
+| 50 queries a second meanwhile, with 1% of agents paused and an aggregator killed | In two tries, three queries in four were refused, timed out or were drawn minutes old. |
+| The same for 80 s with no faults and `source=summary` | Graphs of a day had a p99 of 97 ms, and windows of a day 59 ms. Of all queries, 5% were refused. |
+
+Graphs of 6 hours and more had steps of a minute. So did those of an hour, but for the first try.
+
+### 40,000 agents with 65 minutes' plan
+
+This plan took 7 minutes to build. Queries had ranges and windows of up to an hour, and the default `source`. One machine with 909 hosts had been lost.
+Every query was answered from summaries.
+
+| Situation | Queries | p50 | p99 | Slowest | Behind, at most |
+|---|---|---|---|---|---|
+| 1% of agents paused, and an aggregator killed | 15,402 | 9.7 ms | 37 ms | 96 ms | 33 s |
+| An engine emptied | 2,311 | 8.6 ms | 37 ms | 118 ms | 25 s |
+| A raw node down for 22 s | 2,249 | 9.3 ms | 31 ms | 82 ms | 40 s |
+| All aggregators restarted | 2,286 | 9.3 ms | 36 ms | 61 ms | 33 s |
+| A region cut off for 24 s | 2,214 | 8.5 ms | 37 ms | 65 ms | 49 s |
+| 5,000 a second for 6 s, the highest rate that held 300 ms | 28,199 | 14 ms | 106 ms | 558 ms | 24 s |
+
+The other rows had 50 queries a second. In the first, writes were acknowledged in 135 ms at the median, and 1.7 s at p99.
+
+### Smaller fleets with a whole day
+
+| Fleet | Day graphs | Every step | p99 |
+|---|---|---|---|
+| 1,000 agents with thinned history, on 30 cores | 214 s | 20 minutes | 83 ms, under faults |
+| 125 agents with full history, on one machine of 8 cores | 26 s | 94 s | 20 ms, with no faults |
+
+### Sizing
+
+Use is that of the first row of faults above. Memory is the sum of the peaks of private memory.
+
+| Role | Nodes | Machines | Cores used | Memory | Largest node, in the whole run |
+|---|---|---|---|---|---|
+| Agents | 40,000 | 44 of 8 cores | 48 | 18 MiB each | 30 MiB |
+| Aggregators | 160 | 40 of 4 | 23 | 185 GiB | 1.9 GiB |
+| Engines | 12 | 12 of 4 | 2.2 | 12 GiB | 4.1 GiB |
+| Raw nodes | 16 | 16 of 6 | 12 | 109 GiB | 15.5 GiB |
+| Controllers | 2 | 2 of 4 | 0.4 | 0.3 GiB | 0.6 GiB |
+| **Terrace, without its agents** | | | **38** | **306 GiB** | |
+| Ceph, with one copy | | 36 of 1, and a gateway beside each raw node | 5 | 44 GiB | |
+
+- Rollouts need spare cores. Over the day's rollout and its overloads, agents used 123 on average, and aggregators 56.
+- A raw node had about 7,000 connections. Allow it far more open files than that, as the systemd units do.
+- Give Ceph's bucket index fast machines. It was the first part of the bucket to saturate.
+- Size engines with [`terrace plan check --topology`](../../docs/reference/topology.md). They follow the groups, and not the hosts.

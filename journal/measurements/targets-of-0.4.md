@@ -54,8 +54,8 @@ kind is on record. A smaller run is given where there is one.
 | Tests on MinIO and Ceph; a check of conditional PUTs; the client read against S3's documents | [Done](../decisions/s3-client.md) | met |
 | A simulation with planted bugs, a model of the fence, checksums, and a comparison with Prometheus's TSDB | [Built](../decisions/object-log.md). [All 31 planted bugs are caught](../decisions/names-and-states.md#method). | met |
 | An independent attempt to lose a sample | [None was lost in 204 faults](store-promises.md) | met |
-| 40,000 hosts on 12 cores, with TLS, blocks and merging | [16.4 to 16.9](log-store-against-its-targets.md) before [a change that halved the cost](../decisions/values-alone.md#the-whole). [In the fleet's run](../../docs/scale.md#sizing), about 12 for 39,091 hosts over five minutes. | about met |
-| The same in 64 GiB | [109 GiB in the fleet's run](../../docs/scale.md#sizing), under ceilings of 300 | missed |
+| 40,000 hosts on 12 cores, with TLS, blocks and merging | [16.4 to 16.9](log-store-against-its-targets.md) before [a change that halved the cost](../decisions/values-alone.md#the-whole). [In the fleet's run](fleet-run-of-a-day.md#sizing), about 12 for 39,091 hosts over five minutes. | about met |
+| The same in 64 GiB | [109 GiB in the fleet's run](fleet-run-of-a-day.md#sizing), under ceilings of 300 | missed |
 | Under half of VictoriaMetrics's processor time | [0.71 at 2,500 hosts](log-store-against-its-targets.md), before that change | missed; not measured since |
 | Acknowledgement on a bucket: p99 of 300 ms | [227 to 234 ms at 5,000 hosts](../decisions/values-alone.md#the-whole), with no cut. It was 340 ms at 15,000 on a shared machine. | met at 5,000 hosts |
 | On a folder: a median of 10 ms | [6.3 ms](figures-of-the-parts.md#with-a-folder) | met |
@@ -119,7 +119,7 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | Scraping 15,000 series takes no more than vmagent | [248 to 328 ms for 184 to 221](last-comparison.md#what-a-host-costs) | missed |
 | 25 kB a minute to the store | [18 to 23](last-comparison.md#what-a-host-costs) | met |
 | An aggregator takes 10 ms for a host's minute | [23 to 30](last-comparison.md#what-a-host-costs) | missed |
-| The fleet's 160 aggregators take 48 GiB | [185 GiB](../../docs/scale.md#sizing) | missed |
+| The fleet's 160 aggregators take 48 GiB | [185 GiB](fleet-run-of-a-day.md#sizing) | missed |
 | Store, aggregator and engine take no more than VictoriaMetrics | [57 to 65 ms for 33 to 36](last-comparison.md#what-a-host-costs) | missed |
 | A host's day in a rollout takes its agent 1.5 core-seconds | [4.5 to 5.8](last-comparison.md#what-a-host-costs) | missed |
 | And its aggregator 0.4 | [3.0 to 3.3 with four hosts](last-comparison.md#what-a-host-costs), and [about 1.7 with 24 to a shard](what-a-rollout-costs-an-aggregator.md#changes) | missed |
