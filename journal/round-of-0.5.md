@@ -210,7 +210,7 @@ The fleet found [uneven merging](decisions/every-aggregator-merges-history.md) a
 | Target | Measured |
 |---|---|
 | The history checker passes whole, with three seeds | **Not shown.** Parts of them made 349 faults, with no loss and no wrong value in 641,963 answers. Twelve of 47 clusters failed: nine on saturated cores, and three on answers that the contract allows. |
-| The soak passes with two seeds, once for two hours | SOAK Seed 20851 was not run. |
+| The soak passes with two seeds, once for two hours | **Failed,** in 121 minutes of 87c5c562: by dated answers, a flaw of the test, and aggregators' files that kept growing (6.7). No answer of 75,800 was wrong, and no sample lost. Seed 20851 was not run. |
 | Five releases' folders, buckets and backups open whole | Met |
 | Timed against 0.4.1, the first version and the peers | [Done](measurements/comparison-of-0.5.md), a few commits before the last. The peers were VictoriaMetrics and vmagent. |
 

@@ -25,7 +25,7 @@ Run A had the old checker, and run B a draft of the new one. The new faults chan
 |---|---|---|---|
 | Outside checker, seed 7501 | 33277fee | 5 minutes, with faults on 63 nodes | 1,034 answers were right, and 445,860 samples read back. It flagged about a hundred for the warning of overdue sources, which is newer than it is, and compared none of their values. |
 | The same, taught that warning, seed 7502 | 3992762c | 5 minutes, 65 nodes | 942 were right, and 411,340 read back. Two look-ups were flagged for `terrace:rule:note`, which the manual describes. |
-| Soak, seed 4817 | 87c5c562 | Its first 98 of 121 minutes, with 170 faults | 59,902 answers were right, and none wrong. **It will fail,** by 5 answers below. Its samples and levels are judged only at its end. Seed 20851 was not run. |
+| Soak, seed 4817 | 87c5c562 | 121 minutes. Its last 10 shared their cores with other tests. | **It [failed](#the-soaks-end).** 75,800 answers were right and none wrong, and none of 57.6 million samples was lost. Seed 20851 was not run. |
 | U | 33277fee | `test/system/upgrade -run 'OpensWhole\|IsRestored\|OpensAFolder\|OpensTheFolder\|StartsOnABackup\|AgentsResend\|FifthRelease\|TwoRings'`, with the backups of every release | All passed. |
 
 The outside checker shares no code with Terrace, and is not in the repository. It sends untidy data and random PromQL under overlapping faults, with pairs, rules, owners' edits and a quota.
@@ -125,3 +125,12 @@ During a restore, the checker at first excused only a raw node's overload. It no
 | Native histograms | The hosts already wrote them, five series each. Two panels take their quantiles, and the audit compares their buckets. All have one schema. |
 
 The new checks of the judge have unit tests. That of mended rules first requires that the points are wrong. None was tried with a planted bug.
+
+## The soak's end
+
+It failed in three ways. Memory, open files, goroutines and lag levelled off on every node.
+
+- **21 answers were dated, with a warning, outside a fault's excuse.** Five are those above. Sixteen came in its last ten minutes. The two of those that it printed were 75 s old, as after another pause of the raw node.
+- **The aggregators' files of panes did not level off.** Their sum was 319, 429 and 543 MiB in the three thirds, and 474 was allowed. That is not traced. They hold up to a day, within a budget, so two hours may only be too few.
+- **A pair's rate was 19.77 for 20,** which is right if the window begins with a change of replica. The test asks for the samples to see that, and the raw node was paused just then.
+  Opened afterwards, the store gave the same 19.77, and showed that change. So the answer was right, and the test takes a failed request for a no.
