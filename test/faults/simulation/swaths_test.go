@@ -135,8 +135,10 @@ func TestARootServesNoMergeThatALateWriteHasTouched(t *testing.T) {
 		_, _, engine := s.process(first)
 		old := engine.Active().Generation
 		isFine := func(want pull.Want) bool { return isLong(want) && !want.Coarse && want.Key.Generation > old }
+		// With a copy of the first holder's panes, the second would never ask the root.
+		isCopy := func(m message) bool { return m.from == second.id && m.to == first.id }
 		s.meddle(func(m message) fate {
-			return fate{loseRequest: m.from == second.id && slices.ContainsFunc(pulled(m).Wants, isFine)}
+			return fate{loseRequest: isCopy(m) || m.from == second.id && slices.ContainsFunc(pulled(m).Wants, isFine)}
 		})
 		s.installQueries(s.rng, []plan.Query{{Name: "late", Expr: shapes[1].expr, History: 12 * 3600_000}})
 		time.Sleep(20 * time.Second)
@@ -145,10 +147,11 @@ func TestARootServesNoMergeThatALateWriteHasTouched(t *testing.T) {
 			s.writeOne(agent, sample{host, time.Now().Add(-150*time.Minute).Truncate(time.Minute).UnixMilli() + interval})
 		}
 		time.Sleep(30 * time.Second)
-		s.meddle(nil)
+		s.meddle(func(m message) fate { return fate{loseRequest: isCopy(m)} })
 		_, err := engine.Wait(s.ctx)
 		require.NoError(s.t, err)
 		time.Sleep(40 * time.Second)
+		s.meddle(nil)
 		s.graph(shapes[1], 20*time.Second)
 	})
 }
