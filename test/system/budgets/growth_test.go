@@ -23,6 +23,21 @@ func hasProblem(s admin.Status, code string) bool {
 	return slices.ContainsFunc(s.Problems, func(p admin.Problem) bool { return p.Code == code })
 }
 
+// withControllersPaused returns once one of them leads again.
+func (c *watched) withControllersPaused(meanwhile func()) {
+	for _, node := range c.Nodes().Of("controller") {
+		require.NoError(c.t, node.Pause())
+	}
+	meanwhile()
+	for _, node := range c.Nodes().Of("controller") {
+		require.NoError(c.t, node.Resume())
+	}
+	require.NoError(c.t, cluster.Await("a controller leads", func() error {
+		_, err := c.Terrace("status")
+		return err
+	}))
+}
+
 func TestASummaryThatGrowsStopsAlone(t *testing.T) {
 	long(t)
 	const other = `sum(rate(requests_total[1m]))`
@@ -34,7 +49,8 @@ func TestASummaryThatGrowsStopsAlone(t *testing.T) {
 	c.requireCustomers(100, before)
 
 	after := before.Add(30 * time.Second)
-	c.writeCustomers(customers, after)
+	// The growth takes many requests. A controller that measured after only some would first make a plan for those, which fits.
+	c.withControllersPaused(func() { c.writeCustomers(customers, after) })
 	status := c.await(func(s admin.Status) bool {
 		require.InDelta(t, 1, c.Value(other, time.Now(), "summary"), 1e-9, "the other query goes on")
 		return s.Active > 1
