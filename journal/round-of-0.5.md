@@ -76,7 +76,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Closed | 2.12, 8.7, 22.3 to 22.5, 22.10, 22.11, 22.15, and 22.13 as likely intended. 22.17 and 22.18 did not show on the new ruler, which is no proof for 22.18. |
 | Fixed in part | 1.18: the wait is at most 20 s, but a replay can still be slow. 5.11: no refusals, but graphs still leave summaries. 23.4: other hosts no longer wait, but a first refusal still costs 2 to 3 requests a sample. 5.8: two slow builds at once still hold up a third. 5.9: a guess is measured once data comes, unless no agent can be. 5.13: not on agents. 6.5: only the census. What is left of those three has no marked test. |
 | Open, with a marked test | 30.1 to 30.3, 30.7; the rests of 5.9 and 5.11; 6.6, 6.7, 8.8 |
-| Open, with no marked test | 30.4 to 30.6; 1.18, 8.2, 8.3, 8.5, part of 8.4, 22.12 (not reproduced), 22.14, 25.4; panes that stand still while many nodes flap; an engine that once took 11 GiB with 500 teams; a heavy plan made on guesses that holds back its successor; a root's merge that fails on one missed ping; `TestASummaryThatGrowsStopsAlone`, which failed once on overloaded cores; with the planted bug of `TestAGenerationsNumberIsUsedTwice/an_agent`, seed 1 once spun for its whole 5 minutes, which may be a retry without a pause |
+| Open, with no marked test | 30.4 to 30.6; 1.18, 8.2, 8.3, 8.5, part of 8.4, 22.12 (not reproduced), 22.14, 25.4; panes that stand still while many nodes flap; an engine that once took 11 GiB with 500 teams; a heavy plan made on guesses that holds back its successor; a root's merge that fails on one missed ping; with the planted bug of `TestAGenerationsNumberIsUsedTwice/an_agent`, seed 1 once spun for its whole 5 minutes, which may be a retry without a pause |
 
 ## Targets
 

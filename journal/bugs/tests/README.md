@@ -22,3 +22,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [The test of shapes swapped two series in one process of six](shapes-swapped-two-series.md)
 - [The ledger took two NaNs for one](the-ledger-took-two-nans-for-one.md)
 - [A failover and a pair raced their tests](a-failover-and-a-pair-raced-their-tests.md)
+- [Two tests that missed what they were for](a-growth-and-a-copy-passed-their-tests-by.md)
