@@ -136,7 +136,7 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | Target | Measured |
 |---|---|
 | `go test ./...` under 10 minutes on two cores | 9 min 2 s, from 29 minutes. One run, with dependencies compiled, before the last tests were added. About 185 tests became long, and a small machine's CI no longer runs most of those. |
-| CI under 30 minutes | **Missed** at 6187af99, with 36 minutes on 32 cores, since a fix had made the pairs' tests slow. That cause is mended, but a later run had used 18 minutes before its last 12 or so began. The race detector and the planted bugs take 10 each. [An earlier run](decisions/test-loop.md#the-schedule-on-32-cores) took 25. |
+| CI under 30 minutes | 29 minutes at 87c5c562. **Missed** at f1064ec8 with 35, beside the soak for its first 12. That run failed [two tests](bugs/tests/a-growth-and-a-copy-passed-their-tests-by.md), which were mended and run again by themselves. The race detector and the planted bugs take over 10 minutes each. |
 | Stages, timings, logs, and the four holes | Done. The race detector covers the quick tests of `internal`, and found no race. Only the stages of history, upgrades and the ledger have cores of their own. |
 | The README under 800 words; 0.4.1 named; the journal sorted | Done |
 | The splits | `disk` is out of `agent`, `segment` out of `samplelog`, and the collector out of `Engine`. [`tail` is not](unmerged/tail-out-of-samplelog.md). The times of 50 hours derive from one constant. |
