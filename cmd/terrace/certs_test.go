@@ -98,3 +98,21 @@ func TestATeamsCertificateNamesItsOwnerInAFolderOfItsOwn(t *testing.T) {
 		require.Error(t, c.Run(), bad)
 	}
 }
+
+func TestACommandForAFleetLeavesAnAgentThatWasMadeByHandItsSources(t *testing.T) {
+	const machines = "machines: [{name: core, run: {raw: 1, controller: 1, aggregator: 1, engine: 1, agent: 1}}]\n"
+	dir, fleet := t.TempDir(), filepath.Join(t.TempDir(), "fleet.yaml")
+	run := func(description string, c certsCommand) {
+		require.NoError(t, os.WriteFile(fleet, []byte(description), 0o600))
+		c.Dir, c.Fleet, c.Valid = dir, fleet, model.Duration(time.Hour)
+		require.NoError(t, c.Run())
+		require.Equal(t, wire.Scope{wire.AnySource}, scopeIn(t, dir, "core", "core"))
+	}
+	described := machines + "roles: {agent: {sources: ['host={machine}']}}"
+	run(described, certsCommand{Nodes: []string{"agent:core"}, Sources: launch.Sources{"any"}})
+	run(described, certsCommand{})
+	run(described, certsCommand{Renew: true})
+	require.Equal(t, wire.Scope{"host=core"}, scopeIn(t, dir, "core", "agent-core-0"))
+	run(machines, certsCommand{Machine: []string{"core"}, Sources: launch.Sources{"host=db"}})
+	require.Equal(t, wire.Scope{"host=db"}, scopeIn(t, dir, "core", "agent-core-0"))
+}

@@ -55,6 +55,18 @@ func (f *Fleet) Machine(name string) (*Machine, error) {
 	return nil, fmt.Errorf("the fleet has no machine %q; give --machine a name from the file, such as %s", name, f.Machines[0].Name)
 }
 
+// MachineRunning returns the machine of that name if the description has it run a node, and otherwise nil. The fleet may be nil.
+func (f *Fleet) MachineRunning(name string, node wire.Identity) *Machine {
+	if f == nil || f.byName[name] == nil {
+		return nil
+	}
+	machine := f.byName[name]
+	if !slices.ContainsFunc(machine.Members, func(m *Member) bool { return m.Identity == node }) {
+		return nil
+	}
+	return machine
+}
+
 // WithRole returns the nodes of a role.
 func (f *Fleet) WithRole(role wire.Role) []*Member {
 	return slices.DeleteFunc(slices.Clone(f.Members), func(m *Member) bool { return m.Role != role })
@@ -186,6 +198,9 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			// Each node asks another controller first, which spreads the handshakes and reads.
 			first := m.rank % len(controllers)
 			p.flag("controllers", strings.Join(slices.Concat(controllers[first:], controllers[:first]), ","))
+		}
+		if m.Role == wire.Agent {
+			p.flag("machine", machine.Name)
 		}
 		if m.Role == wire.Controller {
 			p.flag("agent-memory", f.leastAgentMemory())

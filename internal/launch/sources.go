@@ -77,9 +77,21 @@ func fillIn(entry, id, machine string) string {
 func (m *Machine) AgentSources() Sources { return m.keys.Settings.Roles.Agent.Sources }
 
 // CheckSources is Sources.Check with the fleet's source labels.
-func (f *Fleet) CheckSources(s Sources) error {
+func (f *Fleet) CheckSources(s Sources) error { return s.Check(f.SourceLabelsOrDefault()) }
+
+// SourceLabelsOrDefault returns the labels that name a source in the fleet's store.
+func (f *Fleet) SourceLabelsOrDefault() plan.SourceLabels {
 	if len(f.SourceLabels) == 0 {
-		return s.Check(plan.DefaultSourceLabels())
+		return plan.DefaultSourceLabels()
 	}
-	return s.Check(f.SourceLabels)
+	return f.SourceLabels
+}
+
+// Scrapes reports whether the node is an agent that the description gives targets.
+func (m *Member) Scrapes() bool { return m.Role == wire.Agent && m.keys().Flags["scrape-config"] != "" }
+
+// OwnSources returns the sources under which an agent can store its scrapes. It needs one of them.
+func (f *Fleet) OwnSources(agent *Member) []string {
+	label := f.SourceLabelsOrDefault()[0]
+	return []string{label + "=" + agent.ID, label + "=" + agent.machine.Name}
 }

@@ -43,7 +43,7 @@ const NotAccepted = "the caller's certificate is no longer accepted: "
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
 // TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
 // It refuses a revoked caller here, and not in the handshake, so that the caller learns why.
-// It also notes callers' certificates for Endings and Unconfined. The server must have its Handler and its ConnContext.
+// It also notes callers' certificates for Endings, Unconfined and Refused. The server must have its Handler and its ConnContext.
 func (c *Credential) RetireConnections(s *http.Server) {
 	handler, connContext := s.Handler, s.ConnContext
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -59,6 +59,7 @@ func (c *Credential) RetireConnections(s *http.Server) {
 			}
 		}
 		if refusal != nil {
+			c.noteShutOut(chain[0], refusal)
 			http.Error(w, NotAccepted+refusal.Error(), http.StatusForbidden)
 			return
 		}

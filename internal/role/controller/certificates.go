@@ -14,9 +14,10 @@ import (
 )
 
 // describeCertificates adds to a status the certificates that this controller, a node that reports or a log's owner has found near their end,
-// and those that are unconfined.
+// and those that are unconfined or refused.
 func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports, logs []admin.Log) {
 	describeUnconfined(status, logs)
+	describeRefused(status, logs)
 	endings := c.node.Credential.Endings()
 	for _, report := range reports {
 		endings = append(endings, report.Certificates...)
@@ -57,4 +58,43 @@ func describeUnconfined(status *admin.Status, logs []admin.Log) {
 		problem(status, "certificate_unconfined", "Run terrace certs with --sources, and copy each folder to its machine. Nodes need no restart.",
 			"the certificates of some agents list no sources, so their keys write and read every host: %s", admin.ListUnconfined(unchosen))
 	}
+}
+
+// describeRefused names the agents whose samples the store refuses for their certificates.
+func describeRefused(status *admin.Status, logs []admin.Log) {
+	var outOfScope, shutOut []certs.Refused
+	for _, log := range logs {
+		for _, refused := range log.Refused {
+			switch {
+			case log.Down:
+			case refused.Source != "":
+				outOfScope = append(outOfScope, refused)
+			default:
+				shutOut = append(shutOut, refused)
+			}
+		}
+	}
+	if len(outOfScope) > 0 {
+		problem(status, "agent_samples_refused", "Add the source to the agent's with terrace certs or a newer join token, or send it to another agent.",
+			"some agents' samples are refused and lost, since their certificates do not list the source: %s", listRefused(outOfScope))
+	}
+	if len(shutOut) > 0 {
+		problem(status, "agent_shut_out", "If the host is yours, give it its newest certificate or join token. Its samples wait meanwhile.",
+			"some agents call with certificates that are no longer accepted: %s", listRefused(shutOut))
+	}
+}
+
+func listRefused(all []certs.Refused) string {
+	var list []string
+	for _, refused := range certs.FirstRefused(all) {
+		if refused.Source != "" {
+			list = append(list, fmt.Sprintf("%s (%q)", refused.Agent, refused.Source))
+		} else {
+			list = append(list, fmt.Sprintf("%s (%s)", refused.Agent, refused.Why))
+		}
+	}
+	if len(list) == certs.MaxRefused {
+		list = append(list, "and perhaps more")
+	}
+	return strings.Join(list, ", ")
 }

@@ -276,7 +276,8 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 		Log: log.objects.Number(), Owner: n.env.Self, Epoch: log.objects.Epoch(), Gaps: end.Gaps,
 		Sources: int64(stats.Sources), Series: int64(stats.Series), MemoryBytes: stats.MemoryBytes,
 		Blocks: int64(stats.Blocks), BlockBytes: stats.BlockBytes,
-		Certificates: n.env.Credential.Endings(), Unconfined: n.env.Credential.Unconfined(), ClockLead: n.clocks.lead(),
+		Certificates: n.env.Credential.Endings(), Unconfined: n.env.Credential.Unconfined(), Refused: n.env.Credential.Refused(),
+		ClockLead: n.clocks.lead(),
 	}
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())

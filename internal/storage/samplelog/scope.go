@@ -16,6 +16,7 @@ func (p *Pending) refuseForScope(w *Write, g *group) error {
 		// An agent never resends a sample that was refused. After an error it still owes it, until its certificate is widened.
 		return wire.Errorf(wire.Denied, "%s", cause)
 	}
+	p.OutOfScope = g.source
 	if g.continuation != nil {
 		// The writer then spells the series out, and each gets its refusal.
 		p.Outcomes = append(p.Outcomes, Outcome{Source: g.source, Stale: true})

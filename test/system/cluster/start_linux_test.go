@@ -2,9 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -24,14 +21,7 @@ func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {
 	}
 	start := func(fleet, machine string) *Cluster {
 		require.NoError(t, terrace("certs", "--dir", dir+"/certs", "--fleet", fleet, "--sources", "any"))
-		command := exec.Command(binary, "start", "--new-store", "--fleet", fleet, "--machine", machine, "--data", filepath.Join(dir, machine), "--certs", dir+"/certs/"+machine)
-		command.Stderr = t.Output()
-		require.NoError(t, command.Start())
-		t.Cleanup(func() {
-			require.NoError(t, command.Process.Signal(syscall.SIGTERM))
-			require.NoError(t, command.Wait())
-		})
-		return Attach(t, binary, filepath.Join(dir, machine, "endpoints.json"))
+		return startMachine(t, fleet, machine, dir)
 	}
 	text := fmt.Sprintf("machines:\n- {name: core, address: %s, run: {raw: 1, controller: 3, aggregator: 1, engine: 1}}\n", LoopbackAddress())
 	core := start(File(t, "fleet.yaml", text), "core")
