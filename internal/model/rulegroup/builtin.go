@@ -23,3 +23,9 @@ func (o Output) IsBuiltIn() bool {
 	}
 	return strings.HasPrefix(o.Name, OwnPrefix)
 }
+
+// RuleLabel gives a series of ALERTS_FOR_STATE the id of its rule. Many teams' rules have the same name and labels.
+const RuleLabel = "terrace_rule"
+
+// AlertLabels are those that the engines give to the series of an alert.
+var AlertLabels = []string{"alertname", "alertstate", RuleLabel}

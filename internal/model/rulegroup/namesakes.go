@@ -5,32 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // Namesakes are rules of one group that have the same name and labels. A number tells them apart, and they inherit it.
-
-// outline is what identifies a group and its rules.
-type outline struct {
-	Name   string
-	Labels map[string]string
-	Rules  []struct {
-		Record, Alert, Expr string
-		Labels              map[string]string
-	}
-}
-
-// outlineOf returns an empty one for a text that is invalid.
-func outlineOf(group plan.RuleGroup) outline {
-	var file struct{ Groups []outline }
-	err := yaml.Unmarshal([]byte(group.Text), &file)
-	if err != nil || len(file.Groups) == 0 {
-		return outline{}
-	}
-	return file.Groups[0]
-}
 
 type rule struct {
 	// name has its labels too.
@@ -40,7 +18,7 @@ type rule struct {
 
 // rulesOf numbers namesakes by their order, unless the group has their numbers.
 func rulesOf(group plan.RuleGroup) (all []rule) {
-	parsed, seen := outlineOf(group), map[string]int{}
+	parsed, seen := firstIn(group), map[string]int{}
 	for i, text := range parsed.Rules {
 		labels := map[string]string{}
 		maps.Copy(labels, parsed.Labels)

@@ -1,4 +1,4 @@
-// Package rulegroup recognises a group of rules from one install to the next.
+// Package rulegroup reads a group of rules, says what each reads and gives, and recognises the group from one install to the next.
 //
 // The state of a group's alerts is stored under its id. No function of one install could give a lasting id: paths
 // depend on where the command ran, and lines and order change with other groups. So a group inherits its id.
@@ -60,7 +60,7 @@ func locate(groups []plan.RuleGroup) []located {
 		file := lineSuffix.ReplaceAllString(group.File, "")
 		folders := strings.Split(path.Dir(file), "/")
 		slices.Reverse(folders)
-		all[i] = located{&groups[i], title{path.Base(file), outlineOf(group).Name}, folders}
+		all[i] = located{&groups[i], title{path.Base(file), firstIn(group).Name}, folders}
 	}
 	return all
 }

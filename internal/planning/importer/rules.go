@@ -2,17 +2,12 @@ package importer
 
 import (
 	"cmp"
-	"fmt"
-	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
@@ -71,28 +66,11 @@ func (r *reader) keepGroups(groups []value) error {
 			return group.errorf("group %q: %v", name, err)
 		}
 		kept := plan.RuleGroup{File: r.file, Object: r.object, Text: string(text)}
-		err = CheckGroup(kept)
+		err = rulegroup.Check(kept)
 		if err != nil {
 			return group.errorf("group %q cannot be evaluated: %s", name, withoutPlaces(err))
 		}
 		r.Groups = append(r.Groups, kept)
-	}
-	return nil
-}
-
-// CheckGroup returns the first reason for which Prometheus or the engines would refuse a group.
-func CheckGroup(group plan.RuleGroup) error {
-	parsed, errs := rulefmt.Parse([]byte(group.Text), false, model.UTF8Validation, dialect.Parser(), slog.New(slog.DiscardHandler))
-	if len(errs) > 0 {
-		return errs[0]
-	}
-	for _, group := range parsed.Groups {
-		for _, rule := range group.Rules {
-			_, err := rulegroup.PatienceOf(rule.Annotations, rulegroup.DefaultPatience)
-			if err != nil {
-				return fmt.Errorf("alert %q: %w", rule.Alert, err)
-			}
-		}
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
-	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
@@ -28,7 +27,7 @@ func checkGroups(s *rules.State, name string, r admin.PlanRequest) error {
 		return wire.Errorf(wire.Invalid, "%.200q is no longer a rule file, so this install would end its rules; mend it, or else empty or remove it", file)
 	}
 	for _, group := range r.Groups {
-		err := importer.CheckGroup(group)
+		err := rulegroup.Check(group)
 		if err != nil {
 			return wire.Errorf(wire.Invalid, "a group of %.200q cannot be evaluated: %.1000v", group.File, err)
 		}

@@ -5,15 +5,14 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
 // feed is a selector by which an alerting rule reads what senders write, by itself or through other rules.
@@ -21,7 +20,7 @@ type feed struct {
 	selector pane.Selector
 	// carried are the labels that reach an alert unchanged, and that no operator mixes on the way.
 	// A series whose value for one of them differs from an alert's cannot affect that alert.
-	carried nameSet
+	carried rulegroup.NameSet
 	// until, unless it is zero, is the last time that reads it. A version of a rule that has ended does.
 	until time.Time
 	// recordedUntil is the last time at which a rule that has been removed wrote some of its series, or zero.
@@ -29,63 +28,38 @@ type feed struct {
 	recordedUntil time.Time
 }
 
-// nameSet is a set of label names. The zero value is empty.
-type nameSet struct {
-	names []string
-	// isAllBut makes it the set of all other names.
-	isAllBut bool
-}
-
-func allBut(names ...string) nameSet { return nameSet{names, true} }
-
-func (s nameSet) has(name string) bool { return slices.Contains(s.names, name) != s.isAllBut }
-
-// intersect returns a set whose names are sorted, so that equal sets are alike.
-func (s nameSet) intersect(o nameSet) nameSet {
-	both := nameSet{isAllBut: s.isAllBut && o.isAllBut}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.names, o.names)))) {
-		if (s.has(name) && o.has(name)) != both.isAllBut {
-			both.names = append(both.names, name)
-		}
-	}
-	return both
-}
-
-func (s nameSet) equal(o nameSet) bool {
-	return s.isAllBut == o.isAllBut && slices.Equal(s.names, o.names)
-}
-
 // feedsOf follows an alerting rule's selectors through the rules that write them. If a rule or a selector is reached
 // in several ways, only the labels that all of those carry count.
 func (o outputs) feedsOf(alerting *spec) []feed {
-	feeds, reached := map[string]feed{}, map[*spec]nameSet{}
-	var visit func(*spec, nameSet)
-	visit = func(s *spec, carried nameSet) {
-		carried = carried.intersect(s.keptLabels())
+	feeds, reached := map[string]feed{}, map[*spec]rulegroup.NameSet{}
+	var visit func(*spec, rulegroup.NameSet)
+	visit = func(s *spec, carried rulegroup.NameSet) {
+		carried = carried.Intersect(s.keptLabels())
 		if before, wasReached := reached[s]; wasReached {
-			carried = carried.intersect(before)
-			if carried.equal(before) {
+			carried = carried.Intersect(before)
+			if carried.Equal(before) {
 				return
 			}
 		}
 		reached[s] = carried
-		eachSelector(s.expr, carried, func(selector pane.Selector, carried nameSet) {
+		for _, input := range s.Inputs {
+			selector, carried := pane.Selector(input.Selector), carried.Intersect(input.Carried)
 			writers := o.writersOf(selector)
 			for _, w := range writers {
 				visit(w.spec, carried)
 			}
 			sent, isSent := withoutOutputs(selector, writers)
 			if !isSent {
-				return
+				continue
 			}
 			text := fmt.Sprint(sent)
 			if before, isKnown := feeds[text]; isKnown {
-				carried = carried.intersect(before.carried)
+				carried = carried.Intersect(before.carried)
 			}
 			feeds[text] = feed{selector: sent, carried: carried}
-		})
+		}
 	}
-	visit(alerting, allBut())
+	visit(alerting, rulegroup.AllBut())
 	var all []feed
 	for _, text := range slices.Sorted(maps.Keys(feeds)) {
 		all = append(all, feeds[text])
@@ -116,12 +90,12 @@ func (o outputs) markRecorded(feeds []feed) []feed {
 }
 
 // keptLabels returns those that the rule's output has as its result had them.
-func (s *spec) keptLabels() nameSet {
+func (s *spec) keptLabels() rulegroup.NameSet {
 	set := slices.Collect(maps.Keys(s.labels.Map()))
 	if s.Alert != "" {
-		set = append(set, labels.AlertName, "alertstate", ruleLabel)
+		set = append(set, rulegroup.AlertLabels...)
 	}
-	return allBut(append(set, model.MetricNameLabel)...)
+	return rulegroup.AllBut(append(set, model.MetricNameLabel)...)
 }
 
 // withoutOutputs returns a selector less the metrics that some rules write, and reports whether it allows any other.
@@ -147,54 +121,4 @@ func matcherOf(kind labels.MatchType, name string, values []string) *labels.Matc
 		quoted[i] = regexp.QuoteMeta(value)
 	}
 	return labels.MustNewMatcher(kind, name, strings.Join(quoted, "|"))
-}
-
-// eachSelector calls visit with each selector of an expression, and those of some labels that it carries to the result.
-func eachSelector(node parser.Node, carried nameSet, visit func(pane.Selector, nameSet)) {
-	if selector, isSelector := node.(*parser.VectorSelector); isSelector {
-		visit(selector.LabelMatchers, carried)
-		return
-	}
-	for _, operand := range parser.Children(node) {
-		eachSelector(operand, carried.intersect(carriedFrom(operand, node)), visit)
-	}
-}
-
-// carriedFrom returns the labels that one node carries from an operand to its result.
-func carriedFrom(operand, node parser.Node) nameSet {
-	switch n := node.(type) {
-	case *parser.AggregateExpr:
-		if n.Op != parser.COUNT_VALUES {
-			return nameSet{n.Grouping, n.Without}
-		}
-		return nameSet{}
-	case *parser.BinaryExpr:
-		if n.VectorMatching != nil {
-			return carriedByMatching(n, operand == n.LHS)
-		}
-	case *parser.Call:
-		switch n.Func.Name {
-		case "scalar", "info":
-			return nameSet{}
-		case "label_replace", "label_join":
-			if set, err := strconv.Unquote(n.Args[1].String()); err == nil {
-				return allBut(set)
-			}
-			return nameSet{}
-		}
-	}
-	return allBut()
-}
-
-// carriedByMatching goes by the side whose labels the result has. The other side carries only those on which they match.
-func carriedByMatching(n *parser.BinaryExpr, isLeft bool) nameSet {
-	matching := n.VectorMatching
-	givesLabels := isLeft != (matching.Card == parser.CardOneToMany)
-	if n.Op == parser.LOR { // A series on the left also suppresses those on the right that match it.
-		givesLabels = !isLeft
-	}
-	if givesLabels {
-		return allBut(matching.Include...)
-	}
-	return nameSet{matching.MatchingLabels, !matching.On}.intersect(allBut(matching.Include...))
 }

@@ -43,7 +43,7 @@ func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 			for _, m := range f.selector {
 				values = append(values, m.Value)
 			}
-			carried := slices.DeleteFunc([]string{"host", "job"}, func(name string) bool { return !f.carried.has(name) })
+			carried := slices.DeleteFunc([]string{"host", "job"}, func(name string) bool { return !f.carried.Has(name) })
 			got = append(got, strings.TrimSpace(strings.Join(values, " less ")+": "+strings.Join(carried, " ")))
 		}
 		require.Equal(t, want, strings.Join(got, "; "), expr)

@@ -107,7 +107,7 @@ func (f *feedHoles) read(ctx context.Context, fleet Fleet, read Read, dueBy time
 		}
 		f.all = append(f.all, holes...)
 		series.Range(func(l labels.Label) {
-			if f.carried.has(l.Name) {
+			if f.carried.Has(l.Name) {
 				f.byLabel[l] = append(f.byLabel[l], holes...)
 			}
 		})
@@ -119,7 +119,7 @@ func (f *feedHoles) read(ctx context.Context, fleet Fleet, read Read, dueBy time
 func (f *feedHoles) bearingOn(alert labels.Labels) []*hole {
 	fewest, carried := f.all, []labels.Label{}
 	alert.Range(func(l labels.Label) {
-		if f.carried.has(l.Name) {
+		if f.carried.Has(l.Name) {
 			carried = append(carried, l)
 			if len(f.byLabel[l]) < len(fewest) {
 				fewest = f.byLabel[l]
@@ -142,7 +142,7 @@ func (f feed) readFor(alerts []labels.Labels, sourceLabels plan.SourceLabels, fr
 	alerts[0].Range(func(l labels.Label) {
 		rank := slices.Index(sourceLabels, l.Name)
 		switch {
-		case !f.carried.has(l.Name) || len(values[l.Name]) < len(alerts):
+		case !f.carried.Has(l.Name) || len(values[l.Name]) < len(alerts):
 			return
 		case rank == 0: // A series with that label has no other source, so the store need look no further.
 			for _, alert := range alerts {

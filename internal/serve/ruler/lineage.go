@@ -295,7 +295,7 @@ func (r *recorder) reading(changed pane.Changes) pane.Spans {
 	for _, v := range r.versions {
 		for _, selector := range v.spec.selectors {
 			for _, span := range changed.Of(pane.Selector(selector).Metrics()) {
-				times = append(times, pane.Span{From: span.From, To: span.To + v.spec.reach + r.lingering()}.Intersect(v.spec.times))
+				times = append(times, pane.Span{From: span.From - v.spec.Ahead, To: span.To + v.spec.reach + r.lingering()}.Intersect(v.spec.times))
 			}
 		}
 	}

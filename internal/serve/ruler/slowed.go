@@ -38,7 +38,7 @@ func (f feed) isOfOneHost(sourceLabels plan.SourceLabels) bool {
 	namesOne := func(m *labels.Matcher) bool {
 		return m.Type == labels.MatchEqual && slices.Contains(sourceLabels, m.Name)
 	}
-	return slices.ContainsFunc(sourceLabels, f.carried.has) || slices.ContainsFunc(f.selector, namesOne)
+	return slices.ContainsFunc(sourceLabels, f.carried.Has) || slices.ContainsFunc(f.selector, namesOne)
 }
 
 // noticesAbsenceWithin reports whether an expression can come to hold because a series has had no sample for less than some time.

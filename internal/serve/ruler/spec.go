@@ -9,20 +9,23 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
 // spec is one version of an installed rule. It is immutable.
 type spec struct {
 	rulefmt.Rule
 	// id is the same on every engine, and across edits that keep the rule's name and labels.
-	id        string
-	expr      parser.Expr
+	id   string
+	expr parser.Expr
+	rulegroup.Analysis
+	// selectors are those of its inputs, and gives describes the series that it writes.
 	selectors [][]*labels.Matcher
+	gives     rulegroup.Shape
 	// labels are its own and its group's.
 	labels labels.Labels
 	// chained is set if it may read what an earlier rule of its group writes.
@@ -43,10 +46,11 @@ func specsOf(key string, group rulefmt.RuleGroup, numbers []int) (all []*spec) {
 	for i, text := range group.Rules {
 		s := &spec{Rule: text, interval: group.Interval, labels: rules.FromMaps(group.Labels, text.Labels)}
 		s.expr, _ = dialect.Parser().ParseExpr(text.Expr)
-		s.selectors = parser.ExtractSelectors(s.expr)
-		epoch := time.UnixMilli(0)
-		oldest, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: s.expr, Start: epoch, End: epoch, LookbackDelta: dialect.Lookback})
-		s.reach = max(0, -oldest)
+		s.Analysis = rulegroup.Analyse(text.Expr)
+		for _, input := range s.Inputs {
+			s.selectors = append(s.selectors, input.Selector)
+		}
+		s.gives, s.reach = s.Result.Labelled(s.labels.Map(), text.Alert != ""), s.Back
 		s.chained = slices.ContainsFunc(all, s.mayRead)
 		name := fmt.Sprintf("%s %q %q %v", key, text.Record, text.Alert, s.labels)
 		seen[name]++
@@ -87,11 +91,7 @@ func allowsMetric(selector []*labels.Matcher, metric string) bool {
 	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) })
 }
 
-// neverMatches reports whether the rule gives all its series a label that m refuses.
+// neverMatches reports whether m selects no series that the rule writes.
 func (s *spec) neverMatches(m *labels.Matcher) bool {
-	if s.Alert != "" {
-		return m.Name == labels.AlertName && !m.Matches(s.Alert)
-	}
-	fixed := s.labels.Get(m.Name)
-	return fixed != "" && !m.Matches(fixed)
+	return s.gives.Refuses(m) || s.Alert != "" && m.Name == labels.AlertName && !m.Matches(s.Alert)
 }
