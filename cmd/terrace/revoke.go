@@ -50,7 +50,7 @@ func (c revokeCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("the revocation is recorded, but not every folder has it; mend this and run terrace certs: %w", err)
 	}
-	fmt.Printf("Revoked %s. That takes effect on each machine once you copy its folder of %s to it again. Nodes need no restart.\n",
+	fmt.Printf("Revoked %s. That takes effect once you copy any server's folder of %s to it again, and nodes pass it on. A holder with a new key needs its own folder first.\n",
 		strings.Join(c.Holders, ", "), c.Dir)
 	return nil
 }

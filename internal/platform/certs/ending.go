@@ -54,6 +54,7 @@ func (c *Credential) noteCaller(chain []*x509.Certificate) {
 	if holderOf(chain[0]).Role == wire.Agent {
 		c.peers.note(chain)
 		c.unconfined.note(chain[0])
+		c.grants.add(usedGrantOf(chain[0]))
 		c.shutOut.forget(holderOf(chain[0]).ID)
 	}
 }

@@ -32,6 +32,8 @@ type revocations map[wire.Identity]time.Time
 type revokedList struct {
 	Version int                  `json:"version"`
 	Revoked map[string]time.Time `json:"revoked"`
+	// Signature is the authority's, of the list as encode writes it. Only a list that has one is passed from node to node.
+	Signature []byte `json:"signature,omitempty"`
 }
 
 // parseRevocations takes the contents of the file, or nil if there is none.
@@ -75,8 +77,10 @@ func readIfThere(path string) ([]byte, error) {
 	return text, err
 }
 
-func (r revocations) encode() []byte {
-	list := revokedList{Version: revokedVersion, Revoked: map[string]time.Time{}}
+func (r revocations) encode() []byte { return r.encodeWith(nil) }
+
+func (r revocations) encodeWith(signature []byte) []byte {
+	list := revokedList{Version: revokedVersion, Revoked: map[string]time.Time{}, Signature: signature}
 	for holder, at := range r {
 		list.Revoked[string(holder.Role)+":"+holder.ID] = at.UTC()
 	}
@@ -131,20 +135,12 @@ func (r revocations) grantTime() time.Time {
 
 // Revoke refuses from now on all that some holders have been granted. Share takes the list to each folder, and Issue replaces their certificates.
 func (a *Authority) Revoke(holders []wire.Identity) error {
-	at, added := a.revoked.grantTime(), revocations{}
 	// The clock may have gone back since these were made. Any token may have enrolled an agent.
 	files := a.tokenFiles()
 	for _, holder := range holders {
 		files = append(files, a.FilesOf(holder)...)
 	}
-	for _, file := range files {
-		text, _ := os.ReadFile(file) // One that cannot be read leaves the time to the clock.
-		for _, certificate := range certificatesIn(text) {
-			if granted := originOf(certificate).granted; granted.After(at) {
-				at = granted
-			}
-		}
-	}
+	at, added := a.grantTimeAfter(certificatesInFiles(files)...), revocations{}
 	for _, holder := range holders {
 		added[holder] = at
 	}
@@ -155,6 +151,15 @@ func (a *Authority) Revoke(holders []wire.Identity) error {
 	}
 	a.revoked = revoked
 	return a.openSigner()
+}
+
+// certificatesInFiles skips a file that cannot be read.
+func certificatesInFiles(files []string) (all []*x509.Certificate) {
+	for _, file := range files {
+		text, _ := os.ReadFile(file)
+		all = append(all, certificatesIn(text)...)
+	}
+	return all
 }
 
 // FilesOf returns the files with a holder's certificate, in the authority's folder and those beside it.
@@ -188,7 +193,7 @@ func (a *Authority) tokenFiles() []string {
 }
 
 // Remember has the holder keep every revocation in a folder of its own. A stale copy of its certificates' folder then lifts none,
-// even after a restart. It must be called before the credential is used.
+// even after a restart. A raw node keeps the agents' grants there too. It must be called before the credential is used.
 func (c *Credential) Remember(dir string) {
 	remembered, err := readRevocations(dir)
 	if err != nil {
@@ -198,11 +203,17 @@ func (c *Credential) Remember(dir string) {
 	defer c.rereading.Unlock()
 	v := c.version.Load()
 	c.seen, c.seenFile = remembered, filepath.Join(dir, revokedFile)
-	v.revoked = c.addToSeen(v.revoked)
+	c.addToSeen(v.revoked)
+	signed, _ := readIfThere(filepath.Join(dir, signedFile))
+	_ = c.keepSigned(v, signed) // If there is none that can be used, other nodes have it.
+	v.revoked = c.allRevoked(v)
+	if c.holder.Role == wire.Raw {
+		c.grants.load(dir)
+	}
 }
 
-// addToSeen returns a list together with all that came before it.
-func (c *Credential) addToSeen(listed revocations) revocations {
+// addToSeen adds a list to all that came before it.
+func (c *Credential) addToSeen(listed revocations) {
 	all := c.seen.with(listed)
 	if !maps.EqualFunc(all, listed, time.Time.Equal) {
 		slog.Warn("The list of revocations is older than one that this node has seen, and lifts none; copy the folder again", "file", filepath.Join(filepath.Dir(c.File), revokedFile))
@@ -214,7 +225,6 @@ func (c *Credential) addToSeen(listed revocations) revocations {
 		}
 	}
 	c.seen = all
-	return all
 }
 
 // Revocations returns how many holders this one refuses as revoked.

@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -51,7 +52,7 @@ func (c *Credential) RetireConnections(s *http.Server) {
 	}
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		now, chain := c.current(), r.TLS.VerifiedChains[0]
-		refusal := now.admit(chain)
+		refusal := cmp.Or(now.admit(chain), c.grants.check(chain[0]))
 		if refusal != nil || r.Context().Value(versionKey{}) != now {
 			w.Header().Set("Connection", "close") // in HTTP/2, the calls under way finish first
 			if refusal == nil {

@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -49,5 +50,5 @@ func (s *Session) Check() error {
 		}
 		s.verified.Store(now)
 	}
-	return now.admit(s.chain)
+	return cmp.Or(now.admit(s.chain), s.credential.grants.check(s.chain[0]))
 }

@@ -57,6 +57,11 @@ func (c *Credential) Enrol(ctx context.Context, id string, request []byte, isOnN
 	for _, source := range terms.Sources {
 		scope = append(scope, strings.ReplaceAll(source, IDPlaceholder, id))
 	}
+	// A host that is rebuilt may have an older token than the last that it used.
+	scope, hasAny := c.grants.remaining(UsedGrant{Agent: id, Granted: from.granted.UnixNano(), Sources: scope})
+	if !hasAny {
+		return Enrolment{}, wire.Errorf(wire.Denied, "%s has been given other sources since the join %s was made; make a new one", agent, token)
+	}
 	return v.signAgent(chain[0], agent, scope, from, request)
 }
 

@@ -80,7 +80,10 @@ func (a *Authority) Share(dir string, holders []wire.Identity) (changed bool, _ 
 	wanted := map[string][]byte{}
 	if len(a.revoked) > 0 {
 		own, _ := readRevocations(dir) // A damaged copy is replaced.
-		wanted[revokedFile] = a.revoked.with(own).encode()
+		wanted[revokedFile], err = a.signList(a.revoked.with(own))
+		if err != nil {
+			return false, err
+		}
 	}
 	if hasAny(wire.Raw) {
 		wanted[signerFile] = a.signer

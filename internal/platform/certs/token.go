@@ -123,7 +123,7 @@ func (a *Authority) IssueToken(name string, terms Terms, life time.Duration) err
 	if old.Leaf != nil && a.revoked.check(old.Leaf) == nil {
 		return fmt.Errorf("there is already a token called %s; choose another name, so that each can be revoked by itself", name)
 	}
-	from := origin{granted: a.revoked.grantTime(), life: terms.Life}
+	from := origin{granted: a.grantTimeAfter(certificatesInFiles(a.tokenFiles())...), life: terms.Life}
 	text, err := sign(templateFor(wire.Identity{Role: wire.Token, ID: name}, terms.Sources, from.uri(), terms.uri()), life, &a.pair)
 	if err != nil {
 		return err

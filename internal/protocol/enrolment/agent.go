@@ -79,7 +79,7 @@ func (a *Agent) Keep(ctx context.Context, credential *certs.Credential) {
 	var enrolling, renewing pace
 	for {
 		enrolling.try(ctx, a.Log, "Cannot enrol again", 0, func() error {
-			token, err := a.tokenToUse(credential, renewing.isFailing())
+			token, err := a.tokenToUse(credential, renewing.failure)
 			if token == nil {
 				return err
 			}
@@ -100,7 +100,8 @@ func (a *Agent) Keep(ctx context.Context, credential *certs.Credential) {
 
 // tokenToUse returns neither a token nor an error if the agent has no reason to enrol again.
 // A token that has ended or is gone is an error only for an agent that needs one.
-func (a *Agent) tokenToUse(credential *certs.Credential, cannotRenew bool) (*certs.Token, error) {
+// renewal is why the last renewal failed, or nil. An older token is of use only to an agent that is refused, and not while raw nodes are down.
+func (a *Agent) tokenToUse(credential *certs.Credential, renewal error) (*certs.Token, error) {
 	token, err := certs.LoadToken(a.JoinToken, a.ID)
 	_, lost := os.Stat(credential.File)
 	switch {
@@ -111,7 +112,8 @@ func (a *Agent) tokenToUse(credential *certs.Credential, cannotRenew bool) (*cer
 	case err != nil:
 		return nil, err
 	}
-	if age := token.Compare(credential); age > 0 || age == 0 && cannotRenew {
+	_, mayMend := errors.AsType[unanswered](renewal)
+	if age := token.Compare(credential); age > 0 || renewal != nil && (age == 0 || !mayMend) {
 		return token, nil
 	}
 	return nil, nil
@@ -197,11 +199,9 @@ func askAny[Request any](ctx context.Context, as *certs.Credential, urls []strin
 type pace struct {
 	due     time.Time
 	backOff time.Duration
-	// complaint is the last failure that was logged.
-	complaint string
+	// failure is that of the last try, or nil.
+	failure error
 }
-
-func (p *pace) isFailing() bool { return p.backOff > 0 }
 
 // try runs the task if it is due. It is next due a period after a success, and after a growing pause otherwise.
 func (p *pace) try(ctx context.Context, log *slog.Logger, message string, period time.Duration, task func() error) {
@@ -213,10 +213,10 @@ func (p *pace) try(ctx context.Context, log *slog.Logger, message string, period
 		*p = pace{due: time.Now().Add(jittered(period))}
 		return
 	}
-	if err.Error() != p.complaint && ctx.Err() == nil {
+	if (p.failure == nil || err.Error() != p.failure.Error()) && ctx.Err() == nil {
 		log.Warn(message, "err", err)
 	}
-	p.complaint = err.Error()
+	p.failure = err
 	p.backOff = min(max(2*p.backOff, lookEvery), retryEvery)
 	p.due = time.Now().Add(jittered(p.backOff))
 }

@@ -218,7 +218,7 @@ func TestANewerTokenChangesARunningAgentsSources(t *testing.T) {
 	a, credential := w.enrolled("web-1", write(t, filepath.Join(t.TempDir(), "token"), textOf(t, w.token("web", forWeb))))
 	for _, text := range []string{textOf(t, a.JoinToken), textOf(t, older)} {
 		write(t, a.JoinToken, text)
-		token, err := a.tokenToUse(credential, false)
+		token, err := a.tokenToUse(credential, nil)
 		require.NoError(t, err)
 		require.Nil(t, token)
 	}
@@ -233,6 +233,39 @@ func TestAnAgentThatCannotRenewEnrolsAgainWithTheSameToken(t *testing.T) {
 	w := newWorld(t)
 	a, credential := w.enrolled("web-1", w.token("web", forWeb))
 	w.revoke(certs.Signer.Role, certs.Signer.ID)
+	keep(t, a, credential)
+	require.Eventually(t, func() bool {
+		_, err := askAny(t.Context(), credential, a.RawURLs, Renew, RenewRequest{})
+		return err == nil
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestAFormerWiderCertificateNeitherRenewsNorEnrolsAgain(t *testing.T) {
+	w := newWorld(t)
+	elsewhere := w.token("elsewhere", certs.Terms{IDs: forWeb.IDs, Sources: wire.Scope{"node={id}"}, Life: time.Hour})
+	wide := w.token("wide", certs.Terms{IDs: forWeb.IDs, Sources: wire.Scope{"host=*"}, Life: time.Hour})
+	thief, stolen := w.enrolled("web-1", wide)
+	host, narrow := w.enrolled("web-1", w.token("narrow", forWeb))
+	require.NoError(t, w.renewNow(thief, stolen), "the narrower one has not been used")
+	require.NoError(t, w.renewNow(host, narrow))
+	require.ErrorContains(t, w.renewNow(thief, stolen), "its sources were changed")
+
+	rebuilt, credential := w.enrolled("web-1", wide)
+	require.Equal(t, wire.Scope{"host=web-1"}, credential.Scope())
+	require.NoError(t, w.renewNow(rebuilt, credential))
+	w.requireRefused(w.agent("web-1", elsewhere), "has been given other sources")
+}
+
+func TestAnAgentThatIsShutOutTriesAnOlderToken(t *testing.T) {
+	w := newWorld(t)
+	standing := w.token("standing", forWeb)
+	a, credential := w.enrolled("web-1", w.token("leaked", forWeb))
+	a.JoinToken = standing
+	token, err := a.tokenToUse(credential, unanswered{os.ErrDeadlineExceeded})
+	require.NoError(t, err)
+	require.Nil(t, token, "an outage is no reason to go back to it")
+
+	w.revoke(wire.Token, "leaked")
 	keep(t, a, credential)
 	require.Eventually(t, func() bool {
 		_, err := askAny(t.Context(), credential, a.RawURLs, Renew, RenewRequest{})

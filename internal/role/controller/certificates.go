@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports, logs []admin.Log) {
 	describeUnconfined(status, logs)
 	describeRefused(status, logs)
+	c.describeRevocations(status, reports, logs)
 	endings := c.node.Credential.Endings()
 	for _, report := range reports {
 		endings = append(endings, report.Certificates...)
@@ -97,4 +99,28 @@ func listRefused(all []certs.Refused) string {
 		list = append(list, "and perhaps more")
 	}
 	return strings.Join(list, ", ")
+}
+
+// describeRevocations names the servers that lack a revocation which another has. Those that do not say count as having all.
+func (c *controller) describeRevocations(status *admin.Status, reports rules.Reports, logs []admin.Log) {
+	byNode, newest := map[string]int64{}, int64(0)
+	note := func(id string, at *int64) {
+		if at != nil {
+			byNode[id], newest = *at, max(newest, *at)
+		}
+	}
+	note(c.node.ID, c.node.Credential.NewestRevocation())
+	for _, report := range reports {
+		note(report.Node.ID, report.NewestRevocation)
+	}
+	for _, log := range logs {
+		if !log.Down {
+			note(log.Owner.ID, log.NewestRevocation)
+		}
+	}
+	maps.DeleteFunc(byNode, func(_ string, at int64) bool { return at == newest })
+	if len(byNode) > 0 {
+		problem(status, "revocation_missing", "Nodes pass a list on within seconds. If this lasts, run terrace certs, and copy these nodes' folders to them.",
+			"some nodes lack the newest revocation, and still accept that key: %s", strings.Join(slices.Sorted(maps.Keys(byNode)), ", "))
+	}
 }

@@ -277,7 +277,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 		Sources: int64(stats.Sources), Series: int64(stats.Series), MemoryBytes: stats.MemoryBytes,
 		Blocks: int64(stats.Blocks), BlockBytes: stats.BlockBytes,
 		Certificates: n.env.Credential.Endings(), Unconfined: n.env.Credential.Unconfined(), Refused: n.env.Credential.Refused(),
-		ClockLead: n.clocks.lead(),
+		NewestRevocation: n.env.Credential.NewestRevocation(), ClockLead: n.clocks.lead(),
 	}
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())

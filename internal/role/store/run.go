@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/enrolment"
+	"github.com/pellucid-freight/terrace/internal/protocol/trust"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -23,6 +24,7 @@ const Folder = "store"
 // Run is the role: it serves a Node in a process until ctx ends.
 func Run(ctx context.Context, process *node.Node, config Config) error {
 	enrolment.Serve(process.Peers, process.Credential, process.Log)
+	trust.Serve(process.Peers, process.Credential)
 	objects, err := location.Open(ctx, cmp.Or(config.Bucket, filepath.Join(process.Dir, Folder)))
 	if err != nil {
 		return fmt.Errorf("opening the store's bucket: %w", err)
@@ -44,6 +46,8 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 	defer n.Close()
 	n.Register(process.Public, process.Metrics)
 	n.running.Go(func() { n.client.FollowSplits(n.ctx) })
+	follower := &trust.Follower{Credential: process.Credential, Client: n.env.HTTP, RawURLs: n.otherNodes, Log: process.Log}
+	n.running.Go(func() { follower.Run(n.ctx) })
 	process.BeforeStop(n.Leave)
 	process.SetReady(n.Ready)
 	return n.Wait(ctx)

@@ -1,0 +1,211 @@
+package certs
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+)
+
+// An agent's certificate ends once the agent has used a later grant that lacks one of its sources. That is at the first
+// use, and not at the admin's command, so a host is never locked out while its folder is on its way.
+// An enrolled certificate has its token's time, so renewing it revives nothing.
+
+const (
+	// grantsFile lies in a raw node's folder and not in the store, so a restore revives nothing.
+	grantsFile    = "grants.json"
+	grantsVersion = 1
+	// grantsPerPage keeps a page to a few hundred kilobytes.
+	grantsPerPage = 4096
+)
+
+// UsedGrant is the sources of a certificate with which an agent has called a raw node.
+type UsedGrant struct {
+	Agent string `json:"agent"`
+	// Granted is in Unix nanoseconds, by the admin's clock.
+	Granted int64      `json:"granted"`
+	Sources wire.Scope `json:"sources"`
+}
+
+func usedGrantOf(agent *x509.Certificate) UsedGrant {
+	return UsedGrant{Agent: holderOf(agent).ID, Granted: originOf(agent).granted.UnixNano(), Sources: ScopeOf(agent)}
+}
+
+// ends reports whether using g ends an agent's other grant.
+func (g UsedGrant) ends(other UsedGrant) bool {
+	return g.Granted > other.Granted && !g.Sources.Covers(other.Sources)
+}
+
+// implies reports whether g ends every grant that another does.
+func (g UsedGrant) implies(other UsedGrant) bool {
+	return g.Granted >= other.Granted && other.Sources.Covers(g.Sources)
+}
+
+// GrantCursor says how many of one process's grants a caller has. The zero value has none.
+type GrantCursor struct{ Process, Count uint64 }
+
+// usedGrants has, for each agent, the grants that no other implies. That is one, unless its sources have been widened.
+// The zero value is empty.
+type usedGrants struct {
+	mu      sync.RWMutex
+	byAgent map[string][]numberedGrant
+	// end counts the grants that have been added.
+	end GrantCursor
+
+	// saving guards the rest. The file has the first saved grants.
+	saving sync.Mutex
+	file   string
+	saved  uint64
+}
+
+type numberedGrant struct {
+	UsedGrant
+	number uint64
+}
+
+// check fails for an agent's certificate that a later grant has ended.
+func (u *usedGrants) check(certificate *x509.Certificate) error {
+	if holderOf(certificate).Role != wire.Agent {
+		return nil
+	}
+	if later := u.ending(usedGrantOf(certificate)); len(later) > 0 {
+		return fmt.Errorf("its sources were changed at %s, so this needs a certificate or a join token that was made since",
+			time.Unix(0, later[0].Granted).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// ending returns the grants that have ended one.
+func (u *usedGrants) ending(g UsedGrant) (later []UsedGrant) {
+	u.mu.RLock()
+	defer u.mu.RUnlock()
+	for _, known := range u.byAgent[g.Agent] {
+		if known.ends(g) {
+			later = append(later, known.UsedGrant)
+		}
+	}
+	return later
+}
+
+// remaining returns the sources of a grant that no later one has taken away, if there are any.
+func (u *usedGrants) remaining(g UsedGrant) (_ wire.Scope, hasAny bool) {
+	for _, later := range u.ending(g) {
+		g.Sources = g.Sources.Shared(later.Sources)
+		if len(g.Sources) == 0 {
+			return nil, false
+		}
+	}
+	return g.Sources, true
+}
+
+func (u *usedGrants) add(g UsedGrant) {
+	// One from the future would end the certificates that are made until then. It counts once its time has come.
+	if g.Sources.Covers(nil) || g.Granted > time.Now().UnixNano() {
+		return
+	}
+	isKnown := func() bool {
+		return slices.ContainsFunc(u.byAgent[g.Agent], func(known numberedGrant) bool { return known.implies(g) })
+	}
+	u.mu.RLock()
+	known := isKnown()
+	u.mu.RUnlock()
+	if known {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if isKnown() {
+		return
+	}
+	if u.byAgent == nil {
+		u.byAgent, u.end.Process = map[string][]numberedGrant{}, rand.Uint64()
+	}
+	u.end.Count++
+	kept := slices.DeleteFunc(u.byAgent[g.Agent], func(known numberedGrant) bool { return g.implies(known.UsedGrant) })
+	u.byAgent[g.Agent] = append(kept, numberedGrant{g, u.end.Count})
+}
+
+// after returns the grants among the next few to be added after a cursor, and the cursor after those.
+func (u *usedGrants) after(cursor GrantCursor, most uint64) (grants []UsedGrant, next GrantCursor) {
+	u.mu.RLock()
+	defer u.mu.RUnlock()
+	if cursor == u.end {
+		return nil, cursor
+	}
+	if cursor.Process != u.end.Process {
+		cursor = GrantCursor{Process: u.end.Process}
+	}
+	next = GrantCursor{Process: u.end.Process, Count: cursor.Count + min(most, u.end.Count-cursor.Count)}
+	for _, known := range u.byAgent {
+		for _, g := range known {
+			if g.number > cursor.Count && g.number <= next.Count {
+				grants = append(grants, g.UsedGrant)
+			}
+		}
+	}
+	return grants, next
+}
+
+// GrantsAfter returns a page of the grants that this holder knows to have been used. The cursor stays if there are no more.
+func (c *Credential) GrantsAfter(cursor GrantCursor) ([]UsedGrant, GrantCursor) {
+	return c.grants.after(cursor, grantsPerPage)
+}
+
+// AddGrants takes in what a raw node has seen.
+func (c *Credential) AddGrants(grants []UsedGrant) {
+	for _, g := range grants {
+		c.grants.add(g)
+	}
+}
+
+// grantList is the file.
+type grantList struct {
+	Version int         `json:"version"`
+	Grants  []UsedGrant `json:"grants"`
+}
+
+// load ignores a file that it cannot read. Other raw nodes have the same, and each agent shows its grant at its next call.
+func (u *usedGrants) load(dir string) {
+	u.file = filepath.Join(dir, grantsFile)
+	list := grantList{Version: grantsVersion}
+	text, err := readIfThere(u.file)
+	if text != nil {
+		err = json.Unmarshal(text, &list)
+	}
+	if err != nil || list.Version != grantsVersion {
+		slog.Warn("Ignoring the agents' grants that this node had saved", "file", u.file, "version", list.Version, "err", err)
+		return
+	}
+	for _, g := range list.Grants {
+		u.add(g)
+	}
+	u.saved = u.end.Count
+}
+
+// SaveGrants writes a raw node's grants to its folder, if they have changed.
+func (c *Credential) SaveGrants() error {
+	u := &c.grants
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	u.mu.RLock()
+	count := u.end.Count
+	u.mu.RUnlock()
+	if u.file == "" || count == u.saved {
+		return nil
+	}
+	grants, end := u.after(GrantCursor{}, count)
+	text, _ := json.Marshal(grantList{Version: grantsVersion, Grants: grants}) // Strings and numbers always encode.
+	err := durable.Replace(u.file, text, 0o600)
+	if err == nil {
+		u.saved = end.Count
+	}
+	return err
+}
