@@ -1,8 +1,10 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -12,6 +14,153 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
+
+// Each time of a rule gets the outcome of its own instant query, and no time decides another's.
+// A range query only saves work. It is made only where it equals its instants, and its failure says nothing of any time.
+
+// unknownInARow is how many instant queries may give no outcome before the times beyond them are left untried.
+const unknownInARow = 3
+
+// outcome is what a rule's expression gives at one time: a result, a failure that Prometheus would have too, or nothing known.
+type outcome struct {
+	at time.Time
+	// result is valid if err is nil.
+	result promql.Vector
+	err    error
+	// isUntried is set if no query was made for the time. Its error is then that of another, and it is unknown.
+	isUntried bool
+}
+
+// hasFailed reports whether the expression fails for the stored samples. The time then has no points, and changes no alert.
+func (o outcome) hasFailed() bool { return !o.isUntried && query.IsUndefined(o.err) }
+
+// isUnknown reports whether the time must be evaluated again. Until then, what is stored for it stays.
+func (o outcome) isUnknown() bool { return o.err != nil && !o.hasFailed() }
+
+// outcomesAt returns a rule's at some consecutive times of its group, in order. It charges the results to the hold of ctx.
+func (r *Ruler) outcomesAt(ctx context.Context, v output, times []time.Time, writesBefore time.Time) (all []outcome) {
+	r.eachOutcome(ctx, v, times, writesBefore, func(o outcome) error {
+		all = append(all, o)
+		return nil
+	})
+	slices.SortFunc(all, func(a, b outcome) int { return a.at.Compare(b.at) })
+	return all
+}
+
+// eachOutcome calls take once for each time, beginning with the newest. Once take has returned an error, the rest are unknown for that.
+func (r *Ruler) eachOutcome(ctx context.Context, v output, times []time.Time, writesBefore time.Time, take func(outcome) error) {
+	s := &sweep{ruler: r, rule: v, writesBefore: writesBefore, take: take}
+	s.evaluate(ctx, times)
+}
+
+// sweep is one call of eachOutcome.
+type sweep struct {
+	ruler        *Ruler
+	rule         output
+	writesBefore time.Time
+	take         func(outcome) error
+	// stop is why no more queries are made.
+	stop error
+}
+
+// evaluate goes through some times from the newest. If that end is blocked, it goes through the rest from the oldest.
+func (s *sweep) evaluate(ctx context.Context, times []time.Time) {
+	rest, why := s.walk(ctx, times, cutNewest, 0)
+	rest, _ = s.walk(ctx, rest, cutOldest, unknownInARow-1)
+	for _, at := range rest {
+		s.give(outcome{at: at, err: why, isUntried: true})
+	}
+}
+
+func cutNewest(times []time.Time, n int) (part, rest []time.Time) {
+	return times[len(times)-n:], times[:len(times)-n]
+}
+
+func cutOldest(times []time.Time, n int) (part, rest []time.Time) { return times[:n], times[n:] }
+
+// walk takes times off one end, until too many in a row are unknown. It starts as if some had been.
+// It returns the times that it has not tried, and the last error.
+func (s *sweep) walk(ctx context.Context, times []time.Time, cut func([]time.Time, int) (part, rest []time.Time), unknown int) (_ []time.Time, err error) {
+	// steps is the most that one query may have. An instant follows each failure, since the next would often fail too.
+	all := len(times)
+	steps, isWary := all, unknown > 0
+	for len(times) > 0 && unknown < unknownInARow && s.stop == nil {
+		n := min(steps, len(times))
+		if isWary || !s.rule.spec.AllowsRange {
+			n = 1
+		}
+		part, rest := cut(times, n)
+		if n > 1 {
+			err = s.askRange(ctx, part)
+			if err == nil {
+				times = rest
+			} else {
+				steps, isWary = n/2, steps == all
+			}
+			continue
+		}
+		o := outcome{at: part[0]}
+		o.result, o.err = s.ruler.asker(s.rule.group, s.rule.spec, s.writesBefore)(ctx, s.rule.spec.expr.String(), o.at)
+		times, isWary, err = rest, o.err != nil, o.err
+		if o.err != nil { // This time explains the ranges that have failed.
+			steps = all
+		}
+		unknown++
+		if !o.isUnknown() {
+			unknown = 0
+		}
+		s.give(o)
+	}
+	return times, err
+}
+
+func (s *sweep) give(o outcome) {
+	if s.stop != nil {
+		o = outcome{at: o.at, err: s.stop, isUntried: true}
+	}
+	s.stop = cmp.Or(s.stop, s.take(o))
+}
+
+// askRange makes one range query. Unless that fails, it gives each time its outcome.
+func (s *sweep) askRange(ctx context.Context, times []time.Time) error {
+	request := s.rule.group.requestFor(ctx, s.rule.spec, s.writesBefore)
+	request.Start, request.End, request.Step = times[0].UnixMilli(), times[len(times)-1].UnixMilli(), s.rule.group.interval.Milliseconds()
+	evaluated, hold := 0, memory.HoldOf(ctx)
+	err := s.ruler.query(ctx, request, func(answer *query.Answer) error {
+		matrix, isMatrix := query.Plain(answer.Value).(promql.Matrix)
+		if !isMatrix || answer.EvaluatedAt < request.Start {
+			return errors.New("a range query of the rule has given no steps")
+		}
+		evaluated = int((answer.EvaluatedAt-request.Start)/request.Step + 1)
+		matrix = slices.Clone(matrix)
+		for _, at := range slices.Backward(times[:evaluated]) {
+			o := outcome{at: at}
+			if s.stop == nil {
+				o.result, o.err = copyResult(hold, takeLastStep(matrix, at.UnixMilli()), at.UnixMilli())
+			}
+			s.give(o)
+		}
+		return nil
+	})
+	if err == nil { // An answer leaves out its last steps if their panes have yet to come.
+		s.evaluate(ctx, times[evaluated:])
+	}
+	return err
+}
+
+// takeLastStep takes the points of one time off a matrix that has no later ones.
+func takeLastStep(matrix promql.Matrix, at int64) (step promql.Vector) {
+	for i := range matrix {
+		s := &matrix[i]
+		if last := len(s.Floats) - 1; last >= 0 && s.Floats[last].T == at {
+			step, s.Floats = append(step, promql.Sample{Metric: s.Metric, F: s.Floats[last].F}), s.Floats[:last]
+		}
+		if last := len(s.Histograms) - 1; last >= 0 && s.Histograms[last].T == at {
+			step, s.Histograms = append(step, promql.Sample{Metric: s.Metric, H: s.Histograms[last].H}), s.Histograms[:last]
+		}
+	}
+	return step
+}
 
 // requestFor returns that for a rule's expression, without its times.
 func (d *definition) requestFor(ctx context.Context, s *spec, writesBefore time.Time) query.Request {
@@ -25,55 +174,17 @@ func (d *definition) requestFor(ctx context.Context, s *spec, writesBefore time.
 	return request
 }
 
-// askRange returns the results of a rule's expression at some consecutive times of its group. It charges them to the hold of ctx.
-func (r *Ruler) askRange(ctx context.Context, d *definition, s *spec, times []time.Time, writesBefore time.Time) (results []promql.Vector, _ error) {
-	for len(times)-len(results) > 1 { // An answer leaves out its last steps if their panes have yet to come.
-		some, err := r.askSteps(ctx, d, s, times[len(results):], writesBefore)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, some...)
+// askRange returns the results at some consecutive times, or the error of any.
+func (r *Ruler) askRange(ctx context.Context, d *definition, s *spec, times []time.Time, writesBefore time.Time) (results []promql.Vector, err error) {
+	results = make([]promql.Vector, len(times))
+	all := &sweep{ruler: r, rule: output{d, s}, writesBefore: writesBefore, take: func(o outcome) error {
+		results[slices.IndexFunc(times, o.at.Equal)] = o.result
+		return o.err
+	}}
+	if len(times) > 1 && s.AllowsRange {
+		err = all.askRange(ctx, times)
+	} else {
+		all.evaluate(ctx, times)
 	}
-	if len(results) == len(times) {
-		return results, nil
-	}
-	last, err := r.asker(d, s, writesBefore)(ctx, s.expr.String(), times[len(results)])
-	return append(results, last), err
-}
-
-// askSteps makes one range query, and returns the results of the steps that it has evaluated.
-func (r *Ruler) askSteps(ctx context.Context, d *definition, s *spec, times []time.Time, writesBefore time.Time) ([]promql.Vector, error) {
-	request := d.requestFor(ctx, s, writesBefore)
-	request.Start, request.End, request.Step = times[0].UnixMilli(), times[len(times)-1].UnixMilli(), d.interval.Milliseconds()
-	hold := memory.HoldOf(ctx)
-	ctx, release := r.charged(ctx)
-	defer release()
-	answer, err := r.env.Query(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	defer answer.Close()
-	r.metrics.queries.WithLabelValues(string(answer.Origin)).Inc()
-	matrix, isMatrix := query.Plain(answer.Value).(promql.Matrix)
-	if !isMatrix {
-		return nil, errors.New("rule result is not a vector or scalar")
-	}
-	results := make([]promql.Vector, (answer.EvaluatedAt-request.Start)/request.Step+1)
-	for _, s := range matrix {
-		for _, p := range s.Floats {
-			i := (p.T - request.Start) / request.Step
-			results[i] = append(results[i], promql.Sample{Metric: s.Metric, F: p.F})
-		}
-		for _, p := range s.Histograms {
-			i := (p.T - request.Start) / request.Step
-			results[i] = append(results[i], promql.Sample{Metric: s.Metric, H: p.H})
-		}
-	}
-	for i := range results {
-		results[i], err = copyResult(hold, results[i], times[i].UnixMilli())
-		if err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
+	return results, cmp.Or(err, all.stop)
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -28,11 +27,12 @@ type hindsight struct {
 	writesBefore time.Time
 	// lost has the times that must not be evaluated.
 	lost pane.Spans
+	hindered
 }
 
 // alertsIn returns the active alerts at each time of a span at which the rule has a result, and charges them to the hold of ctx.
-// It lists apart the times whose alerts depend on lost ones. The span must have none of those.
-func (h hindsight) alertsIn(ctx context.Context, span pane.Span) (_ map[int64]alertSet, unknown pane.Spans, _ error) {
+// It lists apart the times whose alerts depend on lost ones, or on those with no outcome. The span must have no lost ones.
+func (h *hindsight) alertsIn(ctx context.Context, span pane.Span) (_ map[int64]alertSet, unknown pane.Spans, _ error) {
 	first := max(h.rule.since(), span.From-rulegroup.MendedFor.Milliseconds())
 	if before := h.lost.Intersect(pane.Set(pane.Span{From: first, To: span.From})); len(before) > 0 {
 		first = before.Hull().To + 1
@@ -45,14 +45,30 @@ func (h hindsight) alertsIn(ctx context.Context, span pane.Span) (_ map[int64]al
 			return nil, nil, err
 		}
 		moments, known = append(earlier, moments...), from
-		least, unknown := runThrough(moments, alertSet{}, span), pane.Spans(nil)
-		if from > h.rule.since() {
-			unknown = differences(least, runThrough(moments, allFiring(moments), span))
-		}
-		if len(unknown) == 0 || from == first {
+		least, unknown, isBounded := h.runBetween(moments, from, span)
+		if isBounded || from == first {
 			return least, unknown, nil
 		}
 	}
+}
+
+// runBetween runs the state machine through the moments from some time on, and anew after each time with no outcome.
+// isBounded is unset if earlier moments could decide some of the unknown times.
+func (h *hindsight) runBetween(moments []moment, from int64, span pane.Span) (states map[int64]alertSet, unknown pane.Spans, isBounded bool) {
+	states, isBounded = map[int64]alertSet{}, true
+	for _, part := range pane.Set(pane.Span{From: from, To: span.To}).Subtract(h.unknown) {
+		own := slices.DeleteFunc(slices.Clone(moments), func(m moment) bool { return !part.Has(m.at.UnixMilli()) })
+		least := runThrough(own, alertSet{}, span)
+		maps.Copy(states, least)
+		if part.From > h.rule.since() {
+			differing := differences(least, runThrough(own, allFiring(own), span))
+			unknown, isBounded = unknown.Union(differing), isBounded && (part.From > from || len(differing) == 0)
+		}
+	}
+	for _, untold := range h.unknown { // An alert that only such a time has may go on firing.
+		unknown = unknown.Union(pane.Set(span.Intersect(pane.Span{From: untold.From, To: untold.To + h.rule.lingering()})))
+	}
+	return states, unknown, isBounded
 }
 
 // lingering is how many milliseconds before a time an alert's condition may last have held if it fires then.
@@ -74,21 +90,22 @@ func (r *recorder) memory() (longest int64) {
 }
 
 // momentsIn returns the rule's in a span. Its removal is one that ends all alerts.
-func (h hindsight) momentsIn(ctx context.Context, span pane.Span) (all []moment, _ error) {
+func (h *hindsight) momentsIn(ctx context.Context, span pane.Span) (all []moment, _ error) {
 	for _, v := range h.rule.versions {
 		own := h.ruler.newAlerting(v.spec)
 		own.allowance.room = &room{limit: math.MaxInt64} // The moments are charged to the hold.
 		labeller := own.newLabeller(h.ruler.asker(v.group, v.spec, h.writesBefore), 0)
 		for times := range slices.Chunk(v.group.times(span.Intersect(v.spec.times)), mendSteps) {
-			err := h.ruler.evaluateAll(ctx, v, times, h.writesBefore, func(at time.Time, result promql.Vector) {
-				m, _, err := labeller.momentOf(ctx, at, result)
+			for _, o := range h.ruler.outcomesAt(ctx, v, times, h.writesBefore) {
+				h.note(v, o)
+				if o.err != nil {
+					continue
+				}
+				m, _, err := labeller.momentOf(ctx, o.at, o.result)
 				if err == nil {
-					m.periods, m.isOverLimit = stretch{output: v}.periods(), v.group.Limit > 0 && len(result) > v.group.Limit
+					m.periods, m.isOverLimit = stretch{output: v}.periods(), v.group.Limit > 0 && len(o.result) > v.group.Limit
 					all = append(all, m)
 				}
-			})
-			if err != nil {
-				return nil, err
 			}
 		}
 	}

@@ -107,9 +107,13 @@ func (m *mend) evaluateAlerts(ctx context.Context, t *task, span pane.Span) {
 			}
 		}
 		kept = kept.Union(unknown)
-		if len(m.losses.Unmended) > 0 {
+		if len(m.losses.Unmended) > 0 || h.hindrance != nil {
 			t.postponed = t.postponed.Union(unknown)
 		}
+		if h.hindrance != nil {
+			t.unknown, t.untried, t.hindrance = t.unknown.Union(unknown), h.untried, h.hindrance
+		}
+		t.hasDecided = t.hasDecided || len(states) > 0
 	}
 	// The next time may still be open. It only gets the markers of the series that it lacks, so that no query shows them as active.
 	edge := span

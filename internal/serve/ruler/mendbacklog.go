@@ -39,7 +39,9 @@ type ruleBacklog struct {
 	// A rule whose result is not the same twice, as with a tie in topk, would then make drafts for ever.
 	settled   map[int64]uint64
 	settledAt time.Time
-	// steps is how many times one query may have. It shrinks while the rule's mends fail.
+	// hindered has the stale times whose last mend learnt nothing. They go after all others, so that they hold up none.
+	hindered pane.Spans
+	// steps is how many times one mend may have. It shrinks while the rule's mends fail whole.
 	steps int64
 }
 
@@ -103,6 +105,7 @@ func (b *mendBacklog) collect(l *lineage, changed pane.Changes, losses Losses, a
 			own.stale = own.stale.Union(written).Union(r.endsAfter(written))
 		}
 		own.stale = own.stale.Intersect(pane.Set(mendable)).Subtract(r.reaching(losses.Final))
+		own.hindered = own.hindered.Intersect(own.stale)
 	}
 	b.asOf, b.horizon, b.installed, b.gaps, b.hasCollected = asOf, horizon, slices.Max(installs), gaps, true
 }
@@ -117,17 +120,21 @@ func (b *mendBacklog) isEmpty() bool {
 	return true
 }
 
-// agendaFor returns the stale times that a turn is to take, by rule. It leaves out those that wait for a gap to be mended.
-func (b *mendBacklog) agendaFor(rules []*recorder, within pane.Span, losses Losses) map[*recorder]pane.Spans {
-	agenda := map[*recorder]pane.Spans{}
+// mendAgenda has the times that a turn is yet to take, by rule.
+type mendAgenda map[*recorder]pane.Spans
+
+// agendaFor returns the stale times of some rules. It leaves out the hindered ones, and those that wait for a gap to be mended.
+func (b *mendBacklog) agendaFor(rules []*recorder, within pane.Span, losses Losses) mendAgenda {
+	agenda := mendAgenda{}
 	for _, r := range rules {
-		agenda[r] = b.of(r).stale.Intersect(pane.Set(within)).Subtract(r.reaching(losses.Unmended))
+		own := b.of(r)
+		agenda[r] = own.stale.Intersect(pane.Set(within)).Subtract(r.reaching(losses.Unmended)).Subtract(own.hindered)
 	}
 	return agenda
 }
 
 // nextTasks takes the newest times off an agenda, as many as one read is to have. They come in the order of the group's rules.
-func (b *mendBacklog) nextTasks(l *lineage, agenda map[*recorder]pane.Spans) (tasks []*task) {
+func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda) (tasks []*task) {
 	var all pane.Spans
 	for _, times := range agenda {
 		all = all.Union(times)
@@ -176,6 +183,7 @@ func (b *mendBacklog) complete(t *task, left stored) {
 		maps.DeleteFunc(own.settled, func(at int64, _ uint64) bool { return !t.span.Has(at) })
 	}
 	own.touch(t.postponed)
+	own.hindered = own.hindered.Subtract(pane.Spans{t.span}).Union(t.unknown.Subtract(t.untried))
 }
 
 // fewerSteps returns half of those that a span has.

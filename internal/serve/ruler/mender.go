@@ -195,14 +195,14 @@ func (m *mender) turn(ctx context.Context, l *lineage, isWhole bool, deadline ti
 	b, t := m.backlog, turn{mender: m, lineage: l, losses: losses, deadline: deadline}
 	recent := pane.Span{From: b.horizon - urgentFor.Milliseconds(), To: b.horizon}
 	if !isWhole || m.ruler.env.History.PanesLate() {
-		return t.mendAll(ctx, b.agendaFor(watched, recent, losses), true)
+		return t.mendWithin(ctx, watched, recent, true)
 	}
 	older := pane.Span{To: b.horizon}
 	if len(watched) > 0 {
-		err = t.mendAll(ctx, b.agendaFor(l.recorders, recent, losses), true)
+		err = t.mendWithin(ctx, l.recorders, recent, true)
 		older.To = recent.From - 1
 	}
-	err = cmp.Or(t.mendAll(ctx, b.agendaFor(l.recorders, older, losses), false), err)
+	err = cmp.Or(t.mendWithin(ctx, l.recorders, older, false), err)
 	if b.isEmpty() {
 		mark := mendMark{through: min(b.asOf, b.horizon+1), asOf: b.asOf, installed: b.installed, upgraded: b.upgraded}
 		m.through.Store(mark.through)
@@ -265,8 +265,30 @@ type turn struct {
 	deadline time.Time
 }
 
-// mendAll works through an agenda. If it has recent times, those of the rules that alerts read are urgent. A rule that fails leaves it.
-func (t turn) mendAll(ctx context.Context, agenda map[*recorder]pane.Spans, isRecent bool) (failure error) {
+// mendWithin takes the stale times of some rules in a span. If those are recent, the ones of rules that alerts read are urgent.
+func (t turn) mendWithin(ctx context.Context, rules []*recorder, within pane.Span, isRecent bool) error {
+	b, again := t.backlog, mendAgenda{}
+	for _, r := range rules {
+		again[r] = b.of(r).hindered.Intersect(pane.Set(within))
+	}
+	first := b.agendaFor(rules, within, t.losses)
+	err := t.mendAll(ctx, first, isRecent)
+	// The times that an earlier turn found hindered get another try once all others have had theirs.
+	for r := range again {
+		own := b.of(r)
+		if rest, isListed := first[r]; !isListed || len(rest) > 0 {
+			delete(again, r)
+			continue
+		}
+		again[r] = again[r].Intersect(own.hindered).Subtract(r.reaching(t.losses.Unmended))
+		own.hindered = own.hindered.Subtract(again[r])
+	}
+	return cmp.Or(t.mendAll(ctx, again, isRecent), err)
+}
+
+// mendAll works through an agenda. A rule leaves it if a mend fails, or if two learn nothing.
+func (t turn) mendAll(ctx context.Context, agenda mendAgenda, isRecent bool) (failure error) {
+	fruitless := map[string]int{}
 	for {
 		tasks := t.backlog.nextTasks(t.lineage, agenda)
 		if len(tasks) == 0 {
@@ -285,9 +307,14 @@ func (t turn) mendAll(ctx context.Context, agenda map[*recorder]pane.Spans, isRe
 			return err
 		}
 		for _, one := range tasks {
-			if one.err != nil {
-				failure = cmp.Or(failure, one.err)
-				delete(agenda, t.lineage.byID[one.id])
+			failure = cmp.Or(failure, one.err, one.hindrance, one.refusal)
+			if one.hindrance != nil && !one.hasDecided {
+				fruitless[one.id]++
+			}
+			r := t.lineage.byID[one.id]
+			agenda[r] = agenda[r].Union(one.untried.Intersect(pane.Spans{one.span}))
+			if one.err != nil || fruitless[one.id] == 2 || errors.Is(one.hindrance, errPaused) {
+				delete(agenda, r)
 			}
 		}
 	}
@@ -371,8 +398,8 @@ func (t turn) evaluate(ctx context.Context, m *mend, lane *mendLane, tasks []*ta
 				m.evaluate(ctx, one)
 			}()
 		}
-		if one.err != nil && lane == &t.ruler.mends.ordinary && t.ruler.env.History.PanesLate() { // Its query has given way.
-			one.err = errPaused
+		if lane == &t.ruler.mends.ordinary && t.ruler.env.History.PanesLate() { // Its query may have given way.
+			one.blame(errPaused)
 		}
 	}
 	m.finish(ctx)

@@ -125,6 +125,7 @@ func (c *corrections) add(name labels.Labels, point series.Sample) {
 }
 
 // store writes the corrections. It returns why the store has refused some, by the id of their rule.
+// A conflict goes before any other cause, since only that calls for another mend.
 func (r *Ruler) store(ctx context.Context, c corrections) (refused map[string]error, _ error) {
 	refused = map[string]error{}
 	for len(c.pending) > 0 {
@@ -136,8 +137,9 @@ func (r *Ruler) store(ctx context.Context, c corrections) (refused map[string]er
 		for _, refusal := range refusals {
 			name := write[refusal.Series].Labels
 			id, _ := replica.DraftOf(name)
-			refused[id] = errOvertaken
-			if refusal.Kind != series.KindConflict {
+			if refusal.Kind == series.KindConflict {
+				refused[id] = errOvertaken
+			} else if refused[id] == nil {
 				refused[id] = fmt.Errorf("the raw store refused a mended point of %.1000s: %s", replica.Shown(name), refusal.Cause)
 			}
 		}

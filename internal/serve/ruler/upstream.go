@@ -37,7 +37,7 @@ func (r *Ruler) mendInputs(ctx context.Context, d *definition, s *spec, span pan
 	}
 	m.finish(ctx)
 	for _, t := range tasks {
-		err = cmp.Or(err, t.err)
+		err = cmp.Or(err, t.err, t.hindrance)
 	}
 	return err
 }

@@ -28,6 +28,8 @@ type meter struct {
 	selectors map[**labels.Matcher]selection
 	// size adds up all the series met, and estimated is what it was at the last estimate.
 	size, estimated int
+	// warnings are those of the selectors that have been read. The engine drops its own if it fails.
+	warnings annotations.Annotations
 }
 
 // selection is where a selector's series are counted. groups may be nil.
@@ -99,7 +101,7 @@ func (m *meter) groupsAbove(path []parser.Node) *distinct {
 }
 
 // metered returns over with a meter for expr, which it may change. It fails if expr has no room even without series.
-func (n *Session) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s Steps) (storage.Queryable, error) {
+func (n *Session) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s Steps) (*meter, error) {
 	m := &meter{
 		Estimate:  dialect.Estimate{Met: map[parser.Expr]*dialect.Shape{}, Paired: map[*parser.BinaryExpr]dialect.Pairs{}, MostPoints: float64(n.points)},
 		Queryable: over, root: expr, steps: s, charged: n.NewCharge(ctx), selectors: map[**labels.Matcher]selection{},
@@ -188,6 +190,7 @@ type shapedSet struct {
 
 func (s *shapedSet) Next() bool {
 	if !s.set.Next() {
+		s.meter.warnings.Merge(s.set.Warnings())
 		s.refusal = s.meter.charge()
 		return false
 	}

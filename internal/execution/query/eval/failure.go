@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -41,6 +42,25 @@ func Failf(kind Failure, format string, args ...any) error {
 func FailureOf(err error) Failure {
 	f, _ := errors.AsType[failure](err)
 	return f.kind
+}
+
+// undefined is the failure of an expression for the samples that it has read.
+type undefined struct{ error }
+
+func (u undefined) Unwrap() error { return u.error }
+
+// IsUndefined reports whether a query has failed as it would in Prometheus on the same samples, as for an ambiguous join.
+// Any other error may pass, or come from a limit.
+func IsUndefined(err error) bool { return errors.As(err, new(undefined)) }
+
+// markUndefined takes an error of the Prometheus engine, which may be nil. The evaluator's own are bare texts.
+// Those of limits, of storage and of a panic all have a type or a cause.
+func markUndefined(ctx context.Context, err error) error {
+	isBare := reflect.TypeOf(err) == reflect.TypeOf(errors.ErrUnsupported)
+	if !isBare || ctx.Err() != nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return undefined{err}
 }
 
 // NoRoom makes a refusal of memory the failure of a query.

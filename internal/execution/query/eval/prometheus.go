@@ -63,7 +63,7 @@ func (n *Session) Prometheus(
 	if rehearsed != nil {
 		rehearsed.watch(expr)
 	}
-	over, err = n.metered(ctx, expr, over, s)
+	metered, err := n.metered(ctx, expr, over, s)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,9 +80,9 @@ func (n *Session) Prometheus(
 	var q promql.Query
 	opts := promql.NewPrometheusQueryOpts(false, n.options.Lookback, nil)
 	if s.Step == 0 {
-		q, err = n.exact.NewInstantQuery(ctx, over, opts, standIn, time.UnixMilli(s.Start))
+		q, err = n.exact.NewInstantQuery(ctx, metered, opts, standIn, time.UnixMilli(s.Start))
 	} else {
-		q, err = n.exact.NewRangeQuery(ctx, over, opts, standIn, time.UnixMilli(s.Start), time.UnixMilli(s.End), time.Duration(s.Step)*time.Millisecond)
+		q, err = n.exact.NewRangeQuery(ctx, metered, opts, standIn, time.UnixMilli(s.Start), time.UnixMilli(s.End), time.Duration(s.Step)*time.Millisecond)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -90,5 +90,8 @@ func (n *Session) Prometheus(
 	q.Statement().(*parser.EvalStmt).Expr = expr
 	n.OnClose(q.Close)
 	result := q.Exec(ctx)
-	return result.Value, result.Warnings, result.Err
+	if result.Err != nil {
+		return nil, metered.warnings, markUndefined(ctx, result.Err)
+	}
+	return result.Value, result.Warnings, nil
 }
