@@ -104,3 +104,15 @@ func (o Output) pins() map[string][]string { return o.shape().pins }
 
 // Unknown names something in the rule's expression that the analysis does not know, if there is any.
 func (o Output) Unknown() string { return Analyse(o.expr).Unknown }
+
+// MayRead reports whether some selector of a rule could select a series that another records.
+func (o Output) MayRead(writer Output) bool {
+	if writer.IsAlert {
+		return false
+	}
+	written := writer.shape()
+	refuses := func(m *labels.Matcher) bool {
+		return written.Refuses(m) || m.Name == model.MetricNameLabel && !m.Matches(writer.Name)
+	}
+	return slices.ContainsFunc(Analyse(o.expr).Inputs, func(input Input) bool { return !slices.ContainsFunc(input.Selector, refuses) })
+}

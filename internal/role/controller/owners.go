@@ -98,6 +98,10 @@ func describeOwners(status *admin.Status, state *rules.State) {
 			problem(status, "install_rejected", "Its earlier queries and rules are installed again. Narrow the query or add room, then install again.",
 				"the last install of the owner %q was admitted on guessed sizes, and does not fit: %s", o.Name, o.Rejected)
 		}
+		for _, stopped := range state.Wanted(o.Install.ID).Stopped {
+			problem(status, "rule_stopped", "Its other rules run. Have the team install again, or install the rule for it as the admin.",
+				"a rule of the team %q, which release 0.5.0 should have refused, has been stopped: %s", o.Name, stopped)
+		}
 		if o.Lost.ID != 0 {
 			losers = append(losers, o.Name)
 			lost = lost + len(state.Wanted(o.Lost.ID).Queries)

@@ -60,10 +60,13 @@ func (c *controller) admitTeam(ctx context.Context, state *rules.State, team str
 		return nil, err
 	}
 	share, wanted, last := state.Shares().Of(team), rules.NewWanted(owned), state.WantedBy(team)
-	if planner.Validate(owned.Queries) != nil { // Planning refuses it, and says why.
-		return nil, nil
-	}
 	report := &planner.Report{Queries: []planner.QueryReport{}}
+	err = planner.Validate(owned.Queries)
+	if err != nil { // Planning could admit it as the copy of another query, with its share unjudged.
+		report.Reason = err.Error()
+		outcome, err := admin.PlannedOf(report)
+		return &outcome, err
+	}
 	var excess string
 	if wanted.AddsNeeds(last) || len(owned.Queries) > len(last.Queries) {
 		excess = planner.TextOverShare(owned.Queries, share)

@@ -92,6 +92,12 @@ func (c *Change) Install(e Edit) error {
 		owner.Lost, owner.Rejected = plan.Install{}, ""
 		return c.setOwner(owner)
 	}
+	return c.replace(owner, e)
+}
+
+// replace makes an edit that changes something.
+func (c *Change) replace(owner plan.Owner, e Edit) error {
+	last, w := c.Wanted(owner.Install.ID), e.Wanted
 	w.Fold, w.Before = last.Fold, c.before(owner)
 	if e.Folds {
 		w.Fold = c.Catalog().Installs + 1
@@ -150,7 +156,7 @@ func (c *Change) record(name string, id uint64, w Wanted) error {
 	for i := range w.Needs {
 		w.Needs[i].Since = cmp.Or(since[w.Needs[i].Digest], install.Number)
 	}
-	w.RuleVersions = rulegroup.Revise(c.ruleVersions(name), w.Groups, c.now+c.EnginesAhead)
+	w.RuleVersions = rulegroup.Revise(c.rightfulVersions(name), w.Groups, c.now+c.EnginesAhead)
 	err := c.keepInstall(name, install, c.Wanted(last.ID), w)
 	if wire.Is(err, wire.TooLarge) { // Earlier versions must not keep an install out. Their points then stay as they are.
 		w.RuleVersions = rulegroup.Current(w.RuleVersions)

@@ -57,43 +57,79 @@ func (s *State) CheckStoredShare(owner string, owned controlapi.Owned) error {
 // CheckOutputs refuses a team's install whose rules could write a series or an alert of another owner or of a sender.
 // A rule that the team runs already passes as it is, since it was checked or an admin installed it.
 func (s *State) CheckOutputs(team string, owned controlapi.Owned, now int64) error {
-	running, ended := s.outputsOf(team, now)
+	running, ended := outputsOf(s.rightfulVersions(team), now)
 	var changed []rulegroup.Output
 	for _, group := range owned.Groups {
 		changed = append(changed, slices.DeleteFunc(rulegroup.Outputs(group), func(o rulegroup.Output) bool {
 			return slices.ContainsFunc(running[o.Name], o.Equal)
 		})...)
 	}
-	hasHad := func(o rulegroup.Output) bool {
-		return slices.ContainsFunc(running[o.Name], o.SameName) || slices.ContainsFunc(ended[o.Name], o.SameName)
+	for _, o := range changed {
+		if unknown := o.Unknown(); unknown != "" {
+			return wire.Errorf(wire.Denied, "the rule %.200q cannot be checked, since it has %.200q; rewrite it, or have an admin install it once", o.Name, unknown)
+		}
 	}
 	for _, o := range slices.Concat(changed, s.newlyRecorded(team, owned.Queries)) {
-		switch {
-		case hasHad(o):
-		case !o.IsAlert && !strings.Contains(o.Name, ":"):
-			return wire.Errorf(wire.Denied, "a team may record only metrics with a colon in their names, since senders may write the others; "+
-				"rename %.200q, as in job:requests:rate5m, or have an admin install it once", o.Name)
-		case o.IsBuiltIn():
-			return wire.Errorf(wire.Denied, "the engines use the name %.200q by themselves; choose another", o.Name)
+		err := checkName(o, slices.Concat(running[o.Name], ended[o.Name]))
+		if err != nil {
+			return err
 		}
 	}
 	if len(changed) == 0 {
 		return nil
 	}
-	for _, other := range s.Catalog().Owners {
-		if other.Name == team {
+	for _, owner := range s.Catalog().Owners {
+		if owner.Name == team {
 			continue
 		}
-		theirs, formerly := s.outputsOf(other.Name, now)
+		other := neighbour{name: owner.Name}
+		other.running, other.ended = outputsOf(s.ruleVersions(owner.Name), now)
 		for _, o := range changed {
-			switch {
-			case slices.ContainsFunc(theirs[o.Name], o.Overlaps):
-				return wire.Errorf(wire.Denied, "the rule %.200q could write the same series as a rule of the owner %q; "+
-					"rename it, or give both a label that tells them apart, such as team", o.Name, other.Name)
-			case !hasHad(o) && slices.ContainsFunc(formerly[o.Name], o.Overlaps):
-				return wire.Errorf(wire.Denied, "the rule %.200q could write the same series as a rule that the owner %q had within the last 50 hours; "+
-					"rename it, or have an admin install it once", o.Name, other.Name)
+			err := other.check(o, running[o.Name], ended[o.Name])
+			if err != nil {
+				return err
 			}
+		}
+	}
+	return nil
+}
+
+// checkName refuses a name that is not for teams, unless one of the rules that the team has had has it.
+func checkName(o rulegroup.Output, had []rulegroup.Output) error {
+	switch {
+	case slices.ContainsFunc(had, o.SameName):
+	case !o.IsAlert && !strings.Contains(o.Name, ":"):
+		return wire.Errorf(wire.Denied, "a team may record only metrics with a colon in their names, since senders may write the others; "+
+			"rename %.200q, as in job:requests:rate5m, or have an admin install it once", o.Name)
+	case o.IsBuiltIn():
+		return wire.Errorf(wire.Denied, "the engines use the name %.200q by themselves; choose another", o.Name)
+	}
+	return nil
+}
+
+// neighbour is another owner, with its rules by name.
+type neighbour struct {
+	name           string
+	running, ended map[string][]rulegroup.Output
+}
+
+// check refuses a team's rule that could change the neighbour's series or alerts. It takes the team's own rules of that name.
+func (n neighbour) check(o rulegroup.Output, running, ended []rulegroup.Output) error {
+	covers := func(had rulegroup.Output) bool { return had.Covers(o) }
+	switch {
+	case slices.ContainsFunc(n.running[o.Name], o.Overlaps):
+		return wire.Errorf(wire.Denied, "the rule %.200q could write the same series as a rule of the owner %q; "+
+			"rename it, or give both a label that tells them apart, such as team", o.Name, n.name)
+	case slices.ContainsFunc(n.ended[o.Name], o.Overlaps) && !slices.ContainsFunc(slices.Concat(running, ended), covers):
+		return wire.Errorf(wire.Denied, "the rule %.200q could write the same series as a rule that the owner %q had within the last 50 hours; "+
+			"rename it, or have an admin install it once", o.Name, n.name)
+	case o.IsAlert || !slices.ContainsFunc(n.running[o.Name], o.SameName) || slices.ContainsFunc(running, covers):
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.running)) {
+		if slices.ContainsFunc(n.running[name], func(reader rulegroup.Output) bool { return reader.MayRead(o) }) {
+			return wire.Errorf(wire.Denied, "the owner %q records %.200q too, and its rule %.200q would read your series as its own; "+
+				"rename yours, have that rule select its own series by a label, or have an admin install yours once", n.name, o.Name, name)
 		}
 	}
 	return nil
@@ -101,7 +137,7 @@ func (s *State) CheckOutputs(team string, owned controlapi.Owned, now int64) err
 
 // WiderRecords returns those recording rules of some groups that could write a series which the owner's running rules could not.
 func (s *State) WiderRecords(owner string, groups []plan.RuleGroup, now int64) (wider []rulegroup.Output) {
-	running, _ := s.outputsOf(owner, now)
+	running, _ := outputsOf(s.rightfulVersions(owner), now)
 	for _, group := range groups {
 		wider = append(wider, slices.DeleteFunc(rulegroup.Outputs(group), func(o rulegroup.Output) bool {
 			return o.IsAlert || slices.ContainsFunc(running[o.Name], func(had rulegroup.Output) bool { return had.Covers(o) })
@@ -125,10 +161,10 @@ func (s *State) newlyRecorded(owner string, queries []plan.Query) (added []ruleg
 	return added
 }
 
-// outputsOf returns, by name, those of an owner's rules that run, and those that have ended and whose points are still mended.
-func (s *State) outputsOf(owner string, now int64) (running, ended map[string][]rulegroup.Output) {
+// outputsOf returns, by name, those of some versions' rules that run, and those that have ended and whose points are still mended.
+func outputsOf(versions []plan.RuleVersion, now int64) (running, ended map[string][]rulegroup.Output) {
 	running, ended = map[string][]rulegroup.Output{}, map[string][]rulegroup.Output{}
-	for _, version := range s.ruleVersions(owner) {
+	for _, version := range versions {
 		into := running
 		if version.Until != 0 {
 			into = ended
