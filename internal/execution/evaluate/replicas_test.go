@@ -58,3 +58,29 @@ func BenchmarkReplicas(b *testing.B) {
 		})
 	}
 }
+
+// An agent merges replicas as it scans, and a stand-in reads through replica.View. Prometheus on that view is the oracle of both.
+func TestAnAgentsCopyShowsWhatTheStoreShows(t *testing.T) {
+	var all []written.Series
+	for _, name := range []string{"x", "up", "a_bucket"} {
+		for n, by := range []string{"/a", "/b"} {
+			all = append(all, steady(int64(n)*7000, 20*minute, name, "host", "a", "job", "pair", replica.Label, by))
+		}
+		all = append(all, steady(0, 20*minute, name, "host", "a", "job", "alone"))
+	}
+	all = append(all, replica.Beats(all)...)
+	local, remote := openStore(t, all...), memoryOf(t, all...)
+	for selector, mayHaveBeats := range map[string]bool{
+		`{job="pair"}`: true, `{__name__=~".+"}`: true, `{__name__!="x", host="a"}`: true, replica.BeatName: true, `{__name__=~"x|` + replica.BeatName + `"}`: true,
+		`x`: false, `{__name__=~"a_.*"}`: false, `x{` + replica.Label + `="/a"}`: false, `x{` + replica.Label + `=""}`: false,
+	} {
+		for _, input := range []string{selector, "last_over_time(" + selector + "[5m])", "count by (__name__, host) (" + selector + ")"} {
+			s := &plan.Summary{Kind: plan.Series, Input: input}
+			require.Equal(t, mayHaveBeats, evaluate.MaySelectBeats(s), input)
+			e, wanted := prepare(t, s), want(s, 10*minute, 12*minute)
+			expected := askPrometheus(t, replica.View(remote), input, s.Grid.Times(wanted.Span))
+			compare(t, input+" on an agent", expected, read(t, s, e.Panes(t.Context(), local, hostA, []pull.Want{wanted})[0]), false)
+			compare(t, input+" by a stand-in", expected, read(t, s, e.Panes(t.Context(), remote, hostA, []pull.Want{wanted})[0]), false)
+		}
+	}
+}

@@ -97,6 +97,12 @@ func (b *batch) merge() {
 	if !SurelyDistinct(b.series) {
 		b.mergeRepeats()
 	}
+	b.sortAll()
+}
+
+const twoValues = "the request has two different values at that time, and the first one is kept"
+
+func (b *batch) sortAll() {
 	for i, s := range b.series {
 		for j := 1; j < len(s.Samples); j++ {
 			if s.Samples[j].T <= s.Samples[j-1].T {
@@ -171,7 +177,7 @@ func (b *batch) sortSamples(i int) {
 	}
 	b.series[i].Samples = kept
 	if len(conflicts) > 0 {
-		b.refuseTimes(i, conflicts, "the request has two different values at that time, and the first one is kept")
+		b.refuseTimes(i, conflicts, twoValues)
 	}
 }
 

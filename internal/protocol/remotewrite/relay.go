@@ -3,6 +3,7 @@ package remotewrite
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -10,13 +11,23 @@ import (
 )
 
 // Relayed is a request that a node has admitted, and sent on to the raw store.
-type Relayed struct{ batch *batch }
+type Relayed struct {
+	batch *batch
+	// merged has the parts of each series that the request has more than once, by the origin of the first.
+	merged map[int][]part
+}
+
+// part is one of the places at which a request has a series.
+type part struct {
+	origin int
+	times  []int64
+}
 
 // DecodeRelayed reverses Encode, and checks each series as a receiver does, but for its age. It grows charged before it
 // allocates. It fails with memory.ErrShort, wire.TooLarge or wire.Invalid.
 func DecodeRelayed(body []byte, charged *memory.Charge) (Relayed, error) {
 	if len(body) == 0 {
-		return Relayed{new(batch)}, nil
+		return Relayed{batch: new(batch)}, nil
 	}
 	limits := Limits{}.withDefaults().widened()
 	size, err := limits.decodedSize(body, snappyBlocks, nil)
@@ -38,8 +49,51 @@ func DecodeRelayed(body []byte, charged *memory.Charge) (Relayed, error) {
 	if err != nil {
 		return Relayed{}, asCallError(err)
 	}
+	r := Relayed{batch: b}
+	if SurelyDistinct(b.series) {
+		b.sortAll()
+		return r, nil
+	}
+	r.merged = b.settleRepeats()
 	b.merge()
-	return Relayed{b}, nil
+	return r, nil
+}
+
+// settleRepeats returns the parts of each series that comes more than once, and refuses the second values in the parts that have them.
+// Two series of a sender may be stored under the same labels, and an agent leaves out of its copy only what is refused of each.
+func (b *batch) settleRepeats() map[int][]part {
+	places := map[string][]int{}
+	for i, s := range b.series {
+		if len(s.Samples) > 0 {
+			key := string(s.Labels.Bytes(nil))
+			places[key] = append(places[key], i)
+		}
+	}
+	merged := map[int][]part{}
+	for _, repeats := range places {
+		if len(repeats) == 1 {
+			continue
+		}
+		first, firstValues := b.origin[repeats[0]], map[int64]series.Sample{}
+		for _, i := range repeats {
+			var conflicts []int64
+			b.series[i].Samples = slices.DeleteFunc(b.series[i].Samples, func(s series.Sample) bool {
+				earlier, isTaken := firstValues[s.T]
+				if !isTaken {
+					firstValues[s.T] = s
+				} else if !s.Same(earlier) {
+					conflicts = append(conflicts, s.T)
+					return true
+				}
+				return false
+			})
+			if len(conflicts) > 0 {
+				b.refuseTimes(i, conflicts, twoValues)
+			}
+			merged[first] = append(merged[first], part{b.origin[i], series.Times(b.series[i].Samples)})
+		}
+	}
+	return merged
 }
 
 func asCallError(err error) error {
@@ -72,19 +126,37 @@ func (r Relayed) Refusals(byStore []series.Refusal) (all []series.Refusal) {
 	}
 	for _, refusal := range byStore {
 		refusal.Series = r.batch.origin[refusal.Series]
-		if refusal.Series >= 0 {
+		if parts := r.merged[refusal.Series]; parts != nil {
+			all = append(all, splitAmong(parts, refusal)...)
+		} else if refusal.Series >= 0 {
 			all = append(all, refusal)
 		}
 	}
 	return all
 }
 
+// splitAmong returns the refusal of a merged series as refusals of its parts.
+func splitAmong(parts []part, whole series.Refusal) (split []series.Refusal) {
+	refused := slices.Sorted(slices.Values(whole.Times))
+	for _, p := range parts {
+		own := whole
+		own.Series, own.Times = p.origin, slices.DeleteFunc(slices.Clone(p.times), func(t int64) bool {
+			_, isRefused := slices.BinarySearch(refused, t)
+			return !isRefused
+		})
+		if len(own.Times) > 0 {
+			split = append(split, own)
+		}
+	}
+	return split
+}
+
 // ByOrigin takes a number for each series that TakeSeries returned, and indexes them as Refusals does. The result may
-// leave out zeros at its end.
+// leave out zeros at its end. A series that came more than once gets 0.
 func (r Relayed) ByOrigin(numbers []uint32) (indexed []uint32) {
 	for i, number := range numbers {
 		origin := r.batch.origin[i]
-		if number != 0 && origin >= len(indexed) {
+		if number != 0 && origin >= len(indexed) && r.merged[origin] == nil {
 			indexed = append(indexed, make([]uint32, origin-len(indexed))...)
 			indexed = append(indexed, number)
 		}

@@ -22,7 +22,7 @@ type Write struct {
 	Writer header.Writer
 	// Lifetime returns that of the agent's copy, as it stands towards a log. It is nil for a direct write.
 	Lifetime func(log int) header.Lifetime
-	// Series are distinct. One without samples carries only metadata.
+	// Series may repeat, and the first value at a time then wins. One without samples carries only metadata.
 	Series []series.Series
 	// Mending says that the store acknowledged these samples once, and has lost them. At the times of a log's gaps, no limit or age then refuses them.
 	Mending bool
@@ -63,7 +63,8 @@ func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 	if err != nil {
 		return Appended{}, err
 	}
-	return appendParts(split(layout, w.Series), func(log int, p *part) error { return c.appendPart(ctx, w, log, p) })
+	mayRepeat := !remotewrite.SurelyDistinct(w.Series)
+	return appendParts(split(layout, w.Series), func(log int, p *part) error { return c.appendPart(ctx, w, log, p, mayRepeat) })
 }
 
 // appendParts sends each part to its log, and joins the answers.
@@ -122,11 +123,12 @@ func split(layout Layout, all []series.Series) map[int]*part {
 }
 
 // appendPart sends what it can as continuations, and then spells out the sources whose continuations were stale.
-func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) error {
+// Only series that are spelled out can be merged with their repeats.
+func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part, mayRepeat bool) error {
 	var sendings []*samplelog.Sending
 	for i, source := range p.sources {
 		begin := c.sender.Begin
-		if i >= MaxListed {
+		if i >= MaxListed || mayRepeat {
 			begin = c.sender.Spell
 		}
 		sendings = append(sendings, begin(source, w.Series, p.bySource[source]))

@@ -165,6 +165,10 @@ func (s *story) writeMany(m *machine, meanwhile func()) {
 			}
 			batch = append(batch, point("c", storyHosts[s.rng.IntN(2)], s.someTime(), float64(1+s.rng.IntN(3)), more...))
 		}
+		if len(batch) == 3 { // The same stored series again, with a value that may differ.
+			twin := batch[2]
+			batch = append(batch, point("c", twin.Labels.Get("host"), twin.Samples[0].T, 1, "n", "2", "prometheus_replica", m.id))
+		}
 		delay := time.Duration(s.rng.IntN(1000)) * time.Millisecond
 		senders.Go(func() {
 			time.Sleep(delay)

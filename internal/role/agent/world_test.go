@@ -196,7 +196,7 @@ func (m *machine) boot() {
 	m.registry = prometheus.NewRegistry()
 	options := agent.Options{
 		ID: m.id, URL: "http://" + m.id, Budget: 1000 << 10, DiskBudget: m.diskBudget, Store: client, Disk: m.disk.Mount(m.beforeChange),
-		Replicas: agent.ReplicaLabels{Replica: []string{"__replica__"}}, Log: slog.New(slog.DiscardHandler), Metrics: m.registry,
+		Replicas: agent.ReplicaLabels{Replica: []string{"__replica__", "prometheus_replica"}}, Log: slog.New(slog.DiscardHandler), Metrics: m.registry,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 	}
 	if m.folder != "" {

@@ -319,3 +319,41 @@ func TestASourceWithMoreSeriesThanFitIsStoredAndDeclined(t *testing.T) {
 		require.NotEmpty(t, reply.Declined)
 	})
 }
+
+func TestTwoSeriesThatAreStoredAsOneLeaveNoRefusedSampleInTheCopy(t *testing.T) {
+	for name, write := range map[string]func(*machine, []series.Series) ([]series.Refusal, error){
+		"whole": func(m *machine, sent []series.Series) ([]series.Refusal, error) {
+			return m.agent.Write(m.t.Context(), sent)
+		},
+		"in pieces": func(m *machine, sent []series.Series) ([]series.Refusal, error) {
+			return m.agent.WritePieces(m.t.Context(), func(visit func([]series.Series) error) error { return errors.Join(visit(sent[:1]), visit(sent[1:])) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, w *world) {
+				m, at := w.machine("a"), ago(time.Hour)
+				under := func(label string, samples ...series.Sample) series.Series {
+					return series.Series{Labels: point("c", "one", 0, 0, label, "x").Labels, Samples: samples}
+				}
+				m.write(under("__replica__", series.Sample{T: at, F: 1}))
+				tooNew := now() + 200*time.Hour.Milliseconds()
+				refusals, err := write(m, []series.Series{
+					under("__replica__", series.Sample{T: at + 1, F: 1}, series.Sample{T: at + 2, F: 1}),
+					under("prometheus_replica", series.Sample{T: at, F: 9}, series.Sample{T: at + 1, F: 9}, series.Sample{T: at + 2, F: 1},
+						series.Sample{T: at + 3, F: 2}, series.Sample{T: tooNew, F: 9}),
+				})
+				require.NoError(t, err)
+				var refused []int64
+				for _, refusal := range refusals {
+					require.Equal(t, 1, refusal.Series)
+					refused = append(refused, refusal.Times...)
+				}
+				require.ElementsMatch(t, []int64{at, at + 1, tooNew}, refused)
+				m.write(under("__replica__", series.Sample{T: at + 4, F: 3}))
+				require.Equal(t, w.stored("one"), w.dump(m.agent, "one", 0))
+				m.reboot(nil)
+				require.Equal(t, w.stored("one"), w.dump(m.agent, "one", 0))
+			})
+		})
+	}
+}

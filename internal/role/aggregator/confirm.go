@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
@@ -92,6 +93,21 @@ func (s *shard) acceptReply(ctx context.Context, asked assignment, wants []pull.
 		asked.joint.results = reply.Along
 	}
 	return pull.Results(wants, reply, nil)
+}
+
+// checkBeatsHidden fails for a reply that may count the beats of HA pairs, as those of 0.5.0 do.
+func checkBeatsHidden(p *plan.Plan, request pull.PanesRequest, reply pull.PanesReply) error {
+	if len(reply.Copies) == 0 || reply.HidesBeats {
+		return nil
+	}
+	isAtRisk := evaluate.AnyMaySelectBeats(p, request.Wants)
+	for i, along := range request.Along[:min(len(request.Along), len(reply.Along))] {
+		isAtRisk = isAtRisk || len(reply.Along[i]) > 0 && evaluate.AnyMaySelectBeats(p, along)
+	}
+	if isAtRisk {
+		return wire.Errorf(wire.Unavailable, "its release counts hidden series for a selector with no metric's name; upgrade it")
+	}
+	return nil
 }
 
 // checkCopies has the store confirm those of an assignment's copies that are not just as the cursor has them.

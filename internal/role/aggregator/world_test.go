@@ -194,6 +194,8 @@ type testAgent struct {
 	mu             sync.Mutex
 	newest         map[plan.Source]objectlog.Position
 	dead, declines bool
+	// countsBeats has it reply as an agent of 0.5.0 does.
+	countsBeats bool
 	// ignoresAlong has it evaluate only a request's own wants.
 	ignoresAlong bool
 	calls        map[string]int
@@ -258,7 +260,7 @@ func (a *testAgent) panes(ctx context.Context, request pull.PanesRequest) (reply
 	for _, source := range sources {
 		reply.Copies = append(reply.Copies, storeapi.Copy{Source: source, Whole: a.newest[source], Newest: a.newest[source]})
 	}
-	reply.Results = evaluator.Panes(ctx, a.samples, sources, request.Wants)
+	reply.Results, reply.HidesBeats = evaluator.Panes(ctx, a.samples, sources, request.Wants), !a.countsBeats
 	for i := 0; i < len(request.Along) && !a.ignoresAlong; i++ {
 		reply.Along = append(reply.Along, evaluator.Panes(ctx, a.samples, sources, request.Along[i]))
 	}

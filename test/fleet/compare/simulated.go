@@ -242,5 +242,5 @@ func (a *simulatedAgent) panes(ctx context.Context, request pull.PanesRequest) (
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	copies := []storeapi.Copy{{Source: request.Sources[0].Source, Whole: whole, Newest: a.newest}}
-	return pull.PanesReply{Results: pull.Blank(request.Wants), Copies: copies}, nil
+	return pull.PanesReply{Results: pull.Blank(request.Wants), Copies: copies, HidesBeats: true}, nil
 }

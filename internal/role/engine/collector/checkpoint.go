@@ -30,6 +30,8 @@ type Checkpoint struct {
 	Version int
 	// Plans is the plan.Version of the release that evaluated the panes, which names its rules for HA pairs.
 	Plans int
+	// HidesBeats is unset in a checkpoint of 0.5.0, whose panes may count the beats of HA pairs.
+	HidesBeats bool `cbor:",omitempty"`
 	// Shards has the cursor of each, and Reflects stands for those and for all that the panes have beyond them.
 	Shards   map[int]objectlog.Position
 	Reflects []objectlog.Position
@@ -125,7 +127,7 @@ func (c *Collector) beginCheckpoint() *draftCheckpoint {
 		return nil
 	}
 	draft := &draftCheckpoint{began: time.Now(), era: c.era, Checkpoint: Checkpoint{
-		Version: checkpointVersion, Plans: plan.Version, Written: c.written, Shards: map[int]objectlog.Position{},
+		Version: checkpointVersion, Plans: plan.Version, HidesBeats: true, Written: c.written, Shards: map[int]objectlog.Position{},
 		Round: &SavedRound{AsOf: c.asOf, Through: c.through, Gaps: c.gaps},
 	}}
 	for id, s := range c.shards {

@@ -96,3 +96,24 @@ func TestThePositionsOfEachKnownVersionAreKept(t *testing.T) {
 		require.Equal(t, want, c.reflected, "version %d", version)
 	}
 }
+
+func TestSavedPanesThatMayCountBeatsAreBuiltAgain(t *testing.T) {
+	held := pane.Spans{{From: 1, To: 60_000}}
+	for input, isKept := range map[string]bool{`x`: true, `{job="a"}`: false} {
+		s := &plan.Summary{Key: pane.Key{Generation: 1}, Kind: plan.Sum, Input: input, Grid: pane.Grid{60_000}}
+		s.Reserved = map[plan.Tier]plan.Reservation{plan.Agent: {Bytes: 1 << 20}, plan.Engine: {Bytes: 1 << 20}}
+		dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+		store, err := columns.Open(dir, log)
+		require.NoError(t, err)
+		block, err := summary.NewBuilder(s, []int64{60_000}).Block()
+		require.NoError(t, err)
+		require.NoError(t, store.Put(s, [][]*summary.Block{{block}}))
+		require.NoError(t, store.Flush())
+		for _, hidesBeats := range []bool{false, true} {
+			store, err := columns.Open(dir, log)
+			require.NoError(t, err)
+			c := &Collector{store: store, restored: &Checkpoint{HidesBeats: hidesBeats, Fresh: []Held{{Key: s.Key, Spans: held}}}}
+			require.Equal(t, isKept || hidesBeats, len(c.load(s).fresh) > 0, input)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
@@ -57,7 +58,7 @@ func (c *Collector) restoreRound(round *SavedRound) {
 func (c *Collector) load(s *plan.Summary) *ledger {
 	loaded := c.store.Load(s)
 	l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, panes: c.store.Pin(s.Key), revisions: newRevisions()}
-	if c.restored == nil {
+	if c.restored == nil || !c.restored.HidesBeats && evaluate.MaySelectBeats(s) {
 		return l
 	}
 	i := slices.IndexFunc(c.restored.Fresh, func(held Held) bool { return held.Key == s.Key })
