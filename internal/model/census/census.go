@@ -25,7 +25,12 @@ type Report struct {
 	Regions []Shard `cbor:",omitempty"`
 	// Searching says that the aggregator has yet to find out how some sources ended before it took the shard. Silent may lack those.
 	Searching bool `cbor:",omitempty"`
+	// Continued says that an engine has filled those in, from a report that lacked none.
+	Continued bool `cbor:",omitempty"`
 }
+
+// Unknown stands for the last report of a shard that an engine has not heard of.
+var Unknown = Report{Searching: true}
 
 // CompletedBy returns r, with the silent sources of the shard's last report wherever r is still Searching and counts fewer.
 // Sources that have returned since then count too, until the search ends.
@@ -33,6 +38,7 @@ func (r Report) CompletedBy(last Report) Report {
 	if !r.Searching {
 		return r
 	}
+	r.Continued = !last.Searching || last.Continued
 	if r.Silent.sources() < last.Silent.sources() {
 		r.Silent = last.Silent.unlisted()
 	}
@@ -47,6 +53,13 @@ func (r Report) CompletedBy(last Report) Report {
 		}
 	}
 	return r
+}
+
+// OnlySilent returns what a later report can be completed by, after a time in which more sources may have stopped.
+func (r Report) OnlySilent() (_ Report, hasAny bool) {
+	silent := Unknown.CompletedBy(r)
+	silent.Continued = false
+	return silent, len(silent.Silent.Groups) > 0 || slices.ContainsFunc(silent.Regions, func(part Shard) bool { return len(part.Silent.Groups) > 0 })
 }
 
 // NewReport describes a shard by the progress of its overdue sources, and by what it knows of all.
@@ -123,6 +136,8 @@ type Count struct {
 	Overlap int `cbor:",omitempty"`
 	// Outages are those that some of these sources belong to.
 	Outages []Outage `cbor:",omitempty"`
+	// Doubt is for the engine to fill in.
+	Doubt Doubt `cbor:",omitempty"`
 }
 
 // Max returns the more cautious of two counts for one answer: the most sources behind, and the most silent ones less those that are among them.
@@ -132,6 +147,7 @@ func (c Count) Max(other Count) Count {
 		c.Behind, c.Overlap = other.Behind, other.Overlap
 	}
 	c.Silent = stopped - c.Overlap
+	c.Doubt |= other.Doubt
 	if len(other.Outages) > len(c.Outages) {
 		c.Outages = other.Outages
 	}
@@ -145,6 +161,7 @@ type Census struct {
 	rows    int
 	regions []region
 	bytes   int64
+	doubt   Doubt
 	// sets has the rows that recent queries have found for a time or for a matcher.
 	sets *lru.Cache[setKey, rowSet]
 	// outages are by region and set of metrics.
@@ -175,6 +192,7 @@ func New(shards ...Shard) *Census {
 		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows, shard.Region, shard.Silent})
 		c.rows += len(shard.Overdue.Sources)
 		c.bytes += shard.Bytes()
+		c.doubt |= shard.doubt()
 	}
 	// This is room for some 250 sets.
 	cacheBytes := 256 * (c.rows/8 + 256)

@@ -49,13 +49,20 @@ func (e *Engine) countSince(ctx context.Context, then collector.DatedCensus, sel
 		defer cancel()
 	}
 	countBy := func(c collector.DatedCensus) census.Count {
-		return c.Recount(c.Census, census.Findings{Lacking: e.lackingSeries(ctx, c, selectors, at)}, at, selectors...)
+		lacking, doubt := e.lackingSeries(ctx, c, selectors, at)
+		count := c.Recount(c.Census, census.Findings{Lacking: lacking}, at, selectors...)
+		count.Doubt = doubt
+		return count
 	}
 	newest := e.collector.CensusAt(math.MaxInt64)
 	count := countBy(newest)
 	if then.AsOf != newest.AsOf {
 		count = count.Max(countBy(then))
 	}
+	if newest.Census == collector.EmptyCensus {
+		newest = then // It is that of the saved panes.
+	}
+	count.Doubt |= newest.Doubt()
 	return count
 }
 
@@ -92,33 +99,56 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 		return count
 	}
 	if newest := e.collector.CensusAt(math.MaxInt64); newest.Outdated(selectors, at, asOf) {
-		return recount(newest, e.rawCensus(ctx, selectors, newest), census.Findings{}, selectors, at)
+		return recount(newest, e.rawCensus(ctx, selectors, newest), census.Findings{}, selectors, at, asOf)
 	}
 	return e.countSince(ctx, e.collector.CensusAt(asOf), selectors, at, draw)
 }
 
 // AbsentFromStore implements query.Census. The last round names the suspects, and the store says which of them have caught up or returned since.
-func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64) census.Count {
+func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64, afterRead bool) census.Count {
 	selectors = e.nameMetrics(ctx, selectors, e.clock.Now().Add(-rawCensusLife).UnixMilli())
-	round := e.collector.CensusAt(math.MaxInt64)
+	round, now := e.collector.CensusAt(math.MaxInt64), e.clock.Now().UnixMilli()
+	isOutdated, patience := round.Outdated(selectors, at, now), recheckTimeout
+	if isOutdated {
+		patience = censusTimeout(round)
+		if afterRead {
+			e.retakeCensus(ctx, selectors, round)
+		}
+	}
 	suspects := round.Count(at, selectors...)
 	// All the questions below share one timeout, so that a store which hangs delays the answer only once.
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeFor(suspects.Behind+suspects.Silent))
+	ctx, cancel := context.WithTimeout(ctx, max(patience, recheckTimeFor(suspects.Behind+suspects.Silent)))
 	defer cancel()
 	last := round
-	if last.Outdated(selectors, at, e.clock.Now().UnixMilli()) {
+	if isOutdated {
 		last = e.rawCensus(ctx, selectors, last)
 	}
-	found := e.recheckSuspects(ctx, round, last, selectors, at)
-	found.Lacking = e.lackingSeries(ctx, last, selectors, at)
-	return recount(round, last, found, selectors, at)
+	var found census.Findings
+	var ofSuspects, ofSeries census.Doubt
+	if afterRead {
+		ofSuspects = census.Unconfirmed // A source that has caught up since may still be lacking in what was read.
+	} else {
+		found, ofSuspects = e.recheckSuspects(ctx, round, last, selectors, at)
+	}
+	found.Lacking, ofSeries = e.lackingSeries(ctx, last, selectors, at)
+	count := recount(round, last, found, selectors, at, now)
+	count.Doubt |= ofSuspects | ofSeries
+	return count
 }
 
 // recount counts by a round's census, and by a later one from the raw store if last is that. Only the later knows who has stopped since.
-func recount(round, last collector.DatedCensus, found census.Findings, selectors []pane.Selector, at int64) census.Count {
+func recount(round, last collector.DatedCensus, found census.Findings, selectors []pane.Selector, at, asOf int64) census.Count {
 	count := round.Recount(last.Census, found, at, selectors...)
 	if last.Census != round.Census {
-		count = count.Max(last.Recount(last.Census, found, at, selectors...))
+		byStore := last.Recount(last.Census, found, at, selectors...)
+		if byStore.Silent > count.Silent {
+			byStore.Doubt = census.Unconfirmed // They may have ended their series.
+		}
+		count = count.Max(byStore)
+	}
+	count.Doubt |= round.Doubt() | last.Doubt()
+	if last.Outdated(selectors, at, asOf) {
+		count.Doubt |= census.Outdated
 	}
 	return count
 }

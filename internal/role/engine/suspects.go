@@ -42,7 +42,11 @@ func recheckTimeFor(sources int) time.Duration {
 
 // recheck runs ask, which puts questions about so many sources to the store, once it has its turn.
 func (e *Engine) recheck(ctx context.Context, sources int, ask func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeFor(sources))
+	return e.recheckWithin(ctx, recheckTimeFor(sources), ask)
+}
+
+func (e *Engine) recheckWithin(ctx context.Context, timeout time.Duration, ask func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := e.rechecks.Enter(ctx)
 	if err != nil {
@@ -80,7 +84,7 @@ func (s seriesHeld) bytes() int {
 }
 
 // lackingSeries returns the Lacking of census.Findings. The store is asked about each delay once for each selector.
-func (e *Engine) lackingSeries(ctx context.Context, c collector.DatedCensus, selectors []pane.Selector, at int64) (lacking map[int]map[string]bool) {
+func (e *Engine) lackingSeries(ctx context.Context, c collector.DatedCensus, selectors []pane.Selector, at int64) (lacking map[int]map[string]bool, doubt census.Doubt) {
 	for i, selector := range selectors {
 		var delays []delay
 		for _, p := range c.Doubtful(at, selector) {
@@ -95,12 +99,15 @@ func (e *Engine) lackingSeries(ctx context.Context, c collector.DatedCensus, sel
 		lacking[i] = map[string]bool{}
 		held := e.learnSeriesHeld(ctx, selector, delays)
 		for _, d := range delays {
-			if has, known := held.by[d]; known && !has {
+			switch has, known := held.by[d]; {
+			case !known:
+				doubt = census.Unconfirmed
+			case !has:
 				lacking[i][d.source] = true
 			}
 		}
 	}
-	return lacking
+	return lacking, doubt
 }
 
 // learnSeriesHeld returns what is known of a selector, after asking about those of some delays that are new.
@@ -174,13 +181,12 @@ func (e *Engine) sourcesWithSeries(ctx context.Context, selector pane.Selector, 
 }
 
 // recheckSuspects finds which of the sources that are silent in a round have returned, and which of those that are behind in last have caught up.
-func (e *Engine) recheckSuspects(ctx context.Context, round, last collector.DatedCensus, selectors []pane.Selector, at int64) (found census.Findings) {
+func (e *Engine) recheckSuspects(ctx context.Context, round, last collector.DatedCensus, selectors []pane.Selector, at int64) (found census.Findings, _ census.Doubt) {
 	behind, silent := last.Behind(at, selectors...), round.Silent(at, selectors...)
 	if len(behind)+len(silent) == 0 {
-		return found
+		return found, 0
 	}
-	// After a failure nothing is found, so every suspect counts.
-	_ = e.recheck(ctx, len(behind)+len(silent), func(ctx context.Context) error {
+	err := e.recheck(ctx, len(behind)+len(silent), func(ctx context.Context) error {
 		// Only a source that has written can have changed, and reading the others' samples would cost more than the query.
 		written, err := e.lastWrites(ctx, slices.Concat(sourcesOf(behind), sourcesNamed(silent)))
 		if err != nil {
@@ -210,7 +216,10 @@ func (e *Engine) recheckSuspects(ctx context.Context, round, last collector.Date
 		}
 		return nil
 	})
-	return found
+	if err != nil { // Nothing is found, so every suspect counts.
+		return found, census.Unconfirmed
+	}
+	return found, 0
 }
 
 // returned returns those of some silent sources that have lately written all the metrics that they had stopped.

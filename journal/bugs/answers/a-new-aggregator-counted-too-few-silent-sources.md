@@ -26,7 +26,11 @@ The simulation's test of restarts had asked only a minute later, and its store a
 Most flags seem to be of the bound itself, since they followed a backlog. A sender whose old samples came for over 10 s counts as behind for five minutes, as the manual says.
 The bound now counts only hosts that have sent nothing for six.
 
-## What is left
+## When the engine is new too
 
-An engine that has just started has no last report. If the shard's aggregator is new too, the count is too low until the search ends.
-`TestARegionStaysSilentWhileANewAggregatorLooksForItsEndAndEnginesAreNew` is marked. Such an engine could fail its round, but a whole cluster's start would then wait for every search.
+An engine that had just started had no last report, so the count was too low until the search ended. It could fail its round, but a whole cluster's start would then wait for every search.
+
+Its checkpoint now has each shard's silent sources, and stands in for the last report if it is under five minutes old. An older one could show the ruler a region as lost that has long returned.
+More sources may have stopped meanwhile, and an emptied engine knows nothing. So until the search ends, answers warn that their counts may be too low. `terrace wait` waits up to 10 s for that.
+
+`TestARegionStaysSilentWhileANewAggregatorLooksForItsEndAndEnginesAreNew` is no longer marked, and `TestAnEngineThatCannotKnowWhoIsSilentSaysSo` has the emptied engine.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
@@ -19,7 +20,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
-	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const hostsPerAgent = 6
@@ -183,8 +183,90 @@ func TestARegionStaysSilentWhileANewAggregatorLooksForItsEnd(t *testing.T) {
 
 func TestARegionStaysSilentWhileANewAggregatorLooksForItsEndAndEnginesAreNew(t *testing.T) {
 	longtest.Skip(t)
-	xfail.OnRequest(t, "an engine that has just started has no earlier report of silent sources to go by")
 	inTwoRegions(t, func(s twoRegions) { s.requireSilenceOutlasts(isSearch, "aggregator", "engine") })
+}
+
+func TestAnEngineThatCannotKnowWhoIsSilentSaysSo(t *testing.T) {
+	longtest.Skip(t)
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), 2*time.Minute)
+		s.cutWest(true)
+		s.run(s.east, 20*time.Minute)
+		s.delayed(3*time.Second, isSearch)
+		for _, m := range s.ofRoles("aggregator", "engine") {
+			s.wipe(m)
+		}
+		tooLow := 0
+		for range 30 {
+			time.Sleep(time.Second)
+			now := time.Now().UnixMilli()
+			a, err := s.all("engine")[0].engine.Queries.Query(s.ctx, query.Request{Query: "sum(up)", Start: now, End: now, MaxLag: time.Minute})
+			require.NoError(s.t, err)
+			a.Close()
+			if warnings, _ := a.Notes(""); a.SourcesSilent < westIsSilent.silent {
+				tooLow++
+				require.Contains(s.t, strings.Join(warnings, " "), "may be too low")
+			}
+		}
+		require.Positive(s.t, tooLow, "the search was not slow enough to show it")
+		s.delayed(0, isSearch)
+		s.run(s.east, time.Minute)
+		s.requireAbsent(westIsSilent)
+	})
+}
+
+func TestAnAnswerNamesALostRegionWhereverItsRangeEnds(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), time.Minute)
+		s.cutWest(true)
+		s.run(s.east, 2*time.Minute)
+		present := time.Now().Truncate(time.Minute).UnixMilli()
+		for _, r := range []query.Request{
+			{Query: "sum(up)", Start: present - 600_000, End: present + 6*3_600_000, Step: 60_000},
+			{Query: "sum(up)", Start: present - 600_000, End: present + 6*3_600_000, Step: 60_000, Origin: query.FromStore},
+			{Query: fmt.Sprintf("sum(up @ %d)", present/1000), Start: present - 600_000, End: present - 600_000},
+			{Query: "sum(up offset -10m)", Start: present - 600_000, End: present - 600_000},
+		} {
+			r.MaxLag = time.Minute
+			a, err := s.all("engine")[0].engine.Queries.Query(s.ctx, r)
+			require.NoError(s.t, err)
+			a.Close()
+			require.Equal(s.t, westIsOverdue.behind, a.SourcesBehind, "%+v", r)
+			require.Len(s.t, a.Outages, 1, "%+v", r)
+		}
+	})
+}
+
+func TestAnswersThatWaitOutAnOutageOfTheStoreCountTheHostsThatItLacks(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), time.Minute)
+		ask := func() (*query.Answer, error) {
+			now := time.Now().UnixMilli()
+			return s.all("engine")[0].engine.Queries.Query(s.ctx, query.Request{Query: "sum(up)", Start: now, End: now, Origin: query.FromStore})
+		}
+		s.pause(true, s.all("aggregator")...) // So no round ends before the answers.
+		s.pause(true, s.all("raw")...)
+		time.Sleep(70 * time.Second)
+		waited := make(chan *query.Answer)
+		go func() {
+			a, err := ask()
+			assert.NoError(s.t, err)
+			waited <- a
+		}()
+		time.Sleep(time.Second)
+		s.pause(false, s.all("raw")...)
+		first := <-waited
+		next, err := ask()
+		require.NoError(s.t, err)
+		for _, a := range []*query.Answer{first, next} {
+			a.Close()
+			require.Equal(s.t, len(s.all("agent"))*hostsPerAgent, a.SourcesBehind)
+			require.Len(s.t, a.Outages, 2)
+		}
+		require.True(s.t, first.Doubt.MayBeTooLow(), "a host might have caught up between its read and its count")
+		require.Zero(s.t, next.Doubt)
+		s.pause(false, s.all("aggregator")...)
+	})
 }
 
 // requireSilenceOutlasts loses the west, and much later restarts the nodes of some roles while some calls are slow.

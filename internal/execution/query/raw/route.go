@@ -49,8 +49,9 @@ type Query struct {
 	// Few is nil unless the plan's summaries have named all the sources that have the query's series.
 	Few *Few
 	// CountAbsent, unless nil, counts the sources that are behind or silent at a time. It is called before the samples
-	// are read, so that a source which catches up during the read still counts.
-	CountAbsent func(ctx context.Context, at int64) census.Count
+	// are read, so that a source which catches up during the read still counts. If that count is outdated,
+	// as when the read has waited out an outage of the store, it is called again afterwards.
+	CountAbsent func(ctx context.Context, at int64, afterRead bool) census.Count
 
 	// holders, unless nil, has at least the sources whose series the query reads, as of some moment after its arrival.
 	holders []plan.Source
@@ -120,7 +121,7 @@ func (a *Attempt) follow(ctx context.Context, q Query, routes []Route) (all Resu
 			own.Steps, all.AsOf = q.Few.Steps, q.Few.AsOf
 		}
 		if q.CountAbsent != nil && (all.Route == 0 || all.EvaluatedAt != own.Steps.Last()) {
-			all.Absent = q.CountAbsent(ctx, own.Steps.Last())
+			all.Absent = q.CountAbsent(ctx, own.Steps.Last(), false)
 		}
 		all.Route, all.EvaluatedAt = route, own.Steps.Last()
 
@@ -135,6 +136,10 @@ func (a *Attempt) follow(ctx context.Context, q Query, routes []Route) (all Resu
 		if route == AllAgents {
 			all.Stats.NotAgents = err.Error()
 		}
+	}
+	if err == nil && all.Absent.Doubt&census.Outdated != 0 {
+		// The doubt stays, since a source may have caught up between the read and this count.
+		all.Absent = all.Absent.Max(q.CountAbsent(ctx, all.EvaluatedAt, true))
 	}
 	return all, err
 }

@@ -34,7 +34,7 @@ func TestAResultHasTheTimesAndTheAbsentSourcesOfTheRouteThatGaveIt(t *testing.T)
 		Expr: parse(t, "sum(up)"), Steps: eval.Instant(arrival), Arrival: arrival,
 		Session:     eval.NewEngine(1000, time.Minute, 0).NewSession(eval.Options{}),
 		Few:         &Few{Sources: []plan.Source{"host=a"}, Steps: eval.Instant(known), AsOf: known},
-		CountAbsent: func(_ context.Context, at int64) census.Count { return census.Count{Behind: int(at)} },
+		CountAbsent: func(_ context.Context, at int64, _ bool) census.Count { return census.Count{Behind: int(at)} },
 	}
 	require.NoError(t, r.Run(t.Context(), anyKind, func(ctx context.Context, attempt *Attempt) error {
 		result, err := attempt.Evaluate(ctx, q)

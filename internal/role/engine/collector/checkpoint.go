@@ -36,6 +36,8 @@ type Checkpoint struct {
 	Shards   map[int]objectlog.Position
 	Reflects []objectlog.Position
 	Fresh    []Held
+	// Silent has the last report of each shard that has silent sources, less its overdue ones.
+	Silent map[int]census.Report `cbor:",omitempty"`
 	// Written is the newest sample time behind the cursors, whose pane a wait must still see.
 	Written int64
 	// Stamp identifies the manifest that has these panes.
@@ -128,10 +130,13 @@ func (c *Collector) beginCheckpoint() *draftCheckpoint {
 	}
 	draft := &draftCheckpoint{began: time.Now(), era: c.era, Checkpoint: Checkpoint{
 		Version: checkpointVersion, Plans: plan.Version, HidesBeats: true, Written: c.written, Shards: map[int]objectlog.Position{},
-		Round: &SavedRound{AsOf: c.asOf, Through: c.through, Gaps: c.gaps},
+		Silent: map[int]census.Report{}, Round: &SavedRound{AsOf: c.asOf, Through: c.through, Gaps: c.gaps},
 	}}
 	for id, s := range c.shards {
 		draft.Shards[id] = s.cursor
+		if silent, hasAny := s.sources.OnlySilent(); hasAny {
+			draft.Silent[id] = silent.Within(savedCensusBytes / int64(len(c.shards)))
+		}
 	}
 	oldest := c.asOf
 	for l := range c.ledgers {

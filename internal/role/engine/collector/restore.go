@@ -35,8 +35,13 @@ func (c *Collector) restore(keeper statefile.Keeper[Checkpoint]) {
 	c.begun = true
 	c.written = saved.Written
 	c.restored, c.saved = &saved, &saved
+	// Sources that have since returned would count as silent, so an old checkpoint could make a region look lost.
+	isRecent := saved.Round != nil && c.clock.Now().UnixMilli()-saved.Round.AsOf < census.BehindFor
 	for id, cursor := range saved.Shards {
-		c.shards[id] = &shard{cursor: cursor}
+		c.shards[id] = &shard{cursor: cursor, sources: census.Unknown}
+		if silent, found := saved.Silent[id]; found && isRecent {
+			c.shards[id].sources = silent
+		}
 	}
 	// An as_of in the future shows that one of the two runs has a wrong clock.
 	if saved.Round != nil && saved.Round.AsOf <= c.clock.Now().UnixMilli() {

@@ -177,14 +177,14 @@ func (c *Collector) cursorOf(id int) *objectlog.Position {
 	return nil
 }
 
-// lastReportOf returns what this process last heard of a shard's sources.
+// lastReportOf returns what this engine last heard of a shard's sources.
 func (c *Collector) lastReportOf(id int) census.Report {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if s := c.shards[id]; s != nil {
 		return s.sources
 	}
-	return census.Report{}
+	return census.Unknown
 }
 
 // shardAnswer is what an aggregator has said of a shard in a round.
