@@ -110,7 +110,7 @@ func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector,
 	round, now := e.collector.CensusAt(math.MaxInt64), e.clock.Now().UnixMilli()
 	isOutdated, patience := round.Outdated(selectors, at, now), recheckTimeout
 	if isOutdated {
-		patience = censusTimeout(round)
+		patience = e.censusTimeout()
 		if afterRead {
 			e.retakeCensus(ctx, selectors, round)
 		}

@@ -100,7 +100,7 @@ func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, round
 	key, now := fmt.Sprint(selectors), e.clock.Now().UnixMilli()
 	isDue := func(last takenCensus) bool { return now-max(last.AsOf, last.tried) >= rawCensusLife.Milliseconds() }
 	if isDue(e.lastCensus(key, round)) {
-		_ = e.recheckWithin(ctx, censusTimeout(round), func(ctx context.Context) error { // Without a turn, the last one must do.
+		_ = e.recheckWithin(ctx, e.censusTimeout(), func(ctx context.Context) error { // Without a turn, the last one must do.
 			last := e.lastCensus(key, round)
 			if !isDue(last) {
 				return nil
@@ -116,12 +116,12 @@ func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, round
 	return e.lastCensus(key, round).DatedCensus
 }
 
-// censusTimeout is longer for an engine that has no other census to go by.
-func censusTimeout(round collector.DatedCensus) time.Duration {
-	if round.Census == collector.EmptyCensus {
-		return patientTimeout
+// censusTimeout is short if the store is known not to answer in time.
+func (e *Engine) censusTimeout() time.Duration {
+	if e.Queries.Raw.Store.Silent() || e.Queries.Raw.Throttled() {
+		return recheckTimeout
 	}
-	return recheckTimeout
+	return patientTimeout
 }
 
 // retakeCensus is for a query that has just read the store, and had no recent census before. So an outage may just have ended.

@@ -143,7 +143,11 @@ type warningsOf struct {
 	falseGap, other bool
 	// overdue is how many sources it says are overdue together.
 	overdue int
+	// unsure is set if it says that its counts may be too low, which takes a fault.
+	unsure bool
 }
+
+const unsureWarning = "Terrace: sources_behind and sources_silent may be too low"
 
 var overdueWarning = regexp.MustCompile(`^Terrace: (\d+) of (\d+) sources.* are overdue together`)
 
@@ -154,6 +158,10 @@ func (d *Diary) readWarnings(r *check.Result) (w warningsOf) {
 			of, _ := strconv.Atoi(match[2])
 			w.overdue += sources
 			w.other = w.other || sources < 10 || 10*sources <= of // So few are no outage.
+			continue
+		}
+		if strings.HasPrefix(text, unsureWarning) {
+			w.unsure = true
 			continue
 		}
 		l, gap := d.lossOf(r, text)

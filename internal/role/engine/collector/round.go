@@ -184,6 +184,9 @@ func (c *Collector) lastReportOf(id int) census.Report {
 	if s := c.shards[id]; s != nil {
 		return s.sources
 	}
+	if c.completed > 0 {
+		return census.Report{} // The shard has been made since the last round.
+	}
 	return census.Unknown
 }
 
