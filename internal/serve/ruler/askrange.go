@@ -173,18 +173,3 @@ func (d *definition) requestFor(ctx context.Context, s *spec, writesBefore time.
 	}
 	return request
 }
-
-// askRange returns the results at some consecutive times, or the error of any.
-func (r *Ruler) askRange(ctx context.Context, d *definition, s *spec, times []time.Time, writesBefore time.Time) (results []promql.Vector, err error) {
-	results = make([]promql.Vector, len(times))
-	all := &sweep{ruler: r, rule: output{d, s}, writesBefore: writesBefore, take: func(o outcome) error {
-		results[slices.IndexFunc(times, o.at.Equal)] = o.result
-		return o.err
-	}}
-	if len(times) > 1 && s.AllowsRange {
-		err = all.askRange(ctx, times)
-	} else {
-		all.evaluate(ctx, times)
-	}
-	return results, cmp.Or(err, all.stop)
-}

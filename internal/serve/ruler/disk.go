@@ -5,24 +5,20 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
-const (
-	saveEvery = 10 * time.Second
-	// savePatience is how long resolves may wait for the disk in each saveEvery, all together.
-	savePatience = 2 * time.Second
-)
+const saveEvery = 10 * time.Second
 
 // Disk is what an engine keeps of its rules across a restart, for when neither the store nor another engine can tell it.
 type Disk struct {
 	Alerts statefile.Keeper[[]SentAlert]
-	// RanUntil and Breaks are those of its health.
+	// RanUntil, Breaks and Arrears are those of its health.
 	RanUntil statefile.Keeper[int64]
 	Breaks   statefile.Keeper[Breaks]
+	Arrears  statefile.Keeper[Arrears]
 }
 
 // load takes a file that is missing or damaged as empty.
@@ -31,6 +27,8 @@ func (r *Ruler) load(disk *Disk) {
 	_, _ = r.mirror.hear(context.Background(), alerts)
 	breaks, _ := disk.Breaks.Load()
 	r.breaks.add(breaks, r.env.Now())
+	arrears, _ := disk.Arrears.Load()
+	r.arrears.add(arrears, r.env.Now())
 	ranUntil, _ := disk.RanUntil.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -41,10 +39,11 @@ func (r *Ruler) load(disk *Disk) {
 func (r *Ruler) keepSaving(ctx context.Context, disk *Disk) {
 	var saved int64
 	var savedBreaks Breaks
+	savedArrears := r.arrears.current()
 	period := time.NewTicker(saveEvery)
 	defer period.Stop()
 	for more, failed := true, false; more; {
-		waiting := r.saves.next(period.C)
+		waiting := r.saves.next(ctx, period.C)
 		more = ctx.Err() == nil
 		var err error
 		if alerts := r.mirror.takeUnsaved(); len(alerts) > 0 {
@@ -57,7 +56,12 @@ func (r *Ruler) keepSaving(ctx context.Context, disk *Disk) {
 			savedBreaks = breaks
 			err = errors.Join(err, disk.Breaks.Save(breaks))
 		}
-		if ranUntil := r.ownHealth().RanUntil; ranUntil != saved {
+		ranUntil := r.ownHealth().RanUntil
+		if arrears := r.arrears.current(); !maps.Equal(arrears, savedArrears) { // RanUntil must not be on disk without them.
+			savedArrears = arrears
+			err = errors.Join(err, disk.Arrears.Save(arrears))
+		}
+		if ranUntil != saved {
 			saved = ranUntil
 			err = errors.Join(err, disk.RanUntil.Save(ranUntil))
 		}
@@ -68,50 +72,37 @@ func (r *Ruler) keepSaving(ctx context.Context, disk *Disk) {
 	}
 }
 
-// saves passes requests to keepSaving.
-type saves struct {
-	// wanted takes a channel to close after the next save.
-	wanted  chan chan struct{}
-	stopped <-chan struct{}
-	// waited is how much of savePatience is spent.
-	waited atomic.Int64
-}
+// saves passes requests to keepSaving. Each is a channel to close after the next save.
+type saves chan chan struct{}
 
-// await has the mirror saved, and waits for that unless the disk is slow.
-func (s *saves) await() {
+// await has the mirror saved, and waits for that until ctx ends.
+func (s saves) await(ctx context.Context) {
 	if s == nil {
 		return
 	}
-	left := savePatience - time.Duration(s.waited.Load())
-	if left <= 0 {
-		return
-	}
-	began, done, timeout := time.Now(), make(chan struct{}), time.After(left)
-	defer func() { s.waited.Add(int64(time.Since(began))) }()
-	for wanted := s.wanted; ; wanted = nil {
+	done := make(chan struct{})
+	for wanted := s; ; wanted = nil {
 		select {
 		case wanted <- done:
 			continue
 		case <-done:
-		case <-timeout:
-		case <-s.stopped:
+		case <-ctx.Done():
 		}
 		return
 	}
 }
 
 // next waits for a reason to save, and returns the requests that the save will meet.
-func (s *saves) next(period <-chan time.Time) (waiting []chan struct{}) {
+func (s saves) next(ctx context.Context, period <-chan time.Time) (waiting []chan struct{}) {
 	select {
-	case done := <-s.wanted:
+	case done := <-s:
 		waiting = append(waiting, done)
 	case <-period:
-		s.waited.Store(0)
-	case <-s.stopped:
+	case <-ctx.Done():
 	}
 	for {
 		select {
-		case done := <-s.wanted:
+		case done := <-s:
 			waiting = append(waiting, done)
 		default:
 			return waiting

@@ -162,7 +162,7 @@ func (m *mirror) sentAt(key uint64) time.Time {
 	return m.lastSent[key]
 }
 
-func (m *mirror) noteSent(rule string, last rules.Alert, late lateness, queued []*alert) {
+func (m *mirror) noteSent(rule string, last rules.Alert, late lateness, queued []*alert) *mirrored {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sent := &mirrored{rule, last, late, nil}
@@ -174,6 +174,7 @@ func (m *mirror) noteSent(rule string, last rules.Alert, late lateness, queued [
 	if m.add(sent) {
 		m.untold[sent] = true
 	}
+	return sent
 }
 
 func (m *mirror) hear(_ context.Context, alerts []SentAlert) (wire.Empty, error) {
@@ -280,46 +281,31 @@ func (m *mirror) takeUnsaved() (all []SentAlert) {
 	return all
 }
 
-// takeUntold returns the untold alerts, a call's worth at a time.
-func (m *mirror) takeUntold() (calls [][]*mirrored) {
+func (m *mirror) takeUntold() []*mirrored {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	bytes := int64(mirrorCallBytes)
-	for sent := range m.untold {
-		if bytes >= mirrorCallBytes {
-			calls, bytes = append(calls, nil), 0
-		}
-		calls[len(calls)-1] = append(calls[len(calls)-1], sent)
-		bytes += sent.bytes()
-	}
-	clear(m.untold)
-	return calls
+	defer clear(m.untold)
+	return slices.Collect(maps.Keys(m.untold))
 }
 
-// tellSent makes one attempt, since alerts are sent again and again.
-func (r *Ruler) tellSent(ctx context.Context) {
-	untold := r.mirror.takeUntold()
-	if len(untold) == 0 {
-		return
-	}
+// tell makes one attempt with each of some engines, since alerts are sent again and again.
+func (r *Ruler) tell(ctx context.Context, peers []wire.Peer, all []*mirrored) {
 	ctx, cancel := context.WithTimeout(ctx, goneAfter)
 	defer cancel()
-	var peers sync.WaitGroup
-	for _, peer := range r.env.Peers() {
-		peers.Go(func() {
-			for _, some := range untold {
-				call := make([]SentAlert, len(some))
-				for i, sent := range some {
-					call[i] = sent.encode()
+	var calls sync.WaitGroup
+	for _, peer := range peers {
+		calls.Go(func() {
+			var err error
+			for left := all; len(left) > 0 && err == nil; {
+				var call []SentAlert
+				for bytes := int64(0); len(left) > 0 && bytes < mirrorCallBytes; left = left[1:] {
+					call, bytes = append(call, left[0].encode()), bytes+left[0].bytes()
 				}
-				_, err := mirrorMethod.Call(ctx, r.env.Transport, peer, call)
-				if err != nil {
-					return
-				}
+				_, err = mirrorMethod.Call(ctx, r.env.Transport, peer, call)
 			}
 		})
 	}
-	peers.Wait()
+	calls.Wait()
 }
 
 // takeMirrored takes up what other engines have sent of a rule, until this one has evaluated it. The store has

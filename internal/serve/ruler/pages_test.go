@@ -85,9 +85,6 @@ func (w *world) requireEveryPage(t truth, disturbed, calm []time.Time, end time.
 			continue
 		}
 		pages++
-		if w.firesFromAnEarlyPage(notices, t, e, fired) {
-			continue
-		}
 		deadline, bound := fired, patience+resendEvery+w.groupOfAlert(alertNameIn(e.labels)).interval
 		if i := slices.IndexFunc(calm, fired.Before); i >= 0 {
 			deadline = calm[i]
@@ -104,31 +101,13 @@ func (w *world) requireEveryPage(t truth, disturbed, calm []time.Time, end time.
 				return false
 			}
 			began, _ := w.beginningOf(n, t)
-			// `for` runs on while a sample is late. So an alert that was only pending in Prometheus may have paged, and still be firing.
-			pagedEarly := began.UnixMilli() < e.began && t.fired[episode{e.labels, began.UnixMilli()}].IsZero() && n.at.After(fired)
-			return (began.UnixMilli() == e.began || pagedEarly) && n.at.Sub(deadline) < bound+replayWithin
+			return began.UnixMilli() == e.began && n.at.Sub(deadline) < bound+replayWithin
 		}), "no page of its own for %v, which fired at %d", e, fired.UnixMilli())
 	}
 	return pages
 }
 
-// firesFromAnEarlyPage reports whether Alertmanager has an alert as firing when Prometheus fires it, by the page of an
-// earlier episode that was only pending there. `for` runs on while a sample is late, so that page is allowed.
-func (w *world) firesFromAnEarlyPage(notices []told, t truth, e episode, fired time.Time) bool {
-	var last *told
-	for i, n := range notices {
-		if n.Labels.String() == e.labels && !n.at.After(fired) && (last == nil || !n.at.Before(last.at)) {
-			last = &notices[i]
-		}
-	}
-	if last == nil || !last.EndsAt.After(fired) {
-		return false
-	}
-	began, hasBegun := w.beginningOf(*last, t)
-	return hasBegun && began.UnixMilli() < e.began && t.fired[episode{e.labels, began.UnixMilli()}].IsZero()
-}
-
-// requireNoFalsePage checks that each page which starts by some time is of an alert that began just so in Prometheus,
+// requireNoFalsePage checks that each page which starts by some time is of an alert that began just so in Prometheus, and fired there,
 // and was not resolved before that one ended.
 func (w *world) requireNoFalsePage(t truth, end time.Time, isChecked func(string) bool) {
 	for _, n := range w.usersNotices(isChecked) {
@@ -145,12 +124,17 @@ func (w *world) requireNoFalsePage(t truth, end time.Time, isChecked func(string
 // beginningOf returns when Prometheus began the alert of a notice. An alert fires at the first evaluation after its
 // `for`, but an engine that has read it from the store dates that at the end of the `for`.
 func (w *world) beginningOf(n told, t truth) (time.Time, bool) {
+	for e, fired := range t.fired { // If some times fail, it may fire long after its `for`.
+		if fired.Equal(n.StartsAt) && e.labels == n.Labels.String() {
+			return time.UnixMilli(e.began), true
+		}
+	}
 	waits := []time.Duration{0}
 	if strings.HasPrefix(n.Name(), "Patient") {
 		waits = []time.Duration{max(time.Minute, w.groupOfAlert(n.Name()).interval), time.Minute}
 	}
 	for _, wait := range waits {
-		if _, began := t.fired[episode{n.Labels.String(), n.StartsAt.Add(-wait).UnixMilli()}]; began {
+		if !t.fired[episode{n.Labels.String(), n.StartsAt.Add(-wait).UnixMilli()}].IsZero() {
 			return n.StartsAt.Add(-wait), true
 		}
 	}

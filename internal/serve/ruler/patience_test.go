@@ -93,10 +93,12 @@ func TestALateHostDelaysOnlyTheAlertsThatItCanAffect(t *testing.T) {
 			`{alert: Lasting, expr: sum(errors) > 0, for: 2m}`,
 			`{alert: Once, expr: sum(errors @ end()) > 0}`,
 			`{alert: Relative, expr: errors > on () group_left () avg(errors)}`))
-		for _, name := range []string{"Host", "Chained", "Joined", "Scalar", "Lasting", "Once"} {
+		for _, name := range []string{"Host", "Chained", "Joined", "Scalar", "Once"} {
 			w.requirePagedAfter(name, 0, prompt)
 		}
-		w.requirePagedAfter("Relative", 100*time.Second-scrapeInterval, 100*time.Second+prompt)
+		for _, name := range []string{"Lasting", "Relative"} {
+			w.requirePagedAfter(name, 100*time.Second-scrapeInterval, 100*time.Second+prompt)
+		}
 	})
 }
 
@@ -119,7 +121,7 @@ func TestAnAlertOverVeryManySeriesWaitsOnlyIfAHostIsLate(t *testing.T) {
 }
 
 func TestAStepThatFailsDelaysAPageByThePatienceAtMost(t *testing.T) {
-	for name, fault := range map[string]faults{"reads": {refusesReads: true}, "ranges": {refusesRanges: true}} {
+	for name, fault := range map[string]faults{"reads": {refusesReads: true}, "ranges": {refusesRanges: true, refusesOldTimes: true}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
 				w.withALateHost(30 * time.Second)
@@ -228,14 +230,14 @@ func TestAnInstallKnowsWhichAlertsItSlows(t *testing.T) {
 		`{alert: Quiet, expr: 'absent_over_time(up{node="a"}[1m])'}`,
 		`{alert: Stopped, expr: "count_over_time(up[1h]) unless count_over_time(up[1m])"}`,
 		`{alert: Asked, expr: sum(errors) > 0, for: 3m, annotations: {terrace_patience: 5m}}`,
-
 		`{alert: Lasting, expr: sum(errors) > 0, for: 2m}`,
+
 		`{alert: Hasty, expr: sum(errors) > 0, annotations: {terrace_patience: 0s}}`,
 		`{alert: Host, expr: each > 0}`,
 		`{alert: Named, expr: 'sum(errors{node="a"}) > 0'}`,
 		`{alert: Dead, expr: "count_over_time(up[6h]) unless count_over_time(up[3m])"}`,
 		watchdog)}
-	require.Equal(t, []string{"Asked", "Brief", "Chained", "Fleet", "Quiet", "Stopped"}, SlowedAlerts(groups, patience, plan.SourceLabels{"node"}))
+	require.Equal(t, []string{"Asked", "Brief", "Chained", "Fleet", "Lasting", "Quiet", "Stopped"}, SlowedAlerts(groups, patience, plan.SourceLabels{"node"}))
 	require.Equal(t, []string{"Asked"}, SlowedAlerts(groups, 0, plan.SourceLabels{"node"}))
 }
 
@@ -361,7 +363,7 @@ func TestTimesThatAreSkippedDoNotCountTowardsKeepFiringFor(t *testing.T) {
 	for i := range moments {
 		moments[i].periods.keepFiring = time.Minute
 	}
-	paths := new(tracker).walk(moments, func(c change) verdict {
+	paths := new(tracker).walk(moments, moments[len(moments)-1].at, func(c change) verdict {
 		if c.at.Equal(moments[2].at) {
 			return skipped
 		}
@@ -377,7 +379,7 @@ func TestAnAlertThatEndedLongAgoDoesNotBeginAgainWhileItsTimesAreOpen(t *testing
 	state := &tracker{alerts: alertSet{0: ended}, replays: replays{}, moved: map[uint64]time.Time{}, judging: judging{open: start}}
 	moments := []moment{{at: start.Add(time.Minute), found: map[uint64]*sighting{0: {}}}, {at: start.Add(10 * time.Minute)}}
 	for range 2 {
-		paths := state.walk(moments, func(change) verdict { return counts })
+		paths := state.walk(moments, moments[1].at, func(change) verdict { return counts })
 		require.Empty(t, paths[0].moves)
 		state.commit(paths, moments[1].at, moments[1].at)
 	}

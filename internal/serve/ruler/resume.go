@@ -43,7 +43,7 @@ func (t *trial) findResumed(ctx context.Context, paths map[uint64]*path) (found 
 	span := pane.Set(spans...).Hull()
 	_ = ruler.mendInputs(ctx, t.group.definition, spec, span) // Points that stay unmended show the end that was acted on.
 	h := hindsight{ruler: ruler, rule: t.group.lineage.alerts.byID[spec.id], writesBefore: ruler.env.Now()}
-	states, _, err := h.alertsIn(ctx, span)
+	states, unknown, err := h.alertsIn(ctx, span)
 	if err != nil {
 		return false
 	}
@@ -53,7 +53,8 @@ func (t *trial) findResumed(ctx context.Context, paths map[uint64]*path) (found 
 			isBetween := at >= incident.held.UnixMilli() && at <= first.at.UnixMilli()
 			return isBetween && (states[at][key] == nil || states[at][key].State != rules.StateFiring)
 		}
-		if len(states) > 0 && !slices.ContainsFunc(slices.Collect(maps.Keys(states)), isBroken) {
+		isKnown := len(unknown.Intersect(pane.Spans{{From: incident.held.UnixMilli(), To: first.at.UnixMilli()}})) == 0
+		if isKnown && len(states) > 0 && !slices.ContainsFunc(slices.Collect(maps.Keys(states)), isBroken) {
 			first.found[key].activeFor, first.found[key].resumes, found = first.periods.pending, incident.fired, true
 		}
 	}

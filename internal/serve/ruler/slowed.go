@@ -19,12 +19,11 @@ func SlowedAlerts(groups []plan.RuleGroup, patience time.Duration, sourceLabels 
 	for _, d := range link(defined) {
 		for _, s := range d.specs {
 			own, _ := rulegroup.PatienceOf(s.Annotations, patience)
-			wait := own - time.Duration(s.For)
-			if s.Alert == "" || d.once[s.id] || wait <= 0 {
+			if s.Alert == "" || d.once[s.id] || own == 0 {
 				continue
 			}
 			readsManyHosts := func(f feed) bool { return !f.isOfOneHost(sourceLabels) }
-			if slices.ContainsFunc(d.feeds[s.id], readsManyHosts) || noticesAbsenceWithin(s.expr, wait) {
+			if slices.ContainsFunc(d.feeds[s.id], readsManyHosts) || noticesAbsenceWithin(s.expr, own-time.Duration(s.For)) {
 				names = append(names, s.Alert)
 			}
 		}

@@ -87,10 +87,9 @@ type path struct {
 	wasJudged bool
 }
 
-// walk returns the path of each alert that is active, or that some moment has. It changes nothing.
-func (t *tracker) walk(moments []moment, judge func(change) verdict) map[uint64]*path {
+// walk returns the path of each alert that is active, or that some moment up to the newest time has. It changes nothing.
+func (t *tracker) walk(moments []moment, newest time.Time, judge func(change) verdict) map[uint64]*path {
 	paths := t.setOut(moments)
-	newest := moments[len(moments)-1].at
 	for key, way := range paths {
 		for _, m := range moments {
 			// If a clock that was ahead dated the last change, the alert goes on from the newest moment.
