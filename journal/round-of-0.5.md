@@ -46,8 +46,8 @@ An id is *fixed* if it has a test that failed without the fix. [One review](meas
 | 3.15 | Closed as not reproduced. Its test is kept. | [Suspicions](measurements/suspicions-and-closings-of-0.5.md) |
 | 6.9 | Fixed | [Certificates list sources](decisions/certificates-list-sources.md) |
 | 17.7, 29.2 | Fixed. Limit C stands where half the clocks are wrong. | [A vote](decisions/a-vote-on-a-samples-time.md) |
-| 18.3, 23.2, 23.3 | Fixed. Past 10,000 refusals, a series that keeps being refused is tried ever more rarely, which is a **choice**. | [What an export may give up](decisions/what-an-export-may-give-up.md) |
-| 23.1 | Fixed. A receiver that is mended between a probe and the next request stands as a limit: 2 of 2,421 simulated outages lost samples so. | [No held sample is passed](decisions/an-export-passes-no-held-sample.md) |
+| 18.3, 23.2, 23.3 | Fixed. Past 10,000 refusals, a series that keeps being refused is tried ever more rarely, which is a **choice**. | [What an export may give up](replaced/what-an-export-may-give-up.md) |
+| 23.1 | Fixed. A receiver that is mended between a probe and the next request stands as a limit: 2 of 2,421 simulated outages lost samples so. | [No held sample is passed](replaced/an-export-passes-no-held-sample.md) |
 | 21.4, 21.17, 22.1, 22.2, 22.8 | Fixed. For 21.17, 22.1 and 22.2, the failure without the fix was seen only on the prototype's base. | [Only a word ends a doubt](decisions/only-a-word-ends-a-doubt.md) |
 | 21.5 | Fixed, unless one minute of a resend does not fit the agent's memory. Drawn answers then warn. | [Its entry](bugs/store/resend-shows-half-a-scrape.md) |
 | 22.6 | Fixed: `TestMetadataHasTheNameThatTheTargetGaveItsFamily` | |

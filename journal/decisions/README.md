@@ -49,7 +49,6 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Whose word ends a doubt, and what the witnesses of a loss know (28.1, 29.4, the rest of 2.5)](who-may-end-a-doubt.md)
 - [A vote on a sample's time (17.7, 29.2)](a-vote-on-a-samples-time.md)
 - [A folder gets a store only at an explicit first start (1.19)](an-explicit-first-start.md)
-- [An export passes no held sample (the rest of 23.1)](an-export-passes-no-held-sample.md)
 
 ## Agents and HA pairs
 
@@ -176,7 +175,6 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Alerts have one rule for missing data](one-rule-for-missing-data.md)
 - [The catalog keeps the versions of rules](versions-of-rules.md)
 - [A cut-off engine asks Alertmanager whether another runs the rules (4.11)](vouchers-in-alertmanager.md)
-- [What an export may give up (18.3, 23.1 to 23.4)](what-an-export-may-give-up.md)
 - [Incidents that are found late](incidents-that-are-found-late.md)
 - [The console and status in an outage (26.1)](console-in-outages.md)
 - [A year of SLOs lives in a second store](a-year-in-a-second-store.md)

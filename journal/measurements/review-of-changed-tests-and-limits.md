@@ -38,7 +38,7 @@ But a 503, a page of Terrace's own, or the other replica's view is often right i
 ### The export's two losses
 
 The test of a receiver that refuses everything had a backlog of 55 minutes, and the rule that blamed age began at an hour. With 5 hours of 100 series,
-and 20 minutes of refusals, three runs lost 29,296 to 29,856 of 30,000 sound samples. After [the fix](../decisions/what-an-export-may-give-up.md), three lost none.
+and 20 minutes of refusals, three runs lost 29,296 to 29,856 of 30,000 sound samples. After [the fix](../replaced/what-an-export-may-give-up.md), three lost none.
 
 The second was open at this review. The receiver insists on order, takes empty requests, and refuses every sample for a while. The same backlog then loses 2,724 samples
 after 7 s of refusals, 4,199 after 40 s, and 10,921 after 130 minutes. With no refusals, or with 40 s of them and a backlog of 20 minutes, it loses none.
@@ -47,7 +47,7 @@ The first sample that it then takes makes those too old.
 
 Holding the export to its oldest held sample ended the loss in all ten cases that were tried. It also failed five tests, mostly by repeats, since a stuck
 export repeats a sample to get its witness. So it was not kept. `TestAnOrderedReceiverThatBrieflyRefusesEverySampleLosesNoBacklog` was marked to fail.
-[A patch](../replaced/export-lead.md) narrowed the loss without repeats, and [a probe](../decisions/an-export-passes-no-held-sample.md) has since ended it.
+[A patch](../replaced/export-lead.md) narrowed the loss without repeats, and [a probe](../replaced/an-export-passes-no-held-sample.md) has since ended it.
 
 ### A sum of one series (27.1)
 

@@ -65,6 +65,8 @@ These entries are about mechanisms that are gone, and about their bugs. Read the
 
 - [After a snapshot, a log that nobody called had no gap (21.4, fixed for folders)](snapshot-left-a-log-without-a-gap.md)
 - [An export that goes ahead of refused samples](export-lead.md)
+- [What an export may give up (18.3, 23.1 to 23.4)](what-an-export-may-give-up.md)
+- [An export passes no held sample (the rest of 23.1)](an-export-passes-no-held-sample.md)
 
 ## Cortex as the store
 

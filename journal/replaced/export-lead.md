@@ -1,6 +1,6 @@
 # An export that goes ahead of refused samples
 
-Replaced by [An export passes no held sample](../decisions/an-export-passes-no-held-sample.md). This patch narrowed the second of
+Replaced by [An export passes no held sample](../replaced/an-export-passes-no-held-sample.md). This patch narrowed the second of
 [the export's two losses](../measurements/review-of-changed-tests-and-limits.md#the-exports-two-losses). It was never merged, and its code is in commit 67e31907.
 
 ## Causes

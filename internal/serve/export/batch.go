@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // A batch is full at so many samples, or bytes before compression. Proxies often take at most 1 MiB.
@@ -48,23 +48,15 @@ func (b *batch) addRun(name labels.Labels, samples []series.Sample) int {
 	return len(samples)
 }
 
-// apart returns each sample as an entry of its own. Cortex drops a whole entry for one bad sample, and keeps the other entries.
-func (b *batch) apart() (entries []series.Series) {
-	for _, one := range b.series {
-		for sample := range slices.Chunk(one.Samples, 1) {
-			entries = append(entries, series.Series{Labels: one.Labels, Samples: sample})
-		}
-	}
-	return entries
-}
-
 func (b *batch) full() bool { return b.samples >= batchSamples || b.bytes >= batchBytes }
 
 // sequence is batches that are sent in order. Cortex appends a request's samples in the order of their types, and silently
 // drops those that are then out of order. So a series moves on to the next batch where its type goes back in that order.
 type sequence struct {
 	batches []batch
-	// places has the series that have had a histogram.
+	// singly gives a batch only one sample of each series.
+	singly bool
+	// places has the series that have had a histogram, or with singly all.
 	places map[seriesHash]place
 }
 
@@ -76,13 +68,13 @@ type place struct {
 
 // add reports whether the sample has filled a batch.
 func (s *sequence) add(name labels.Labels, hash seriesHash, sample series.Sample) (full bool) {
-	at := s.places[hash]
+	at, isKnown := s.places[hash]
 	kind := remotewrite.TypeOf(sample)
-	if kind < at.last {
+	if kind < at.last || s.singly && isKnown {
 		at.index++
 	}
 	at.last = kind
-	if at != (place{last: chunkenc.ValFloat}) {
+	if s.singly || at != (place{last: chunkenc.ValFloat}) {
 		s.places[hash] = at
 	}
 	if at.index == len(s.batches) {
@@ -92,56 +84,86 @@ func (s *sequence) add(name labels.Labels, hash seriesHash, sample series.Sample
 	return s.batches[at.index].full()
 }
 
-// origin is the replica of an HA pair that a series comes from, or zero. A batch has only one,
-// since Cortex and Mimir keep or drop a whole request by its first series.
-type origin struct{ cluster, prometheus, replica string }
-
-func originOf(name labels.Labels) origin {
-	if !name.Has(replica.ShownLabel) {
-		return origin{}
-	}
-	return origin{name.Get("cluster"), name.Get("prometheus"), name.Get(replica.ShownLabel)}
+// lane tells apart the samples that must not share a request.
+type lane struct {
+	origin
+	// A series that is owed samples may well be refused again. A receiver that keeps the rest of such a request may then
+	// refuse the repeats of all but each series' last sample. So these series go by themselves, one sample at a time.
+	isSuspect bool
 }
 
-// batcher sends those samples of one source that the ledger lacks.
+// offerer sends one request.
+type offerer func(context.Context, []series.Series) (verdict, answer, error)
+
+// batcher sends those samples of one source that the ledger lacks, and enters in its account what is not taken.
 type batcher struct {
-	feed *feed
-	sent *ledger
-	to   *outbox
-	open map[origin]*sequence
-	// answered has, by time, the series that the receiver has taken, or that the outbox holds.
-	answered map[int64][]seriesHash
+	*tally
+	to      *receiver
+	account *account
+	offer   offerer
+	// only, unless it is zero, is the one replica to send. It is offered though it is owed.
+	only origin
+
+	open map[lane]*sequence
+	// suspects are fixed for the read, so that the parts of a series stay in one lane, and so in order.
+	suspects map[seriesHash]bool
+	// passedOver has the replicas that the receiver has not elected during this read.
+	passedOver map[origin]bool
+	// seen counts the samples that were read.
+	seen int
 }
 
-func newBatcher(f *feed, sent *ledger, to *outbox) *batcher {
-	return &batcher{feed: f, sent: sent, to: to, open: map[origin]*sequence{}, answered: map[int64][]seriesHash{}}
+func newBatcher(r *run, a *account, offer offerer) *batcher {
+	return &batcher{
+		tally: newTally(r.sent, a.source), to: r.to, account: a, offer: offer,
+		open: map[lane]*sequence{}, passedOver: map[origin]bool{},
+	}
 }
 
 // add sends each batch that the samples fill.
 func (b *batcher) add(ctx context.Context, name labels.Labels, samples []series.Sample) error {
-	hash := labels.StableHash(name)
-	samples = slices.DeleteFunc(samples, func(s series.Sample) bool { return b.sent.has(momentOf(b.feed.source, s.T), hash) })
+	b.seen += len(samples)
 	from := originOf(name)
+	if b.only != (origin{}) && from != b.only {
+		return nil
+	}
+	hash := labels.StableHash(name)
+	samples = slices.DeleteFunc(samples, func(s series.Sample) bool { return b.had(s.T, hash) })
+	if len(samples) == 0 {
+		return nil
+	}
+	in := lane{from, b.suspects[hash]}
 	for _, sample := range samples {
-		if b.open[from] == nil {
-			b.open[from] = &sequence{places: map[seriesHash]place{}}
+		if b.open[in] == nil {
+			b.open[in] = &sequence{singly: in.isSuspect, places: map[seriesHash]place{}}
 		}
-		full := b.open[from].add(name, hash, sample)
+		full := b.open[in].add(name, hash, sample)
 		if !full {
 			continue
 		}
-		err := b.send(ctx, from)
+		err := b.send(ctx, in)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// suspectsOf returns the series that an account owes samples of.
+func suspectsOf(a *account) map[seriesHash]bool {
+	suspects := map[seriesHash]bool{}
+	for hash := range a.series {
+		suspects[hash] = true
+	}
+	return suspects
+}
+
+func (b *batcher) omit(labels.Labels) {}
 
 // flush sends the batches that are not full.
 func (b *batcher) flush(ctx context.Context) error {
-	for from := range b.open {
-		err := b.send(ctx, from)
+	for in := range b.open {
+		err := b.send(ctx, in)
 		if err != nil {
 			return err
 		}
@@ -149,31 +171,56 @@ func (b *batcher) flush(ctx context.Context) error {
 	return nil
 }
 
-func (b *batcher) send(ctx context.Context, from origin) error {
-	batches := b.open[from].batches
-	delete(b.open, from)
+func (b *batcher) send(ctx context.Context, in lane) error {
+	batches := b.open[in].batches
+	delete(b.open, in)
 	for _, one := range batches {
-		err := b.to.deliver(ctx, one.series)
+		err := b.deliver(ctx, in.origin, one.series)
 		if err != nil {
 			return err
 		}
-		b.noteAnswered(one.series)
 	}
 	return nil
 }
 
-func (b *batcher) noteAnswered(all []series.Series) {
-	for _, one := range all {
-		hash := labels.StableHash(one.Labels)
-		for _, sample := range one.Samples {
-			b.answered[sample.T] = append(b.answered[sample.T], hash)
+// deliver returns nil once each sample of a batch is taken or owed.
+func (b *batcher) deliver(ctx context.Context, from origin, all []series.Series) error {
+	if b.passedOver[from] || from != b.only && b.account.replicaWaits(from) {
+		b.account.oweReplica(from, pane.Spans{series.Hull(all)})
+		return nil
+	}
+	all = slices.DeleteFunc(all, b.queue)
+	if len(all) == 0 {
+		return nil
+	}
+	v, last, err := b.offer(ctx, all)
+	if err != nil {
+		return err
+	}
+	switch v {
+	case taken:
+		b.noteTaken(all)
+	case notElected:
+		b.passedOver[from] = true
+		b.account.oweReplica(from, pane.Spans{series.Hull(all)})
+	case refused:
+		b.account.answer = last
+		for _, one := range all {
+			b.account.oweSeries(one)
 		}
 	}
+	return nil
 }
 
-// record enters what was answered in the ledger. It must follow a failure too.
-func (b *batcher) record() {
-	for t, hashes := range b.answered {
-		b.sent.add(momentOf(b.feed.source, t), hashes)
+// queue reports whether it has put some samples behind those of their series that wait.
+func (b *batcher) queue(one series.Series) bool {
+	if len(b.account.series) == 0 {
+		return false
 	}
+	d := b.account.series[labels.StableHash(one.Labels)]
+	if d == nil || !d.waits(b.to) {
+		return false
+	}
+	b.account.oweSeries(one)
+	return true
 }

@@ -38,8 +38,8 @@ func TestBothStoresHaveTheSameSelectedSamplesThroughCrashes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				from, to := storetest.Start(t, store.Config{Logs: 2}), storetest.Start(t, store.Config{Logs: 1})
-				e, rule := selecting(t, newExport(t, from, agentOf(to)), c.selectors...), newRecorder(from, 1)
-				e.Ledger = unsavedLedger{}
+				e, rule := selecting(t, newExport(from, agentOf(to)), c.selectors...), newRecorder(from, 1)
+				e.State = forgetful{e.State}
 				for range 2 {
 					stop := launch(t, e)
 					rule.run(2*time.Minute, 10)
@@ -61,7 +61,7 @@ func TestBothStoresHaveTheSameSelectedSamplesThroughCrashes(t *testing.T) {
 func TestOnlyTheSourcesOfSelectedSeriesAreRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{Logs: 2}), &counter{}
-		launch(t, selecting(t, newExport(t, raw, to), `{tier="gold",__replica__!="y"}`))
+		launch(t, selecting(t, newExport(raw, to), `{tier="gold",__replica__!="y"}`))
 		to.after(0)
 		reads := raw.Net.Count(storeapi.ReadMethod)
 		for host := range 50 {

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
@@ -28,22 +26,38 @@ const (
 	stopGrace = 5 * time.Second
 	// A batch is sent again after firstRetry, and after twice as long each time. Its read of the store stays open, so that ends after retryFor.
 	firstRetry, retryFor = 50 * time.Millisecond, time.Minute
-	// maxKnown is how many taken samples are kept to repeat. A receiver refuses the repeat of one if it has kept a later sample
-	// of that series from a request which it refused.
-	maxKnown = 8
 )
 
 // refusalStatuses are those that may be about a request's samples. Any other failure is retried unchanged.
 var refusalStatuses = []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge}
 
-// refusal is an answer with one of refusalStatuses. Its reason is only ever logged, since it can quote users' labels.
-type refusal struct {
+// answer is the receiver's. Its reason is only ever logged, since it can quote users' labels.
+type answer struct {
 	status int
 	reason string
 }
 
+// verdict is what an answer means for the samples of its request.
+type verdict int
+
+const (
+	// refused means that the receiver may have kept any of them, or none.
+	refused verdict = iota
+	taken
+	// notElected means that the receiver keeps another replica's samples in their place.
+	notElected
+)
+
 // ticket numbers requests in the order in which they began.
 type ticket uint64
+
+// receiverFacts are what answers have shown, and a later run must know.
+type receiverFacts struct {
+	// Newest is the time of the newest sample that was taken.
+	Newest int64
+	// Confirms says that some 2xx was not a 202. Some receivers answer 202 for all that they store.
+	Confirms bool
+}
 
 // receiver sends requests, and remembers what their answers show of the other side. It is safe for concurrent use.
 type receiver struct {
@@ -55,150 +69,116 @@ type receiver struct {
 	// offersDrafts is what the latest answer that could tell has said, or nil.
 	offersDrafts atomic.Pointer[bool]
 
-	mu sync.Mutex
-	// newest is the ticket of the latest request, and taken that of the latest one whose samples were taken.
-	newest, taken ticket
-	// known has one float from each of the latest requests that were taken, latest first, and no series twice.
-	known []series.Series
-	// takesEmpty says that a request without samples was taken. Until then, emptyRefused is the ticket at the first refusal of one.
-	takesEmpty   bool
-	emptyRefused ticket
-	lastRefusal  refusal
+	mu    sync.Mutex
+	known receiverFacts
+	// latest is the ticket of the latest request, and lastTaken that of the latest one whose samples were taken.
+	latest, lastTaken ticket
+	takenAt           time.Time
 }
 
-// offer reports whether the receiver took a request. If not, it may have kept any part of it, or none.
-func (r *receiver) offer(ctx context.Context, all []series.Series) (taken bool, err error) {
+func newReceiver(url string, client *http.Client, log *slog.Logger) *receiver {
+	return &receiver{url: url, client: client, log: log, known: receiverFacts{Newest: never}}
+}
+
+// offer sends samples of one origin. It repeats a request that fails, until the deadline.
+func (r *receiver) offer(ctx context.Context, all []series.Series, deadline time.Time) (verdict, answer, error) {
 	began := r.begin()
-	refused, err := r.send(ctx, all)
-	if err != nil {
-		return false, err
+	last, err := r.send(ctx, all, deadline)
+	if err != nil || last.status/100 != 2 {
+		return refused, last, err
+	}
+	if len(all) == 0 {
+		return taken, last, nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if refused != (refusal{}) {
-		r.lastRefusal = refused
-		return false, nil
+	r.known.Confirms = r.known.Confirms || last.status != http.StatusAccepted
+	if last.status == http.StatusAccepted && r.known.Confirms && originOf(all[0].Labels) != (origin{}) {
+		return notElected, last, nil
 	}
-	if len(all) > 0 {
-		r.taken = max(r.taken, began)
-		r.remember(all)
-	}
-	return true, nil
+	r.known.Newest = max(r.known.Newest, series.Hull(all).To)
+	r.lastTaken = max(r.lastTaken, began)
+	r.takenAt = time.Now()
+	return taken, last, nil
 }
 
-// remember adds the newest float that ends a series of a request to the known ones. The caller holds mu.
-func (r *receiver) remember(all []series.Series) {
-	var newest series.Series
-	for _, one := range all {
-		last := one.Samples[len(one.Samples)-1:]
-		if last[0].H == nil && !last[0].Stale() && (newest.Samples == nil || newest.Samples[0].T <= last[0].T) {
-			newest = series.Series{Labels: one.Labels, Samples: last}
-		}
-	}
-	if newest.Samples == nil {
-		return
-	}
-	newest.Samples = slices.Clone(newest.Samples)
-	r.known = slices.DeleteFunc(r.known, func(one series.Series) bool { return labels.Equal(one.Labels, newest.Labels) })
-	r.known = slices.Insert(r.known[:min(len(r.known), maxKnown-1)], 0, newest)
-}
-
-// offerProbe reports whether the receiver took a probe. It tries only once, since a receiver may turn probes away for good with any status.
-func (r *receiver) offerProbe(ctx context.Context, probe series.Series) bool {
-	began := r.begin()
-	refused, err := r.post(ctx, remotewrite.Encode([]series.Series{probe}), false)
-	if err != nil || refused != (refusal{}) {
-		return false
-	}
+func (r *receiver) facts() receiverFacts {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.taken = max(r.taken, began)
-	return true
+	return r.known
 }
+
+// recall adds what an earlier run knew.
+func (r *receiver) recall(earlier receiverFacts) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.known = receiverFacts{Newest: max(r.known.Newest, earlier.Newest), Confirms: r.known.Confirms || earlier.Confirms}
+}
+
+func (r *receiver) newest() int64 { return r.facts().Newest }
+
+// boundary is the time up to which newer samples cannot make one any less acceptable than it is.
+func (r *receiver) boundary() int64 { return r.newest() - receiverWindow.Milliseconds() - 1 }
 
 // begin returns the ticket of a new request.
 func (r *receiver) begin() ticket {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.newest++
-	return r.newest
+	r.latest++
+	return r.latest
 }
 
 // now returns a ticket that only requests which have yet to begin will exceed.
 func (r *receiver) now() ticket {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.newest
+	return r.latest
 }
 
 // tookSince reports whether the receiver has taken samples in a request that began after a ticket.
 func (r *receiver) tookSince(t ticket) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.taken > t
+	return r.lastTaken > t
 }
 
-// checkOpen fails if the receiver refuses even a request without samples, as at a wrong address.
-// A receiver that takes samples, and has never taken such a request, is not judged by them.
-func (r *receiver) checkOpen(ctx context.Context) error {
-	taken, err := r.offer(ctx, nil)
-	if err != nil {
-		return err
-	}
+func (r *receiver) tookWithin(d time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.takesEmpty = r.takesEmpty || taken
-	if !taken && r.emptyRefused == 0 {
-		r.emptyRefused = r.newest
-	}
-	if taken || !r.takesEmpty && r.taken > r.emptyRefused {
-		return nil
-	}
-	return fmt.Errorf("the receiver refuses even an empty request, so check its URL: %d %q", r.lastRefusal.status, r.lastRefusal.reason)
+	return !r.takenAt.IsZero() && time.Since(r.takenAt) < d
 }
 
-// repeatKnown sends samples again that the receiver has taken, until it takes one, to see whether it still takes any.
-func (r *receiver) repeatKnown(ctx context.Context) (taken bool, err error) {
-	for _, known := range r.knownSamples() {
-		taken, err = r.offer(ctx, []series.Series{known})
-		if err != nil || taken {
-			break
+// takesDrafts reports whether the receiver is a Terrace that does. It asks with an empty request if no answer has told yet.
+func (r *receiver) takesDrafts(ctx context.Context) (bool, error) {
+	if r.offersDrafts.Load() == nil {
+		_, err := r.send(ctx, nil, time.Now().Add(retryFor))
+		if err != nil {
+			return false, err
 		}
+		r.offersDrafts.CompareAndSwap(nil, new(false))
 	}
-	return taken, err
+	return *r.offersDrafts.Load(), nil
 }
 
-func (r *receiver) knownSamples() []series.Series {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Clone(r.known)
-}
-
-func (r *receiver) latestRefusal() refusal {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lastRefusal
-}
-
-// send repeats a batch that fails. The refusal is zero if the receiver took it.
-func (r *receiver) send(ctx context.Context, all []series.Series) (refusal, error) {
-	body, deadline := remotewrite.Encode(all), time.Now().Add(retryFor)
+// send returns a 2xx, or one of refusalStatuses.
+func (r *receiver) send(ctx context.Context, all []series.Series, deadline time.Time) (answer, error) {
+	body := remotewrite.Encode(all)
 	hasDrafts := slices.ContainsFunc(all, func(s series.Series) bool { return replica.IsDraft(s.Labels) })
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, pause) {
-		last := time.Now().After(deadline)
-		refused, err := r.post(ctx, body, hasDrafts)
-		if err == nil || last {
-			return refused, err
+		isLast := time.Now().After(deadline)
+		last, err := r.post(ctx, body, hasDrafts)
+		if err == nil || isLast {
+			return last, err
 		}
 		if wait == pause {
 			r.log.Warn("Cannot send a batch, and will try again", "err", err)
 		}
 		await.Sleep(ctx, wait)
 	}
-	return refusal{}, ctx.Err()
+	return answer{}, ctx.Err()
 }
 
-func (r *receiver) post(ctx context.Context, body []byte, hasDrafts bool) (refusal, error) {
+func (r *receiver) post(ctx context.Context, body []byte, hasDrafts bool) (answer, error) {
 	requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sendTimeout)
 	defer cancel()
 	forget := context.AfterFunc(ctx, func() {
@@ -208,7 +188,7 @@ func (r *receiver) post(ctx context.Context, body []byte, hasDrafts bool) (refus
 	defer forget()
 	request, err := http.NewRequestWithContext(requestCtx, http.MethodPost, r.url, bytes.NewReader(body))
 	if err != nil {
-		return refusal{}, withoutURL(err)
+		return answer{}, withoutURL(err)
 	}
 	request.Header.Set("Content-Type", "application/x-protobuf")
 	request.Header.Set("Content-Encoding", "snappy")
@@ -218,7 +198,7 @@ func (r *receiver) post(ctx context.Context, body []byte, hasDrafts bool) (refus
 	}
 	response, err := r.client.Do(request)
 	if err != nil {
-		return refusal{}, withoutURL(err)
+		return answer{}, withoutURL(err)
 	}
 	defer response.Body.Close()
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // The status is the verdict.
@@ -226,13 +206,10 @@ func (r *receiver) post(ctx context.Context, body []byte, hasDrafts bool) (refus
 	if offers := remotewrite.TakesDrafts(response.Header); offers || response.StatusCode/100 == 2 {
 		r.offersDrafts.Store(&offers)
 	}
-	switch {
-	case slices.Contains(refusalStatuses, response.StatusCode):
-		return refusal{response.StatusCode, string(reason)}, nil
-	case response.StatusCode/100 != 2:
-		return refusal{}, fmt.Errorf("the receiver answered %s: %q", response.Status, reason)
+	if response.StatusCode/100 != 2 && !slices.Contains(refusalStatuses, response.StatusCode) {
+		return answer{}, fmt.Errorf("the receiver answered %s: %q", response.Status, reason)
 	}
-	return refusal{}, nil
+	return answer{response.StatusCode, string(reason)}, nil
 }
 
 // withoutURL leaves out the receiver's URL, whose path or query may hold a password.

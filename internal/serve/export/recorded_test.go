@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
@@ -169,18 +170,22 @@ func launch(t *testing.T, e Export) (stop func()) {
 	return stop
 }
 
-// unsavedLedger makes each stop a crash, in which an export forgets what it has sent.
-type unsavedLedger struct{}
+// forgetful makes each stop a crash after which the export has no ledger at all.
+type forgetful struct{ durable.Dir }
 
-func (unsavedLedger) Load() ([]byte, error) { return nil, fs.ErrNotExist }
-func (unsavedLedger) Save([]byte) error     { return nil }
+func (d forgetful) Open(name string) (durable.File, error) {
+	if name == ledgerFile || name == journalFile {
+		return nil, fs.ErrNotExist
+	}
+	return d.Dir.Open(name)
+}
 
 func TestAReceiverGetsEachRecordedPointOnceAsItWasMended(t *testing.T) {
 	for seed, away := range []time.Duration{time.Minute, 10 * time.Minute, 2 * time.Hour} {
 		t.Run(fmt.Sprint("away for ", away), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				raw, to := storetest.Start(t, store.Config{Logs: 2}), new(strictReceiver)
-				e, rules := newExport(t, raw, to.transport()), newRecorder(raw, uint64(seed))
+				e, rules := newExport(raw, to.transport()), newRecorder(raw, uint64(seed))
 				stop := launch(t, e)
 				rules.run(2*time.Minute, 1)
 				require.Len(t, to.lines(t), 4*recordedHosts, "only the senders' samples go at once")
@@ -199,8 +204,8 @@ func TestAReceiverGetsEachRecordedPointOnceAsItWasMended(t *testing.T) {
 func TestWithheldPointsOutliveACrashAndBringNoRepeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{Logs: 2}), new(strictReceiver)
-		e := newExport(t, raw, to.transport())
-		e.Ledger = unsavedLedger{}
+		e := newExport(raw, to.transport())
+		e.State = forgetful{e.State}
 		stop := launch(t, e)
 		newRecorder(raw, 0).run(6*time.Minute, 1)
 		stop()
@@ -213,7 +218,7 @@ func TestWithheldPointsOutliveACrashAndBringNoRepeats(t *testing.T) {
 func TestTheTimesOfAnOutageWaitForTheirMendsToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{}), new(strictReceiver)
-		launch(t, newExport(t, raw, to.transport()))
+		launch(t, newExport(raw, to.transport()))
 		rules := newRecorder(raw, 0)
 		rules.run(time.Minute, 1)
 		raw.Down()
@@ -229,11 +234,27 @@ func TestTheTimesOfAnOutageWaitForTheirMendsToo(t *testing.T) {
 	})
 }
 
+func TestAnOutageDoesNotCountAsWaitingForMends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		raw, to := storetest.Start(t, store.Config{}), new(strictReceiver)
+		launch(t, newExport(raw, to.transport()))
+		rules := newRecorder(raw, 0)
+		rules.run(time.Minute, 1)
+		raw.Down()
+		time.Sleep(DefaultHoldRecorded + 10*time.Second)
+		raw.Up()
+		time.Sleep(time.Minute)
+		raw.Write(rules.draft(0, rules.times[0]), rules.draft(1, rules.times[1]))
+		time.Sleep(DefaultHoldRecorded)
+		require.Equal(t, linesIn(t, replica.View(raw.Admin())), to.lines(t))
+	})
+}
+
 func TestPointsThatChangeAfterTheyWereSentAreCounted(t *testing.T) {
 	for hold, want := range map[time.Duration]string{DefaultHoldRecorded: "points=2 since_start=2\n", 10 * time.Minute: ""} {
 		synctest.Test(t, func(t *testing.T) {
 			raw, to := storetest.Start(t, store.Config{}), new(strictReceiver)
-			e, rules := newExport(t, raw, to.transport()), newRecorder(raw, 0)
+			e, rules := newExport(raw, to.transport()), newRecorder(raw, 0)
 			var logged bytes.Buffer
 			e.HoldRecorded, e.Log = hold, slog.New(slog.NewTextHandler(&logged, nil))
 			stop := launch(t, e)
@@ -252,9 +273,9 @@ func TestPointsThatChangeAfterTheyWereSentAreCounted(t *testing.T) {
 func TestAnotherTerraceFollowsEveryMend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		raw, other := storetest.Start(t, store.Config{Logs: 2}), storetest.Start(t, store.Config{})
-		e, rules := newExport(t, raw, agentOf(other)), newRecorder(raw, 0)
+		e, rules := newExport(raw, agentOf(other)), newRecorder(raw, 0)
 		launch(t, e)()
-		launch(t, newExport(t, other, agentOf(raw)))
+		launch(t, newExport(other, agentOf(raw)))
 		raw.Write(rules.draft(0, time.Now().UnixMilli()-1)) // The export meets this one before any answer.
 		launch(t, e)
 		time.Sleep(10 * time.Second)

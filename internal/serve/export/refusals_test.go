@@ -1,9 +1,11 @@
 package export
 
 import (
+	"bytes"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"io/fs"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -17,7 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
+	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
 // keeping is what a receiver stores of a request that it refuses.
@@ -54,9 +61,6 @@ type moody struct {
 	newest     int64
 	last       map[string]int64
 	stored     map[sampleKey]int
-	// takes has the requests whose samples were taken, and refusedAlone those that had only one sample, by their numbers.
-	takes        []int
-	refusedAlone map[sampleKey][]int
 }
 
 func (r *moody) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -92,12 +96,6 @@ func (r *moody) take(entries []prompb.TimeSeries) bool {
 		r.last[key.series] = max(r.last[key.series], key.t)
 		r.newest = max(r.newest, key.t)
 	}
-	switch {
-	case len(kept) == len(all):
-		r.takes = append(r.takes, r.requests)
-	case len(all) == 1:
-		r.refusedAlone[all[0]] = append(r.refusedAlone[all[0]], r.requests)
-	}
 	return len(kept) == len(all)
 }
 
@@ -122,12 +120,6 @@ func (r *moody) judge(entries []prompb.TimeSeries) (all, kept []sampleKey) {
 	return all, kept
 }
 
-// refusedAroundATake reports whether a sample was refused alone both before and after another was taken.
-func (r *moody) refusedAroundATake(key sampleKey) bool {
-	refusals := r.refusedAlone[key]
-	return len(refusals) > 1 && slices.ContainsFunc(r.takes, func(n int) bool { return refusals[0] < n && n < refusals[len(refusals)-1] })
-}
-
 func (r *moody) count() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -137,7 +129,7 @@ func (r *moody) count() int {
 // sendTo stops the export, and gives it another receiver.
 func (s *scene) sendTo(r *moody) {
 	s.stop()
-	r.last, r.stored, r.refusedAlone = map[string]int64{}, map[sampleKey]int{}, map[sampleKey][]int{}
+	r.last, r.stored = map[string]int64{}, map[sampleKey]int{}
 	s.export.HTTP = &http.Client{Transport: r}
 }
 
@@ -164,74 +156,6 @@ func (r *moody) requireArrived(t require.TestingT, written []series.Series) (bad
 		}
 	}
 	return bad
-}
-
-func randomReceiver(random *rand.Rand, written []series.Series) *moody {
-	r := &moody{keeps: keeping(random.IntN(4)), ordered: random.IntN(2) == 0, outageAt: 1 + random.IntN(1<<random.IntN(10))}
-	r.outageFor = 30 * time.Millisecond << random.IntN(12)
-	if random.IntN(4) == 0 {
-		r.maxSamples = 1 + random.IntN(20)
-	}
-	// TestAnOutageOfAnOrderedReceiverCostsNoSoundSample has the ordered receivers that take empty requests in an outage.
-	if !r.ordered {
-		r.takesEmpty = random.IntN(2) == 0
-	}
-	// A receiver that refuses empty requests looks like a wrong address until it takes a sample, and an old backlog holds those back.
-	r.refusesEmpty = !r.ordered && time.Since(time.UnixMilli(series.Hull(written).From)) < maxLead && random.IntN(2) == 0
-	bad := map[sampleKey]bool{}
-	ofSeries, ofSamples := random.Float64()*random.Float64(), random.Float64()*random.Float64()/2
-	for _, one := range written {
-		isBad, firstGood := random.Float64() < ofSeries, random.IntN(len(one.Samples))*random.IntN(2)
-		for i, sample := range one.Samples {
-			bad[sampleKey{one.Labels.String(), sample.T}] = isBad || i < firstGood || random.Float64() < ofSamples
-		}
-	}
-	r.bad = func(name labels.Labels, t int64) bool { return bad[sampleKey{name.String(), t}] }
-	return r
-}
-
-func TestOnlyASampleThatWasRefusedAloneAmongTakenOnesIsGivenUp(t *testing.T) {
-	seeds := 20
-	if longtest.Wanted() {
-		seeds = 200
-	}
-	for seed := range uint64(seeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			inScene(t, func(s *scene) {
-				random := rand.New(rand.NewPCG(seed, 23))
-				var written []series.Series
-				spread := 1 << random.IntN(8)
-				for n := range 1 + random.IntN(40) {
-					age := time.Duration(10+random.IntN(spread)) * time.Minute
-					length := time.Duration(1+random.IntN(10)) * time.Minute
-					written = append(written, eachMinute(age, age-length, "host", fmt.Sprint(random.IntN(4)), "n", fmt.Sprint(n)))
-				}
-				r := randomReceiver(random, written)
-				s.sendTo(r)
-				s.raw.Write(written...)
-				for range random.IntN(3) {
-					s.start()
-					time.Sleep(time.Duration(random.IntN(8000)) * time.Millisecond)
-					s.stop()
-				}
-				s.start()
-				s.beat(4 * time.Minute)
-				time.Sleep(r.outageFor + time.Minute) // The outage may have begun with the last beat.
-				s.Logf("keeps %d, ordered %v, outage at %d for %v, of %d requests", r.keeps, r.ordered, r.outageAt, r.outageFor, r.count())
-				for _, key := range r.requireArrived(s, written) {
-					require.True(s, r.refusedAroundATake(key), "%v", key)
-				}
-				held := newOutbox(nil, s.export.Held)
-				require.NoError(s, held.load())
-				require.Empty(s, held.suspects, "the search ends")
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				for key, count := range r.stored {
-					require.True(s, count == 1 || r.keeps != keepsNothing, "%v was repeated", key)
-				}
-			})
-		})
-	}
 }
 
 func hasLabel(label string) func(labels.Labels, int64) bool {
@@ -276,7 +200,20 @@ func TestASearchHoldsUpNoOtherSeries(t *testing.T) {
 	})
 }
 
+func TestASearchGetsAheadWithASlowReceiver(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.to.delay.Store(int64(3 * time.Second))
+		s.stop()
+		s.raw.Write(samplesOf(1, 0, "host", "h", "bad", "1"))
+		s.write(many(200, time.Minute, 0, "host", "h")...)
+		s.start()
+		time.Sleep(2 * time.Minute)
+		s.check()
+	})
+}
+
 func TestALastingRefusalCostsFewRequestsAndEndsWhenTheReceiverRelents(t *testing.T) {
+	longtest.Skip(t)
 	inScene(t, func(s *scene) {
 		relents := time.Now().Add(20 * time.Minute).UnixMilli()
 		r := &moody{bad: func(name labels.Labels, t int64) bool { return name.Has("bad") || name.Has("dotted") && t < relents }}
@@ -297,24 +234,154 @@ func TestALastingRefusalCostsFewRequestsAndEndsWhenTheReceiverRelents(t *testing
 		scrape(40)
 		before := r.count()
 		scrape(40)
-		require.Less(s, r.count()-before, 2*5*1000, "each series is tested alone at most twice, in five requests")
+		require.Less(s, r.count()-before, 2*5*1000, "the budget")
 		scrape(4)
-		s.beat(time.Minute)
+		s.beat(maxLead + time.Minute) // The budget is spent, so the series wait until their refused samples are this old.
 		r.requireArrived(s, slices.DeleteFunc(written, func(one series.Series) bool { return one.Labels.Has("dotted") && one.Samples[0].T < relents }))
 	})
 }
 
-// Others have fed the receiver meanwhile, so it takes nothing for hours of the backlog, which are more than the allowance.
-func TestABacklogThatIsTooOldForHoursEndsWithWhatIsNot(t *testing.T) {
+// Others have fed the receiver meanwhile, so it takes nothing for hours of the backlog. That looks like an outage.
+func TestABacklogThatIsTooOldWaitsForTheOperator(t *testing.T) {
 	inScene(t, func(s *scene) {
-		oldest := time.Now().Add(-time.Hour).UnixMilli()
-		r := &moody{bad: func(_ labels.Labels, t int64) bool { return t < oldest }}
+		oldest := time.Now().Add(-time.Hour)
+		r := &moody{ordered: true, bad: func(_ labels.Labels, t int64) bool { return t < oldest.UnixMilli() }}
 		s.sendTo(r)
+		var log, metrics bytes.Buffer
+		s.export.Log = slog.New(slog.NewTextHandler(&log, nil))
+		s.export.Publish = func(text []byte) error { metrics = *bytes.NewBuffer(text); return nil }
 		written := many(100, 10*time.Hour, 0, "host", "h")
 		s.raw.Write(written...)
 		s.start()
 		s.beat(7 * time.Minute)
+		s.stop()
+		require.Empty(s, r.stored)
+		require.Contains(s, log.String(), `reason=refused debts=100 from=1999-12-31T14:01:00Z`)
+		require.Contains(s, log.String(), `err-mimir-sample`)
+		require.Contains(s, log.String(), "give those up with --give-up-before")
+		require.Contains(s, metrics.String(), "terrace_export_debts{reason=\"refused\"} 100\n")
+		require.Contains(s, metrics.String(), "terrace_export_waiting 1\n")
+
+		s.export.GiveUp = []Waiver{{Before: oldest}}
+		s.start()
+		s.beat(time.Minute)
 		r.requireArrived(s, written)
 		require.Less(s, r.count(), 54_000, "the number of samples that are too old")
+		s.stop()
+		require.Contains(s, log.String(), "Gave up owed samples")
+		require.Contains(s, metrics.String(), "terrace_export_debts{reason=\"refused\"} 0\n")
+		s.start()
+	})
+}
+
+func TestAWaiverWithASelectorLeavesOtherDebts(t *testing.T) {
+	inScene(t, func(s *scene) {
+		r := &moody{bad: hasLabel("bad")}
+		s.sendTo(r)
+		kept := many(2, 10*time.Minute, 0, "host", "h", "bad", "kept")
+		s.raw.Write(append(many(2, 10*time.Minute, 0, "host", "h", "bad", "waived"), kept...)...)
+		waiver, err := ParseWaiver(time.Now().Format(time.RFC3339) + ` {bad="waived"}`)
+		require.NoError(s, err)
+		s.export.GiveUp = []Waiver{waiver}
+		s.start()
+		s.beat(time.Minute)
+		s.stop()
+		r.bad = hasLabel("none")
+		s.start()
+		s.beat(time.Minute)
+		r.requireArrived(s, kept)
+		for key := range r.stored {
+			require.NotContains(s, key.series, "waived")
+		}
+	})
+}
+
+func TestWhatIsNoWaiverIsRefused(t *testing.T) {
+	for _, text := range []string{"", "1h", "2001-01-01", "2999-01-01T00:00:00Z", "2001-01-01T00:00:00Z {}", `{job="a"}`} {
+		_, err := ParseWaiver(text)
+		require.Error(t, err, text)
+	}
+}
+
+func TestOldSamplesGoBehindLiveOnesAndArriveOnceTheyAreTaken(t *testing.T) {
+	inScene(t, func(s *scene) {
+		r := &moody{ordered: true, bad: hasLabel("bad")}
+		s.sendTo(r)
+		s.start()
+		s.beat(time.Minute)
+		history, live := many(10, 48*time.Hour, 2*time.Hour, "host", "h"), many(10, time.Minute, 0, "host", "h")
+		s.raw.Write(history...)
+		s.raw.Write(live...)
+		time.Sleep(2 * pause)
+		r.requireArrived(s, live)
+		s.beat(5 * time.Minute)
+		require.Less(s, r.count(), 1500)
+		r.mu.Lock()
+		r.ordered = false
+		r.mu.Unlock()
+		s.beat(maxRetryPause)
+		r.requireArrived(s, history)
+	})
+}
+
+func TestAFullBookLosesNothing(t *testing.T) {
+	inScene(t, func(s *scene) {
+		relents := time.Now().Add(20 * time.Minute)
+		r := &moody{bad: func(name labels.Labels, _ int64) bool { return name.Has("bad") && time.Now().Before(relents) }}
+		s.sendTo(r)
+		s.export.maxSeries = 20
+		s.start()
+		var written []series.Series
+		for host := range 25 {
+			written = append(written, many(3, time.Minute, 0, "host", fmt.Sprint(host), "bad", "1")...)
+			s.raw.Write(written[3*host:]...)
+			s.beat(time.Minute)
+			owed := newBook(newReceiver("", nil, nil), 0)
+			require.NoError(s, owed.load(s.export.State))
+			require.Less(s, owed.series.Load(), int64(20+3*visitsAtOnce))
+		}
+		s.beat(maxRetryPause)
+		r.requireArrived(s, written)
+	})
+}
+
+func TestTheSamplesThatTheLastReleaseHeldAreSent(t *testing.T) {
+	inScene(t, func(s *scene) {
+		// The ledger and the cursors pass the samples, as that release's do.
+		written := many(3, 10*time.Minute, 0, "host", "h")
+		s.write(written...)
+		s.check()
+		r := &moody{bad: hasLabel("host")}
+		s.sendTo(r)
+		held := statefile.In[[]byte]{Dir: s.export.State, Name: heldFile}
+		require.NoError(s, held.Save(remotewrite.Encode(written)))
+		s.start()
+		time.Sleep(time.Minute)
+		s.cutPower()
+		_, err := held.Load()
+		require.ErrorIs(s, err, statefile.ErrDamaged, "that release refuses to start while there are debts")
+
+		r.bad = hasLabel("none")
+		s.start()
+		time.Sleep(time.Minute)
+		r.requireArrived(s, written)
+		_, err = s.export.State.Open(heldFile)
+		require.ErrorIs(s, err, fs.ErrNotExist)
+	})
+}
+
+func TestPointsAreSentAsDraftsIfTheReceiverTurnsOutToTakeThem(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		s.export.HTTP = &http.Client{Transport: &counter{status: http.StatusBadRequest}}
+		s.export.HoldRecorded = 0
+		s.start()
+		newRecorder(s.raw, 0).run(2*time.Minute, 2)
+		s.stop()
+		other := storetest.Start(s.T, store.Config{})
+		s.export.HTTP = &http.Client{Transport: agentOf(other)}
+		s.start()
+		time.Sleep(time.Minute)
+		require.Equal(s, linesIn(s.T, replica.View(s.raw.Admin())), linesIn(s.T, replica.View(other.Admin())))
 	})
 }

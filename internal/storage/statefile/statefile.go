@@ -33,12 +33,11 @@ type File[T any] string
 
 // Save replaces the file atomically.
 func (f File[T]) Save(value T) error {
-	body, err := cbor.Marshal(value)
+	data, err := encode(value)
 	if err != nil {
 		return err
 	}
-	header := binary.BigEndian.AppendUint32([]byte(magic), durable.Checksum(body))
-	return durable.Replace(string(f), append(header, body...), 0o600)
+	return durable.Replace(string(f), data, 0o600)
 }
 
 // Load reads the file.
@@ -47,9 +46,47 @@ func (f File[T]) Load() (value T, err error) {
 	if err != nil {
 		return value, err
 	}
+	return Decode[T](string(f), data)
+}
+
+// In is a Keeper in a directory that tests can replace.
+type In[T any] struct {
+	Dir  durable.Dir
+	Name string
+}
+
+// Save replaces the file atomically.
+func (f In[T]) Save(value T) error {
+	data, err := encode(value)
+	if err != nil {
+		return err
+	}
+	return f.Dir.Replace(f.Name, data)
+}
+
+// Load reads the file.
+func (f In[T]) Load() (value T, err error) {
+	data, err := durable.ReadFile(f.Dir, f.Name)
+	if err != nil {
+		return value, err
+	}
+	return Decode[T](f.Name, data)
+}
+
+func encode(value any) ([]byte, error) {
+	body, err := cbor.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	header := binary.BigEndian.AppendUint32([]byte(magic), durable.Checksum(body))
+	return append(header, body...), nil
+}
+
+// Decode reads the contents of a file. The name is for errors.
+func Decode[T any](name string, data []byte) (value T, err error) {
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
 	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != durable.Checksum(rest[4:]) {
-		return value, fmt.Errorf("%s is %w", string(f), ErrDamaged)
+		return value, fmt.Errorf("%s is %w", name, ErrDamaged)
 	}
 	err = wire.Decoder.Unmarshal(rest[4:], &value)
 	return value, err

@@ -1,6 +1,6 @@
 # One series' "too old" made an export give up other hosts (18.3)
 
-How an export judges a refusal has since been replaced: see [what an export may give up](../../decisions/what-an-export-may-give-up.md).
+How an export judges a refusal has since been replaced: see [what an export may give up](../../replaced/what-an-export-may-give-up.md).
 
 A model testing the clients found it, with export-drops-other-hosts-for-one-old-series.py: 60 to 140 of 6,120 samples were never sent.
 

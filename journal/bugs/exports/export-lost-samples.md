@@ -1,6 +1,6 @@
 # An export lost and repeated samples (7.1, 7.3)
 
-How an export judges a refusal has since been replaced: see [what an export may give up](../../decisions/what-an-export-may-give-up.md).
+How an export judges a refusal has since been replaced: see [what an export may give up](../../replaced/what-an-export-may-give-up.md).
 
 **Found by** a model testing the clients, with real receivers.
 

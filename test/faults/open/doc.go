@@ -4,5 +4,6 @@
 // With the argument "control" it leaves the trigger out. A fix replaces its script with a quick Go test.
 // The scripts import testdata/harness.py, unless their folder has its own. To run one by hand, put testdata in PYTHONPATH.
 //
+// The scripts in folders named "passing" show no bug. Each needs the folder above it in PYTHONPATH.
 // The scripts in testdata/witnessed/by-hand hold clusters against a real Prometheus. They need testdata/restores in PYTHONPATH.
 package open

@@ -1,5 +1,7 @@
 # An export passes no held sample (the rest of 23.1)
 
+Replaced by [An export keeps its debts](../decisions/an-export-keeps-its-debts.md).
+
 **The problem.** A receiver insists on order, takes empty requests, and refuses every sample for some seconds. A backlog of 5 hours then lost thousands of samples.
 [A review](../measurements/review-of-changed-tests-and-limits.md#the-exports-two-losses) found it. The search went on past a sample that was refused alone, on the word of an
 empty request. Once the receiver was mended, it took a later sample first, which made the earlier ones out of order or too old.
@@ -14,7 +16,7 @@ To give a sample up takes a *witness*: another sample that the receiver takes be
 | Witness | Why not, or why |
 |---|---|
 | An empty request | The cause of the bug. |
-| Go ahead, but offer the old samples again first | [Tried](../replaced/export-lead.md). It still lost 139 to 464 samples in 4 of 23 outages. |
+| Go ahead, but offer the old samples again first | [Tried](export-lead.md). It still lost 139 to 464 samples in 4 of 23 outages. |
 | A repeat of a sample that was taken | There is none after a start, and VictoriaMetrics counts repeats twice. It is kept for receivers that refuse probes. |
 | A bare probe series | A limit on labels, or a route, may pass it and refuse every real sample. Then all would be given up. At another Terrace it would have none of the sender's hosts. |
 | A staleness marker as the probe | No query shows it. But a receiver that drops NaN before it looks further would see an empty request. We did not test for one. |

@@ -1,5 +1,7 @@
 # What an export may give up (18.3, 23.1 to 23.4)
 
+Replaced by [An export keeps its debts](../decisions/an-export-keeps-its-debts.md).
+
 The walk past refused samples, the scout's steps and most of what is left below have since been replaced. See [An export passes no held sample](an-export-passes-no-held-sample.md).
 
 **Found by** a model testing the export against Cortex 1.21.1 and VictoriaMetrics 1.151.0.
