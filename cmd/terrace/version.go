@@ -9,7 +9,7 @@ import (
 )
 
 // sourceVersion is the newest version in the changelog.
-const sourceVersion = "v0.5.0"
+const sourceVersion = "v0.6.0"
 
 // release is set by the linker in a release build.
 var release string

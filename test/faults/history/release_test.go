@@ -26,12 +26,13 @@ import (
 var rollFrom = flag.String("from", "", "A terrace binary from which to roll, in place of the previous release.")
 
 const (
-	// thisRelease begins the version of this source. previousRelease is the one that it must roll from, and is empty for the first that makes the promise.
-	thisRelease                   = "terrace v0.5."
-	previousRelease peers.Program = ""
+	// thisRelease begins the version of this source. previousRelease is the one that it must roll from.
+	thisRelease     = "terrace v0.6."
+	previousRelease = peers.SixthRelease
 
-	// rollFault is what -faults knows these tests by.
-	rollFault = "roll a release"
+	// These are what -faults knows the tests by.
+	rollFromFault = "roll a release from the previous"
+	rollToFault   = "roll a release to the next"
 )
 
 // renamedCalls makes the most different neighbour that docs/formats/wire.md allows: it shares only the calls that last.
@@ -63,11 +64,8 @@ func TestThePreviousReleaseIsNamed(t *testing.T) {
 }
 
 func TestRollingFromThePreviousRelease(t *testing.T) {
-	skipUnlessRolling(t)
+	skipUnlessChosen(t, rollFromFault)
 	from := *rollFrom
-	if from == "" && previousRelease == "" {
-		t.Skip("no earlier release promises a rolling upgrade")
-	}
 	if from == "" {
 		from = trial.Released(t, previousRelease)
 	}
@@ -75,13 +73,13 @@ func TestRollingFromThePreviousRelease(t *testing.T) {
 }
 
 func TestRollingToAReleaseThatRenamesItsCalls(t *testing.T) {
-	skipUnlessRolling(t)
+	skipUnlessChosen(t, rollToFault)
 	roll(t, cluster.Binary(t, "terrace"), buildCuttingSoon(t, renamedCalls...))
 }
 
-func skipUnlessRolling(t *testing.T) {
+func skipUnlessChosen(t *testing.T, name string) {
 	longtest.Skip(t)
-	isChosen, err := regexp.MatchString(*only, rollFault)
+	isChosen, err := regexp.MatchString(*only, name)
 	require.NoError(t, err)
 	if !isChosen {
 		t.Skip("no fault matches -faults")

@@ -36,6 +36,7 @@ const (
 	ThirdRelease  Program = FirstRelease + "@8b12857"
 	FourthRelease Program = FirstRelease + "@3b452cf"
 	FifthRelease  Program = FirstRelease + "@fa30e3c4"
+	SixthRelease  Program = FirstRelease + "@5524e0d2"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the

@@ -15,6 +15,7 @@ var releaseCommits = map[Program]string{
 	ThirdRelease:  "8b128577da92eaf03e49bea971b9271314c7f77b",
 	FourthRelease: "3b452cfc8c6b4ade08ac11a209254c380a749ef1",
 	FifthRelease:  "fa30e3c42ec4e51921d66eac5e619466a198ee4c",
+	SixthRelease:  "5524e0d2c08fcd157afb1ee257835caa37c92078",
 }
 
 // ErrNoHistory says that a release cannot be built, as in a shallow clone or an unpacked archive.

@@ -40,7 +40,7 @@ var (
 	// releasesToConvert have stores that terrace upgrade must convert.
 	releasesToConvert = map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease, "8b12857": peers.ThirdRelease}
 	// releasesWithLogs have stores of logs and blocks, which a later release opens as they are.
-	releasesWithLogs = map[string]peers.Program{"3b452cf": peers.FourthRelease, "fa30e3c4": peers.FifthRelease}
+	releasesWithLogs = map[string]peers.Program{"3b452cf": peers.FourthRelease, "fa30e3c4": peers.FifthRelease, "5524e0d2": peers.SixthRelease}
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }

@@ -17,7 +17,7 @@ import (
 func main() {
 	all := []peers.Program{
 		peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector, peers.Cortex, peers.LabelProxy,
-		peers.FirstRelease, peers.SecondRelease, peers.ThirdRelease, peers.FourthRelease, peers.FifthRelease,
+		peers.FirstRelease, peers.SecondRelease, peers.ThirdRelease, peers.FourthRelease, peers.FifthRelease, peers.SixthRelease,
 	}
 	chosen := all
 	if len(os.Args) > 1 {
