@@ -26,8 +26,6 @@ type mendBacklog struct {
 	upgraded int64
 	// rules are by id.
 	rules map[string]*ruleBacklog
-	// steps is how many times one read may have. It shrinks while reads do not fit in memory.
-	steps int64
 	// hasCollected is unset while it knows only what a mark has told it.
 	hasCollected bool
 }
@@ -41,13 +39,11 @@ type ruleBacklog struct {
 	settledAt time.Time
 	// hindered has the stale times whose last mend learnt nothing. They go after all others, so that they hold up none.
 	hindered pane.Spans
-	// steps is how many times one mend may have. It shrinks while the rule's mends fail whole.
-	steps int64
 }
 
 // newMendBacklog returns that of a group which had come so far.
 func newMendBacklog(from mendMark, losses Losses) *mendBacklog {
-	b := &mendBacklog{asOf: from.asOf, horizon: from.through - 1, installed: from.installed, gaps: map[string]bool{}, rules: map[string]*ruleBacklog{}, steps: mendSteps}
+	b := &mendBacklog{asOf: from.asOf, horizon: from.through - 1, installed: from.installed, gaps: map[string]bool{}, rules: map[string]*ruleBacklog{}}
 	b.upgraded = from.upgraded
 	for _, gap := range losses.Gaps {
 		b.gaps[gap.ID] = gap.Found < from.through
@@ -57,7 +53,7 @@ func newMendBacklog(from mendMark, losses Losses) *mendBacklog {
 
 func (b *mendBacklog) of(r *recorder) *ruleBacklog {
 	if b.rules[r.id] == nil {
-		b.rules[r.id] = &ruleBacklog{settled: map[int64]uint64{}, steps: mendSteps}
+		b.rules[r.id] = &ruleBacklog{settled: map[int64]uint64{}}
 	}
 	return b.rules[r.id]
 }
@@ -133,11 +129,14 @@ func (b *mendBacklog) agendaFor(rules []*recorder, within pane.Span, losses Loss
 	return agenda
 }
 
-// nextTasks takes the newest times off an agenda, as many as one read is to have. They come in the order of the group's rules.
-func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda) (tasks []*task) {
+// nextTasks takes the newest times off an agenda, as many as one read can have of any one rule. They come in the order of the group's rules.
+func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda, sizes *mendSizes) (tasks []*task) {
 	var all pane.Spans
-	for _, times := range agenda {
-		all = all.Union(times)
+	steps := int64(mendSteps)
+	for r, times := range agenda {
+		if len(times) > 0 {
+			all, steps = all.Union(times), min(steps, sizes.mostSteps(r))
+		}
 	}
 	if len(all) == 0 {
 		return nil
@@ -145,7 +144,7 @@ func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda) (tasks []*task) {
 	interval, _ := l.intervals()
 	all = all.Coarsen(windowGap*interval, math.MaxInt)
 	window := all[len(all)-1]
-	window.From = max(window.From, window.To-b.steps*interval)
+	window.From = max(window.From, window.To-steps*interval+1)
 	var written pane.Changes
 	for _, r := range l.recorders {
 		times, isListed := agenda[r]
@@ -157,7 +156,6 @@ func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda) (tasks []*task) {
 		}
 		own, span := b.of(r), times.Hull()
 		own.touch(passedOn)
-		span.From = max(span.From, span.To-own.steps*interval)
 		agenda[r] = agenda[r].Subtract(pane.Spans{span})
 		tasks = append(tasks, &task{recorder: r, span: span, horizon: b.horizon, upgraded: b.upgraded, settled: own.settled})
 		if slices.ContainsFunc(r.timesIn(span), func(t int64) bool { _, isSettled := own.settled[t]; return !isSettled }) {
@@ -171,7 +169,7 @@ func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda) (tasks []*task) {
 func (b *mendBacklog) complete(t *task, left stored) {
 	own := b.of(t.recorder)
 	own.stale = own.stale.Subtract(pane.Spans{t.span})
-	own.steps, own.settledAt = min(2*own.steps, mendSteps), time.Now()
+	own.settledAt = time.Now()
 	for _, at := range slices.Concat(t.timesIn(t.span), left.of(t.id).timesIn(t.span)) {
 		own.settled[at] = t.digestAt(left, at)
 	}
@@ -184,10 +182,4 @@ func (b *mendBacklog) complete(t *task, left stored) {
 	}
 	own.touch(t.postponed)
 	own.hindered = own.hindered.Subtract(pane.Spans{t.span}).Union(t.unknown.Subtract(t.untried))
-}
-
-// fewerSteps returns half of those that a span has.
-func fewerSteps(l *lineage, span pane.Span) int64 {
-	interval, _ := l.intervals()
-	return max(1, (span.To-span.From)/interval/2)
 }

@@ -35,8 +35,6 @@ const (
 	roundPatience = 25 * time.Second
 	// For each kind of mend, an engine has so many queries and so many reads under way.
 	mendQueries, mendReads = 2, 4
-	// mendShare is the part of the engine's memory that one read may take, and past which no other of its kind begins.
-	mendShare = 32
 )
 
 var errPaused = errors.New("mends wait while the engine's panes are late")
@@ -45,6 +43,9 @@ var errPaused = errors.New("mends wait while the engine's panes are late")
 type mends struct {
 	urgent, ordinary mendLane
 	losses           knownLosses
+	sizes            mendSizes
+	// openSeries is the room of the series that evaluations end by themselves.
+	openSeries room
 	// menders are by the name of their lineage. Only Run changes it, under Ruler.mu.
 	menders map[string]*mender
 }
@@ -56,8 +57,10 @@ type mendLane struct {
 	bytes atomic.Int64
 }
 
-func newMends() *mends {
+func newMends(account *memory.Account) *mends {
 	m := &mends{losses: knownLosses{gate: await.NewGate(1)}, menders: map[string]*mender{}}
+	m.openSeries.limit = partOf(account, openSeriesShare)
+	m.sizes.room, m.sizes.weights = partOf(account, mendShare), map[string]float64{}
 	for _, lane := range []*mendLane{&m.urgent, &m.ordinary} {
 		lane.queries, lane.reads = await.NewGate(mendQueries), await.NewGate(mendReads)
 	}
@@ -85,6 +88,7 @@ type mender struct {
 // tendMenders keeps one going for each group that falls to this engine, and that has times to mend.
 func (r *Ruler) tendMenders(ctx context.Context, v view) {
 	lineages := r.lineages()
+	r.mends.sizes.prune(lineages)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	unwanted := maps.Clone(r.mends.menders)
@@ -168,7 +172,7 @@ func (m *mender) run(ctx context.Context) {
 }
 
 func (m *mender) report(l *lineage, err error) {
-	if errors.Is(err, errPaused) || errors.Is(err, errOutOfTime) || errors.Is(err, errOvertaken) {
+	if err != nil && !isFault(err) {
 		return
 	}
 	if err != nil && m.failure == nil {
@@ -178,6 +182,11 @@ func (m *mender) report(l *lineage, err error) {
 }
 
 var errOutOfTime = errors.New("the group's turn has ended")
+
+// isFault is false for nil, and for the errors with which a mend only gives way.
+func isFault(err error) bool {
+	return err != nil && !errors.Is(err, errPaused) && !errors.Is(err, errOutOfTime) && !errors.Is(err, errOvertaken)
+}
 
 // turn mends what it can before a deadline, the newest times first. Unless it is whole, it takes only urgent times that were mended before.
 func (m *mender) turn(ctx context.Context, l *lineage, isWhole bool, deadline time.Time) error {
@@ -290,66 +299,81 @@ func (t turn) mendWithin(ctx context.Context, rules []*recorder, within pane.Spa
 func (t turn) mendAll(ctx context.Context, agenda mendAgenda, isRecent bool) (failure error) {
 	fruitless := map[string]int{}
 	for {
-		tasks := t.backlog.nextTasks(t.lineage, agenda)
+		tasks := t.backlog.nextTasks(t.lineage, agenda, &t.ruler.mends.sizes)
 		if len(tasks) == 0 {
 			return failure
 		}
-		var urgent, ordinary []*task
 		for _, one := range tasks {
-			if isRecent && one.isWatched {
-				urgent = append(urgent, one)
-			} else {
-				ordinary = append(ordinary, one)
-			}
+			one.isUrgent = isRecent && one.isWatched
 		}
-		err := t.mendOnce(ctx, urgent, ordinary)
+		urgent, ordinary := byUrgency(tasks)
+		var done []*task
+		err := t.ruler.mends.sizes.inParts(slices.Concat(urgent, ordinary), func(part mendPart) error {
+			err := t.mendOnce(ctx, part)
+			if err == nil {
+				done = append(done, part.tasks...)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		for _, one := range tasks {
+		for _, one := range done {
 			failure = cmp.Or(failure, one.err, one.hindrance, one.refusal)
 			if one.hindrance != nil && !one.hasDecided {
 				fruitless[one.id]++
 			}
 			r := t.lineage.byID[one.id]
-			agenda[r] = agenda[r].Union(one.untried.Intersect(pane.Spans{one.span}))
-			if one.err != nil || fruitless[one.id] == 2 || errors.Is(one.hindrance, errPaused) {
+			if times, isListed := agenda[r]; isListed {
+				agenda[r] = times.Union(one.untried.Intersect(pane.Spans{one.span}))
+			}
+			if one.err != nil || fruitless[one.id] >= 2 || errors.Is(one.hindrance, errPaused) {
 				delete(agenda, r)
 			}
 		}
 	}
 }
 
-// mendOnce reads the store once for some tasks. It fails if that does, and otherwise each task has its own outcome.
-func (t turn) mendOnce(ctx context.Context, urgent, ordinary []*task) error {
-	r, tasks, lane := t.ruler, slices.Concat(urgent, ordinary), &t.ruler.mends.ordinary
+func byUrgency(tasks []*task) (urgent, ordinary []*task) {
+	for _, one := range tasks {
+		if one.isUrgent {
+			urgent = append(urgent, one)
+		} else {
+			ordinary = append(ordinary, one)
+		}
+	}
+	return urgent, ordinary
+}
+
+// mendOnce reads the store once for a part. It fails if that does, and otherwise each task has its own outcome.
+func (t turn) mendOnce(ctx context.Context, part mendPart) error {
+	r, lane := t.ruler, &t.ruler.mends.ordinary
+	urgent, ordinary := byUrgency(part.tasks)
 	if len(urgent) > 0 {
 		lane = &r.mends.urgent
 	}
 	ctx, release := r.charged(ctx)
 	defer release()
-	m, err := t.read(ctx, lane, tasks)
+	m, err := t.read(ctx, lane, part)
 	if err != nil {
 		return err
 	}
-	bytes := memory.HoldOf(ctx).Bytes()
-	lane.bytes.Add(bytes)
-	defer lane.bytes.Add(-bytes)
+	lane.bytes.Add(m.readBytes)
+	defer lane.bytes.Add(-m.readBytes)
 
-	tasks = slices.DeleteFunc(tasks, func(one *task) bool { return m.unsettled(one).Empty() })
-	if len(tasks) > 0 {
+	unsettled := slices.DeleteFunc(slices.Clone(part.tasks), func(one *task) bool { return m.unsettled(one).Empty() })
+	// A large mend asks for a round if it needs one. With a wait for each part, it would fall behind its group's new times.
+	if isSmall := part.isWhole && m.readBytes < r.mends.sizes.room/4; isSmall && len(unsettled) > 0 {
 		r.awaitRound(ctx, m.read)
 	}
 	t.evaluate(schedule.With(ctx, schedule.Live), m, &r.mends.urgent, urgent)
 	t.evaluate(schedule.With(ctx, schedule.Background), m, &r.mends.ordinary, ordinary)
-	for _, one := range slices.Concat(urgent, ordinary) {
-		switch {
-		case one.err == nil:
-			t.backlog.complete(one, m.stored)
-		case !errors.Is(one.err, errPaused) && !errors.Is(one.err, errOutOfTime) && !errors.Is(one.err, errOvertaken):
-			t.backlog.of(one.recorder).steps = fewerSteps(t.lineage, one.span)
+	for _, one := range part.tasks {
+		if one.err != nil {
+			continue
 		}
-		if one.err == nil && slices.Contains(tasks, one) && one.span.To == one.horizon {
+		t.backlog.complete(one, m.stored)
+		if slices.Contains(unsettled, one) && one.span.To == one.horizon {
 			t.clashes.Store(one.id, one.clash)
 		}
 	}
@@ -357,34 +381,18 @@ func (t turn) mendOnce(ctx context.Context, urgent, ordinary []*task) error {
 }
 
 // read waits for a place and for room, and begins a mend.
-func (t turn) read(ctx context.Context, lane *mendLane, tasks []*task) (*mend, error) {
-	room := partOf(t.ruler.env.Memory, mendShare)
+func (t turn) read(ctx context.Context, lane *mendLane, part mendPart) (*mend, error) {
 	err := t.enter(ctx, lane, lane.reads)
 	if err != nil {
 		return nil, err
 	}
 	defer lane.reads.Leave()
-	for lane.bytes.Load() > room {
+	for lane.bytes.Load() > t.ruler.mends.sizes.room {
 		if !await.Sleep(ctx, step) || time.Now().After(t.deadline) {
 			return nil, errOutOfTime
 		}
 	}
-	if t.backlog.steps == 1 { // No smaller read would do.
-		room = 0
-	}
-	m, err := t.ruler.beginMend(ctx, tasks, t.losses, room)
-	if err != nil {
-		var all []pane.Span
-		for _, one := range tasks {
-			all = append(all, one.span)
-		}
-		t.backlog.steps = fewerSteps(t.lineage, pane.Set(all...).Hull())
-		return nil, err
-	}
-	if memory.HoldOf(ctx).Bytes() < partOf(t.ruler.env.Memory, 2*mendShare) {
-		t.backlog.steps = min(2*t.backlog.steps, mendSteps)
-	}
-	return m, nil
+	return t.ruler.beginMend(ctx, part, t.losses)
 }
 
 // evaluate gives up its place after each task, so that groups take turns.

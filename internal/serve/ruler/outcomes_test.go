@@ -32,12 +32,19 @@ var awkwardForms = []string{
 }
 
 // This is TestRulesEqualPrometheusOnTheFinalSamples for what hinders a mend: awkward expressions, slow queries,
-// a limit on steps, queries that fail now and then, and a quota.
+// a limit on steps, queries that fail now and then, a quota, and little memory.
 func TestHinderedMendsEqualPrometheusOnTheFinalSamples(t *testing.T) {
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	first, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_FIRST_SEED"), 10, 64)
 	eachSeedFrom(t, first, cmp.Or(seeds, longtest.Size[uint64](2, 6)), func(w *world, random *rand.Rand) {
 		isOverQuota := w.hinderMends(random)
+		if random.IntN(2) == 0 { // A few rules' times then fill a mend's room.
+			w.ceiling = 4 << 20
+			w.roundEvery.Store(int64(10 * time.Second))
+			for id := range len(w.engines) {
+				w.restartAfter(fmt.Sprint(id), 0)
+			}
+		}
 		f := startFleet(w, random)
 		time.Sleep(6 * time.Minute)
 		f.rules = awkwardRules(random)

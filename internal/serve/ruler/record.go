@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // record adds a recording rule's result to a batch.
@@ -26,15 +27,41 @@ func (g *group) record(ctx context.Context, r *rule, out *batch) error {
 	if err != nil {
 		return err
 	}
+	// The result was charged for as the expression gave it, without the rule's name and labels.
+	err = memory.HoldOf(ctx).Add(int64(len(samples)) * (batchedBytes + 2*int64(len(v.spec.Record)) + 2*int64(v.spec.labels.ByteSize())))
+	if err != nil {
+		return err
+	}
 	out.add(r, samples, g.ruler.clashOf(g.key, r.spec.id))
 	return nil
+}
+
+// openSeriesShare is the part of an engine's memory that has the series which its recording rules must end.
+const openSeriesShare = 8
+
+// fitOpenSeries has the group's recording rules forget their open series if there is no room for them. Mends then end those.
+func (g *group) fitOpenSeries() {
+	const entryBytes = 80
+	for _, r := range g.rules {
+		if r.alerting != nil {
+			continue
+		}
+		var bytes int64
+		for key := range r.written {
+			bytes += entryBytes + 2*int64(len(key))
+		}
+		if r.allowance.cover(bytes) != nil {
+			r.written, bytes = seriesSet{}, 0
+		}
+		r.allowance.set(bytes)
+	}
 }
 
 // findOpenSeries learns what other engines have left open of the group's rules, and ends the series of the rules that
 // they replace at this time. If the store fails, a mend or the lookback ends those series.
 func (g *group) findOpenSeries(ctx context.Context, out *batch) {
 	at := out.at.UnixMilli()
-	q := draftQuery{span: pane.Span{From: at - g.lineage.lookback(), To: at}}
+	q := draftQuery{span: pane.Span{From: at, To: at}, lookback: g.lineage.lookback()}
 	var takenOver []*rule
 	for _, r := range g.rules {
 		if r.takenOver && r.alerting == nil {

@@ -44,6 +44,8 @@ type corrections struct {
 	pending map[string]series.Series
 	points  int
 	bytes   int
+	// draftBytes is what they have added to the drafts that were read.
+	draftBytes int64
 }
 
 // revise adds the drafts that turn what is stored into a revision, and brings what is stored up to date.
@@ -67,6 +69,7 @@ func (c *corrections) revise(stored *drafts, to revision) {
 				next.number = old.number + 1
 			}
 			stored.put(key, next)
+			c.draftBytes += draftBytes + int64(len(key)+point.Bytes())
 			c.add(replica.Draft(stored.names[key], to.id, next.number), point)
 		}
 	}
@@ -129,7 +132,7 @@ func (c *corrections) add(name labels.Labels, point series.Sample) {
 func (r *Ruler) store(ctx context.Context, c corrections) (refused map[string]error, _ error) {
 	refused = map[string]error{}
 	for len(c.pending) > 0 {
-		write := takeSome(c.pending)
+		write := takeSome(c.pending, func(_ string, s series.Series) series.Series { return s })
 		refusals, err := r.write(ctx, write)
 		if err != nil {
 			return nil, err
@@ -150,7 +153,7 @@ func (r *Ruler) store(ctx context.Context, c corrections) (refused map[string]er
 
 // rewrite makes the series of an alerting rule show just some results and their markers, at the points of a span that are in scope.
 func (r *Ruler) rewrite(ctx context.Context, d *definition, s *spec, span pane.Span, results map[int64]promql.Vector, inScope func(key string, t int64) bool) error {
-	all, err := r.readDrafts(ctx, draftQuery{ids: []string{s.id}, metrics: s.metrics(), span: pane.Span{From: span.From - d.lookback(), To: span.To}})
+	all, err := r.readDrafts(ctx, draftQuery{ids: []string{s.id}, metrics: s.metrics(), span: span, lookback: d.lookback()})
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,9 @@ func (s *loggedStore) currentLosses() Losses {
 // storeHistory implements StoreHistory.
 type storeHistory struct{ *world }
 
-func (storeHistory) AsOf() int64 { return time.Now().UnixMilli() }
+func (h storeHistory) AsOf() int64 {
+	return time.Now().Truncate(time.Duration(h.roundEvery.Load())).UnixMilli()
+}
 
 func (h storeHistory) PanesLate() bool { return h.wrong().panesLate }
 

@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"regexp"
@@ -22,10 +21,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
-// draftBytes is about what one float takes in drafts, and storedSeriesBytes what a series does besides two copies of its labels.
-const draftBytes, storedSeriesBytes = 120, 100
-
-var errTooManyDrafts = errors.New("the stored points are too many to be mended at once")
+const (
+	// draftBytes is about what one float takes in drafts, and storedSeriesBytes what a series does besides two copies of its labels.
+	draftBytes, storedSeriesBytes = 120, 300
+	// earlierBytes is what a point of the lookback takes while it is read.
+	earlierBytes = 20
+)
 
 // stored is what one read has found, by the id of the rule that wrote it. What senders wrote is under replica.Undrafted.
 type stored map[string]*drafts
@@ -54,6 +55,8 @@ func (s stored) goingOn(at int64, rules []*recorder) seriesSet {
 type drafts struct {
 	names seriesSet
 	at    map[int64]map[string]draft
+	// bytes is what the read has charged for them.
+	bytes int64
 }
 
 type draft struct {
@@ -117,7 +120,9 @@ func (d *drafts) digestAt(t int64) (digest uint64) {
 type draftQuery struct {
 	ids, metrics []string
 	span         pane.Span
-	// mostBytes, unless it is 0, makes the read fail with errTooManyDrafts if they take more.
+	// lookback is how many milliseconds before the span it looks for open series, and for the times that a rule has run at.
+	lookback int64
+	// mostBytes, unless it is 0, makes the read fail with errPartTooLarge if they take more.
 	mostBytes int64
 }
 
@@ -149,24 +154,37 @@ func (q *draftQuery) matchers() []*labels.Matcher {
 
 // readDrafts makes one read of the store, and charges what it keeps to the hold of ctx.
 func (r *Ruler) readDrafts(ctx context.Context, q draftQuery) (stored, error) {
-	all, total := stored{}, int64(0)
-	err := r.eachStored(ctx, q.span, q.matchers(), func(s storage.Series) error {
+	all, lookbacks, total := stored{}, map[string]lookback{}, int64(0)
+	span, hold := pane.Span{From: q.span.From - q.lookback, To: q.span.To}, memory.HoldOf(ctx)
+	err := r.eachStored(ctx, span, q.matchers(), func(s storage.Series) error {
 		id, number := replica.DraftOf(s.Labels())
 		own, name := all.of(id), replica.Shown(s.Labels()).Copy()
 		key, bytes := own.names.add(name), int64(storedSeriesBytes+2*name.ByteSize())
-		err := eachSample(s, q.span, func(point series.Sample) {
+		var before []earlierPoint
+		err := eachSample(s, span, func(point series.Sample) {
+			if point.T < q.span.From {
+				before = append(before, earlierPoint{at: point.T, number: int32(number), isStale: point.Stale(), isWithdrawn: replica.IsWithdrawn(point)})
+				return
+			}
 			own.put(key, draft{point, number})
 			bytes += draftBytes
 			if point.H != nil {
 				bytes += int64(point.H.Size())
 			}
 		})
-		total += bytes
-		if q.mostBytes > 0 && total > q.mostBytes {
-			return errTooManyDrafts
+		if lookbacks[id] == nil {
+			lookbacks[id] = lookback{}
 		}
-		return cmp.Or(err, memory.HoldOf(ctx).Add(bytes))
+		bytes += earlierBytes * int64(lookbacks[id].add(key, before))
+		own.bytes, total = own.bytes+bytes, total+bytes
+		if q.mostBytes > 0 && total > q.mostBytes {
+			return errPartTooLarge
+		}
+		return cmp.Or(err, hold.Add(bytes))
 	})
+	for id, own := range lookbacks {
+		own.putLast(all.of(id), id != replica.Undrafted)
+	}
 	return all, err
 }
 

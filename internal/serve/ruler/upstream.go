@@ -25,21 +25,25 @@ func (r *Ruler) mendInputs(ctx context.Context, d *definition, s *spec, span pan
 	if err != nil {
 		return err
 	}
-	ctx, release := r.charged(ctx)
-	defer release()
-	m, err := r.beginMend(ctx, tasks, losses, 0)
-	if err != nil {
-		return err
-	}
-	for _, t := range tasks {
-		m.prepare(ctx, t)
-		m.evaluate(ctx, t)
-	}
-	m.finish(ctx)
-	for _, t := range tasks {
-		err = cmp.Or(err, t.err, t.hindrance)
-	}
-	return err
+	var failure error
+	err = r.mends.sizes.inParts(tasks, func(part mendPart) error {
+		ctx, release := r.charged(ctx)
+		defer release()
+		m, err := r.beginMend(ctx, part, losses)
+		if err != nil {
+			return err
+		}
+		for _, t := range part.tasks {
+			m.prepare(ctx, t)
+			m.evaluate(ctx, t)
+		}
+		m.finish(ctx)
+		for _, t := range part.tasks {
+			failure = cmp.Or(failure, t.err, t.hindrance)
+		}
+		return nil
+	})
+	return cmp.Or(err, failure)
 }
 
 // need is the times of a recording rule that an alert reads.
