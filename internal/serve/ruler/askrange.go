@@ -126,7 +126,7 @@ func (s *sweep) askRange(ctx context.Context, times []time.Time) error {
 	request := s.rule.group.requestFor(ctx, s.rule.spec, s.writesBefore)
 	request.Start, request.End, request.Step = times[0].UnixMilli(), times[len(times)-1].UnixMilli(), s.rule.group.interval.Milliseconds()
 	evaluated, hold := 0, memory.HoldOf(ctx)
-	err := s.ruler.query(ctx, request, func(answer *query.Answer) error {
+	err := s.ruler.query(ctx, s.rule, request, func(answer *query.Answer) error {
 		matrix, isMatrix := query.Plain(answer.Value).(promql.Matrix)
 		if !isMatrix || answer.EvaluatedAt < request.Start {
 			return errors.New("a range query of the rule has given no steps")

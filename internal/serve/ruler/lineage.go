@@ -39,6 +39,7 @@ type recorder struct {
 	versions   []output
 	// isWatched is set if an alerting rule reads it, by itself or through other rules.
 	isWatched bool
+	readership
 }
 
 // trace returns the lineages that have recorders. It takes the current versions as link returns them, and the ended ones.
@@ -70,6 +71,7 @@ func trace(current, ended []*definition) (all []*lineage) {
 		l.alerts.findRecorders()
 		all = append(all, l.alerts)
 	}
+	everyOutput.noteReaders(slices.Concat(copies, current))
 	for _, d := range current {
 		d.formerInputs = map[string]formerInputs{}
 		for _, s := range d.specs {

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -39,6 +40,8 @@ type ruleBacklog struct {
 	settledAt time.Time
 	// hindered has the stale times whose last mend learnt nothing. They go after all others, so that they hold up none.
 	hindered pane.Spans
+	// exactFrom is the first time from which its points are exact or stale, or 0 before the first collection.
+	exactFrom int64
 }
 
 // newMendBacklog returns that of a group which had come so far.
@@ -96,6 +99,9 @@ func (b *mendBacklog) collect(l *lineage, changed pane.Changes, losses Losses, a
 			}
 		} else {
 			own.touch(r.reading(changed).Union(pane.Set(pane.Span{From: b.horizon + 1, To: min(horizon, r.until())})))
+			own.exactFrom = cmp.Or(own.exactFrom, r.exactFrom(b.horizon))
+			own.touch(r.approximate(own.exactFrom))
+			own.exactFrom = r.exactFrom(math.MaxInt64)
 			// Another engine may have written its metric, such as one that was thought dead. So may a rival.
 			written := changed.Of(pane.MetricsOf(r.metric))
 			own.stale = own.stale.Union(written).Union(r.endsAfter(written))

@@ -31,7 +31,7 @@ var awkwardForms = []string{
 	`limitk(2, level > 5 or work)`,
 }
 
-// This is TestRulesEqualPrometheusOnTheFinalSamples for what hinders a mend: awkward expressions, slow queries,
+// This is TestRulesEqualPrometheusOnTheFinalSamples for what hinders a mend: awkward expressions, slow queries, sketches,
 // a limit on steps, queries that fail now and then, a quota, and little memory.
 func TestHinderedMendsEqualPrometheusOnTheFinalSamples(t *testing.T) {
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
@@ -89,6 +89,9 @@ func awkwardRules(random *rand.Rand) ruleFiles {
 		file.records[random.IntN(2)].expr = awkwardForms[random.IntN(len(awkwardForms))]
 	}
 	files[0].alerts[0] = fmt.Sprintf(`{alert: Prompt0_0, expr: '%s'}`, awkwardForms[random.IntN(2)])
+	if random.IntN(2) == 0 {
+		files[0].records[0].expr, files[0].alerts[1] = `quantile(0.5, level)`, `{alert: Prompt0_1, expr: 'r:0_0 >= quantile(0.5, level + 0)'}`
+	}
 	files[2].alerts, files[2].records[1].expr = nil, `level * scalar(sum(level))`
 	return files
 }
@@ -103,12 +106,12 @@ func (w *world) hinderMends(random *rand.Rand) (isOverQuota func(string) bool) {
 			request.Origin = query.FromSummary // There are none, so it is refused.
 		}
 		if !isMend(ctx) {
-			return w.answer(ctx, request)
+			return w.answerWithSketches(ctx, request)
 		}
 		if request.Step > 0 && (request.End-request.Start)/request.Step >= mostSteps || (time.Now().Unix()/60+request.End/5000)%failsEvery == 0 {
 			return nil, errDown
 		}
-		answer, err := w.answer(ctx, request)
+		answer, err := w.answerWithSketches(ctx, request)
 		if err != nil && request.Step > 0 {
 			await.Sleep(ctx, rangeTakes)
 		}

@@ -97,6 +97,7 @@ func (r *Ruler) tasksFor(ctx context.Context, needs map[*recorder]need, inputs [
 		shortest, _ := w.intervals()
 		horizon, n := r.env.Now().Add(-w.newest().settle).UnixMilli(), needs[w]
 		stale := w.reading(changed).Union(pane.Set(pane.Span{From: min(mended, n.newest), To: horizon}))
+		stale = stale.Union(w.approximate(w.exactFrom(mended)))
 		oldest := max(w.since(), min(n.newest, max(n.all.From, n.all.To-mendSteps*shortest)))
 		stale = stale.Intersect(pane.Set(pane.Span{From: oldest, To: min(n.all.To, horizon, w.until())}))
 		if len(stale) > 0 {
