@@ -136,7 +136,7 @@ func (s *sweep) askRange(ctx context.Context, times []time.Time) error {
 		for _, at := range slices.Backward(times[:evaluated]) {
 			o := outcome{at: at}
 			if s.stop == nil {
-				o.result, o.err = copyResult(hold, takeLastStep(matrix, at.UnixMilli()), at.UnixMilli())
+				o.result, o.err = s.rule.spec.copyResult(hold, takeLastStep(matrix, at.UnixMilli()), at.UnixMilli())
 			}
 			s.give(o)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // record adds a recording rule's result to a batch.
@@ -24,11 +23,6 @@ func (g *group) record(ctx context.Context, r *rule, out *batch) error {
 	}
 	version := rules.NewRecordingRule(v.spec.Record, v.spec.expr, v.spec.labels)
 	samples, err := version.Eval(ctx, 0, out.at, g.ruler.asker(v.group, v.spec, g.writesBefore), nil, v.group.Limit)
-	if err != nil {
-		return err
-	}
-	// The result was charged for as the expression gave it, without the rule's name and labels.
-	err = memory.HoldOf(ctx).Add(int64(len(samples)) * (batchedBytes + 2*int64(len(v.spec.Record)) + 2*int64(v.spec.labels.ByteSize())))
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,8 @@ type revision struct {
 
 // corrections are drafts that are yet to be written.
 type corrections struct {
-	pending map[string]series.Series
+	// pending has the labels that reads show.
+	pending map[draftKey]series.Series
 	points  int
 	bytes   int
 	// draftBytes is what they have added to the drafts that were read.
@@ -70,7 +71,7 @@ func (c *corrections) revise(stored *drafts, to revision) {
 			}
 			stored.put(key, next)
 			c.draftBytes += draftBytes + int64(len(key)+point.Bytes())
-			c.add(replica.Draft(stored.names[key], to.id, next.number), point)
+			c.add(draftKey{to.id, key, next.number}, stored.names[key], point)
 		}
 	}
 }
@@ -113,14 +114,14 @@ func marker(t int64) series.Sample {
 }
 
 // add takes a series' points in the order of their times.
-func (c *corrections) add(name labels.Labels, point series.Sample) {
+func (c *corrections) add(key draftKey, name labels.Labels, point series.Sample) {
 	if c.pending == nil {
-		c.pending = map[string]series.Series{}
+		c.pending = map[draftKey]series.Series{}
 	}
-	key := string(name.Bytes(nil))
 	s := series.Series{Labels: name, Samples: append(c.pending[key].Samples, point)}
 	if len(s.Samples) == 1 {
 		c.bytes += s.Overhead()
+		c.draftBytes += storedSeriesBytes + int64(name.ByteSize())
 	}
 	c.pending[key] = s
 	c.points++
@@ -132,7 +133,7 @@ func (c *corrections) add(name labels.Labels, point series.Sample) {
 func (r *Ruler) store(ctx context.Context, c corrections) (refused map[string]error, _ error) {
 	refused = map[string]error{}
 	for len(c.pending) > 0 {
-		write := takeSome(c.pending, func(_ string, s series.Series) series.Series { return s })
+		write := takeSome(c.pending)
 		refusals, err := r.write(ctx, write)
 		if err != nil {
 			return nil, err

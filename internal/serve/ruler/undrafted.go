@@ -55,7 +55,7 @@ func (m *mend) withdrawUndrafted(t *task, results map[int64]promql.Vector) {
 				continue
 			}
 			undrafted.put(key, draft{replica.Withdrawn(at), 1})
-			m.unwritten.add(replica.Draft(name, replica.Undrafted, 1), replica.Withdrawn(at))
+			m.unwritten.add(draftKey{replica.Undrafted, key, 1}, name, replica.Withdrawn(at))
 		}
 	}
 }
