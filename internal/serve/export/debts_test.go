@@ -606,6 +606,17 @@ func TestAKillRepeatsOnlyTheRequestsUnderWay(t *testing.T) {
 	})
 }
 
+func TestAHostsBacklogOfHoursStaysInOrderBesideLiveSamples(t *testing.T) {
+	inWorlds(t, 1, 358, func(w *world) {
+		w.to.change(func(h *habits) { h.ordered = true })
+		w.scrapeFor(time.Minute)
+		w.write(eachMinute(5*time.Hour, 0, "host", "back"))
+		w.scrapeFor(time.Minute)
+		time.Sleep(time.Minute)
+		w.requireAllArrived(nil)
+	})
+}
+
 func TestABacklogWaitsForTheSurvivorsElection(t *testing.T) {
 	inWorlds(t, longtest.Size(4, 20), 356, func(w *world) {
 		w.beStrict()

@@ -50,6 +50,7 @@ type moody struct {
 	ordered      bool
 	refusesEmpty bool
 	maxSamples   int
+	delay        time.Duration
 	// An outage begins at the request of that number, and refuses everything. With takesEmpty it spares requests without samples.
 	outageAt   int
 	outageFor  time.Duration
@@ -72,7 +73,7 @@ func (r *moody) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !r.take(write.Timeseries) {
 		http.Error(response, `user=1: out of bounds, too old for metric "m" (err-mimir-sample)`, http.StatusBadRequest)
 	}
-	time.Sleep(10 * time.Millisecond)
+	time.Sleep(10*time.Millisecond + r.delay)
 	return response.Result(), nil
 }
 
@@ -305,14 +306,14 @@ func TestWhatIsNoWaiverIsRefused(t *testing.T) {
 
 func TestOldSamplesGoBehindLiveOnesAndArriveOnceTheyAreTaken(t *testing.T) {
 	inScene(t, func(s *scene) {
-		r := &moody{ordered: true, bad: hasLabel("bad")}
+		r := &moody{ordered: true, bad: hasLabel("bad"), delay: 100 * time.Millisecond}
 		s.sendTo(r)
 		s.start()
 		s.beat(time.Minute)
 		history, live := many(10, 48*time.Hour, 2*time.Hour, "host", "h"), many(10, time.Minute, 0, "host", "h")
 		s.raw.Write(history...)
 		s.raw.Write(live...)
-		time.Sleep(2 * pause)
+		time.Sleep(oldFirstFor + 2*pause)
 		r.requireArrived(s, live)
 		s.beat(5 * time.Minute)
 		require.Less(s, r.count(), 1500)

@@ -6,8 +6,8 @@
 
 **Cause.** An import's headers were planned like writes. They were the oldest, so they went first, and each was refused and searched.
 
-**Fix.** Times that are over an hour behind the newest taken sample go straight to [the debts](../../decisions/an-export-keeps-its-debts.md), and are sent between backlogs, within a budget of their own. Leaving out the headers of imports would lose live samples, since a merged header keeps only its last writer. The live sample now comes after 2 s.
+**Fix.** Times that are over an hour behind the newest taken sample get 15 s at the head of a backlog. The rest go to [the debts](../../decisions/an-export-keeps-its-debts.md), and are sent between backlogs, within a budget of their own. Leaving out the headers of imports would lose live samples, since a merged header keeps only its last writer. The study would have sent all old times behind live ones. That was built first, and a fuzzer then found 2,988 of 56,417 samples out of order: a host's backlog of hours was overtaken by its own last hour.
 
-**Cost.** An import that the receiver refuses stays listed, and costs a request a second, until it is given up.
+**Cost.** Live samples wait up to 15 s. An import that the receiver refuses stays listed, and costs a request a second, until it is given up.
 
 **Test.** `TestOldSamplesGoBehindLiveOnesAndArriveOnceTheyAreTaken`.
