@@ -606,6 +606,23 @@ func TestAKillRepeatsOnlyTheRequestsUnderWay(t *testing.T) {
 	})
 }
 
+// While the export is down, the log merges headers from both sides of its cursor.
+func TestAKillJustAfterABacklogRepeatsNothing(t *testing.T) {
+	inWorlds(t, 1, 359, func(w *world) {
+		w.write(eachMinute(4*time.Hour, 0, "host", "0"))
+		time.Sleep(4 * pause)
+		w.life.kill()
+		w.stop()
+		w.scrapeFor(time.Hour)
+		w.start()
+		time.Sleep(time.Minute)
+		w.requireAllArrived(nil)
+		for key, count := range w.to.stored {
+			require.Equal(w, 1, count, "%v was repeated", key)
+		}
+	})
+}
+
 func TestAHostsBacklogOfHoursStaysInOrderBesideLiveSamples(t *testing.T) {
 	inWorlds(t, 1, 358, func(w *world) {
 		w.to.change(func(h *habits) { h.ordered = true })

@@ -10,4 +10,4 @@
 
 **Cost.** A write for each request, and up to 128 MiB of disk.
 
-**Test.** `TestAKillRepeatsOnlyTheRequestsUnderWay`.
+**Test.** `TestAKillRepeatsOnlyTheRequestsUnderWay` and `TestAKillJustAfterABacklogRepeatsNothing`.
