@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,12 +75,9 @@ func (i *isolation) sentBeforeTakeover(n notice) time.Time {
 // notice is an alert in Alertmanager's API, after external labels and relabelling.
 type notice struct {
 	Labels           labels.Labels
-	Annotations      struct{ Errand string }
 	StartsAt, EndsAt time.Time
 	GeneratorURL     string
 }
-
-func (n notice) isErrand() bool { return n.GeneratorURL == errandLink }
 
 // receipt is a firing alert that an Alertmanager has taken. Its times are Unix milliseconds.
 type receipt struct{ starts, ends, taken int64 }
@@ -101,26 +97,20 @@ type ledger struct {
 
 // post sends a request's alerts, less those that another engine has resolved if this one is cut off.
 func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Request, engine *isolation) (*http.Response, error) {
-	texts, notices, errand, err := readNotices(request.Body)
+	texts, notices, err := readNotices(request.Body)
 	if err != nil {
 		return nil, err
-	}
-	if errand != nil {
-		l.vouchers.run(ctx, client, request, *errand)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sweep()
-	isCutOff, hasAlerts := engine.cutOff.Load(), slices.ContainsFunc(notices, func(n notice) bool { return !n.isErrand() })
-	if isCutOff && hasAlerts && time.Now().After(l.listedUntil) {
+	isCutOff := engine.cutOff.Load()
+	if isCutOff && time.Now().After(l.listedUntil) {
 		l.relist(ctx, client, request)
 	}
 	var sent []notice
 	var kept [][]byte
 	for i, n := range notices {
-		if n.isErrand() {
-			continue
-		}
 		if isCutOff && l.wasResolved(n, engine) {
 			l.note(n)
 		} else {
@@ -130,7 +120,6 @@ func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Re
 	body := fmt.Appendf(nil, "[%s]", bytes.Join(kept, []byte(",")))
 	response, err := callLike(ctx, client, request, http.MethodPost, "alerts", body)
 	if err != nil || response.StatusCode/100 != 2 {
-		l.vouchers.noteFailure()
 		return response, err
 	}
 	for _, n := range sent {
@@ -142,18 +131,14 @@ func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Re
 	return response, nil
 }
 
-// readNotices returns those of a request, also as text. Of several errands, only the last is still wanted.
-func readNotices(body io.Reader) (texts []json.RawMessage, notices []notice, errand *Errand, err error) {
+// readNotices returns those of a request, also as text.
+func readNotices(body io.Reader) (texts []json.RawMessage, notices []notice, err error) {
 	err = json.NewDecoder(body).Decode(&texts)
 	notices = make([]notice, len(texts))
 	for i := 0; err == nil && i < len(texts); i++ {
 		err = json.Unmarshal(texts[i], &notices[i])
-		if err == nil && notices[i].isErrand() {
-			errand = &Errand{}
-			err = json.Unmarshal([]byte(notices[i].Annotations.Errand), errand)
-		}
 	}
-	return texts, notices, errand, err
+	return texts, notices, err
 }
 
 func (l *ledger) wasResolved(n notice, engine *isolation) bool {

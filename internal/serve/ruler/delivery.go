@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,9 +12,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
+// Relabelling may keep all of an engine's alerts from an Alertmanager, so alerts cannot show which it reaches.
+// Each configured set of Alertmanagers has a second notifier, with no relabelling, for errands and regular empty posts.
+
 const (
-	// muteAfter is how long every Alertmanager must have failed before an engine leaves its groups to others.
-	muteAfter = 10 * time.Second
+	// muteAfter is how long every Alertmanager of a set must have failed before the set counts as lost.
+	muteAfter  = 10 * time.Second
+	probeEvery = muteAfter / 4
 	// slowDelivery is how long a request may take before alerts are taken to queue behind it.
 	slowDelivery = time.Second
 )
@@ -24,6 +27,8 @@ const (
 type Delivery struct {
 	// Mute is set if no Alertmanager takes them, and Slow if they may be queuing for one.
 	Mute, Slow bool
+	// Reached counts the sets of Alertmanagers that are not lost, and Proven those that have lately taken every request.
+	Reached, Proven int
 	// Vouched is set if each Alertmanager that takes them has shown a fresh voucher of an absent engine.
 	Vouched bool
 }
@@ -31,102 +36,100 @@ type Delivery struct {
 // courier is Prometheus's notifier, and what its requests have shown.
 type courier struct {
 	*notifier.Manager
+	// sets has the notifier of errands of each.
+	sets []*notifier.Manager
 	isolation
 	mu sync.Mutex
-	// These are by each Alertmanager's URL.
-	last    map[string]attempt
-	ledgers map[string]*ledger
+	// known is by each Alertmanager's URL.
+	known map[string]*alertmanager
 }
 
-type attempt struct {
-	client *http.Client
-	header http.Header
-	took   time.Duration
-	// failingSince is zero if it succeeded.
-	failingSince time.Time
+// alertmanager is what an engine knows of one. The courier's lock guards all but the ledger.
+type alertmanager struct {
+	ledger
+	// took is how long it took for the last alerts.
+	took time.Duration
+	// since is when its requests began to fail, or else to succeed. It is zero before the first.
+	since     time.Time
+	isFailing bool
 }
 
-func (c *courier) do(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
-	began, address := time.Now(), request.URL.String()
-	response, err := c.ledgerOf(address).post(ctx, client, request, &c.isolation)
-	outcome := attempt{client: client, header: request.Header.Clone(), took: time.Since(began)}
+func (c *courier) postAlerts(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
+	began, to := time.Now(), c.at(request.URL.String())
+	response, err := to.post(ctx, client, request, &c.isolation)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err != nil || response.StatusCode/100 != 2 {
-		outcome.failingSince = c.last[address].failingSince
-		if outcome.failingSince.IsZero() {
-			outcome.failingSince = began
-		}
-	}
-	c.last[address] = outcome
+	to.took = time.Since(began)
+	to.note(began, response, err)
 	return response, err
 }
 
-func (c *courier) ledgerOf(address string) *ledger {
+func (c *courier) postErrands(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
+	began, to := time.Now(), c.at(request.URL.String())
+	response, err := to.vouchers.post(ctx, client, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ledgers[address] == nil {
-		c.ledgers[address] = &ledger{receipts: map[uint64]receipt{}}
-	}
-	return c.ledgers[address]
+	to.note(began, response, err)
+	return response, err
 }
 
-// attempts has an entry for each Alertmanager, and forgets those that are no longer found.
-func (c *courier) attempts() map[string]attempt {
-	addresses := c.Alertmanagers()
+func (a *alertmanager) note(began time.Time, response *http.Response, err error) {
+	hasFailed := err != nil || response.StatusCode/100 != 2
+	if hasFailed {
+		a.vouchers.noteFailure()
+	}
+	if a.since.IsZero() || hasFailed != a.isFailing {
+		a.since, a.isFailing = began, hasFailed
+	}
+}
+
+func (c *courier) at(address string) *alertmanager {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	current := map[string]attempt{}
-	for _, address := range addresses {
-		current[address.String()] = c.last[address.String()]
+	if c.known[address] == nil {
+		c.known[address] = &alertmanager{ledger: ledger{receipts: map[uint64]receipt{}}}
 	}
-	c.last = maps.Clone(current)
-	for address := range c.ledgers {
-		if _, isFound := current[address]; !isFound {
-			delete(c.ledgers, address)
+	return c.known[address]
+}
+
+// Delivery also forgets the Alertmanagers that are no longer found.
+func (c *courier) Delivery() (d Delivery) {
+	isFound, lacksVoucher := map[string]bool{}, false
+	for _, set := range c.sets {
+		var reached, proven int
+		for _, address := range set.Alertmanagers() {
+			isFound[address.String()] = true
+			a := c.at(address.String())
+			c.mu.Lock()
+			lasted, isVouched := time.Since(a.since), a.vouchers.areFresh()
+			if !a.isFailing || lasted < muteAfter {
+				reached = 1
+			}
+			if !a.isFailing && !a.since.IsZero() && lasted >= muteAfter { // By then every engine has seen it return.
+				proven = 1
+			}
+			d.Slow, d.Vouched = d.Slow || a.took >= slowDelivery, d.Vouched || isVouched
+			lacksVoucher = lacksVoucher || !isVouched && !a.isFailing
+			c.mu.Unlock()
 		}
+		d.Reached, d.Proven = d.Reached+reached, d.Proven+proven
 	}
-	return current
-}
-
-func (c *courier) Delivery() Delivery {
-	d, lacksVoucher := Delivery{Mute: true}, false
-	for address, last := range c.attempts() {
-		d.Mute = d.Mute && !last.failingSince.IsZero() && time.Since(last.failingSince) >= muteAfter
-		d.Slow = d.Slow || last.took >= slowDelivery
-		isVouched := c.ledgerOf(address).vouchers.areFresh()
-		d.Vouched = d.Vouched || isVouched
-		lacksVoucher = lacksVoucher || !isVouched && last.failingSince.IsZero()
-	}
-	d.Vouched = d.Vouched && !lacksVoucher
+	d.Mute, d.Vouched = d.Reached == 0, d.Vouched && !lacksVoucher
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.known, func(address string, _ *alertmanager) bool { return !isFound[address] })
 	return d
 }
 
-func (c *courier) SendErrand(errand Errand) { c.Send(errand.notice()) }
-
-// keepProbing sends an empty list to each Alertmanager that has failed, until ctx ends. A mute engine has no alerts to try.
-func (c *courier) keepProbing(ctx context.Context) {
-	for await.Sleep(ctx, muteAfter/4) {
-		var probes sync.WaitGroup
-		for address, last := range c.attempts() {
-			if !last.failingSince.IsZero() {
-				probes.Go(func() { c.probe(ctx, address, last) })
-			}
-		}
-		probes.Wait()
+func (c *courier) SendErrand(errand Errand) {
+	for _, set := range c.sets {
+		set.Send(errand.notice())
 	}
 }
 
-func (c *courier) probe(ctx context.Context, address string, like attempt) {
-	ctx, cancel := context.WithTimeout(ctx, muteAfter)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, strings.NewReader("[]"))
-	if err != nil {
-		return
-	}
-	request.Header = like.header.Clone()
-	response, err := c.do(ctx, like.client, request)
-	if err == nil {
-		_ = response.Body.Close()
+// keepProbing sends an empty errand from time to time, until ctx ends.
+func (c *courier) keepProbing(ctx context.Context) {
+	for await.Sleep(ctx, probeEvery) {
+		c.SendErrand(Errand{})
 	}
 }

@@ -1,11 +1,14 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/discovery"
 	_ "github.com/prometheus/prometheus/discovery/file" // registers file_sd_configs
 	_ "github.com/prometheus/prometheus/discovery/http" // registers http_sd_configs
+	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
@@ -25,6 +29,9 @@ import (
 
 // queueCapacity is how many alerts may wait for one Alertmanager: more than two for each host of a large fleet.
 const queueCapacity = 100_000
+
+// errandCapacity is how many errands may wait. The oldest are dropped.
+const errandCapacity = 16
 
 // Config is an engine's flags for rules.
 type Config struct {
@@ -50,7 +57,7 @@ type Notifier interface {
 	Alertmanagers() []*url.URL
 	DroppedAlertmanagers() []*url.URL
 	Delivery() Delivery
-	// SendErrand has one done at each Alertmanager, in turn with the alerts.
+	// SendErrand has one done at each Alertmanager.
 	SendErrand(Errand)
 	// SetCutOff says whether another engine may be resolving alerts without this one's knowing.
 	SetCutOff(bool)
@@ -115,13 +122,16 @@ func parseURL(flag, address string) (url.URL, error) {
 
 // StartNotifier begins to find the Alertmanagers and send to them. Stop returns when that has ended.
 func (c Config) StartNotifier(ctx context.Context, metrics prometheus.Registerer, log *slog.Logger) (_ Notifier, _ Settings, stop func(), _ error) {
+	return c.startNotifier(ctx, metrics, log, nil)
+}
+
+// startNotifier takes a client to use in place of those that the configuration describes, or nil.
+func (c Config) startNotifier(ctx context.Context, metrics prometheus.Registerer, log *slog.Logger, client *http.Client) (_ Notifier, _ Settings, stop func(), _ error) {
 	loaded, settings, err := c.load(log)
 	if err != nil {
 		return nil, settings, nil, err
 	}
-	manager := &courier{last: map[string]attempt{}, ledgers: map[string]*ledger{}}
-	manager.Manager = notifier.NewManager(&notifier.Options{QueueCapacity: queueCapacity, Do: manager.do, Registerer: metrics}, model.UTF8Validation, log)
-	err = manager.ApplyConfig(loaded)
+	manager, err := newCourier(loaded, metrics, log, client)
 	if err != nil {
 		return nil, settings, nil, fmt.Errorf("--alerting-config: %w", err)
 	}
@@ -129,7 +139,7 @@ func (c Config) StartNotifier(ctx context.Context, metrics prometheus.Registerer
 	if err != nil {
 		return nil, settings, nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The ruler may send as it stops.
 	finder := discovery.NewManager(ctx, log, metrics, finderMetrics, discovery.Name("notify"), discovery.Updatert(tick))
 	if finder == nil {
 		cancel()
@@ -146,11 +156,63 @@ func (c Config) StartNotifier(ctx context.Context, metrics prometheus.Registerer
 	}
 	var loops sync.WaitGroup
 	loops.Go(func() { _ = finder.Run() }) // It ends only with its context.
-	loops.Go(func() { manager.Run(finder.SyncCh()) })
+	loops.Go(func() { manager.follow(ctx, finder.SyncCh()) })
 	loops.Go(func() { manager.keepProbing(ctx) })
 	return manager, settings, func() {
 		cancel()
-		manager.Stop()
 		loops.Wait()
 	}, nil
+}
+
+type poster func(context.Context, *http.Client, *http.Request) (*http.Response, error)
+
+func newCourier(loaded *config.Config, metrics prometheus.Registerer, log *slog.Logger, client *http.Client) (*courier, error) {
+	through := func(post poster) poster {
+		return func(ctx context.Context, own *http.Client, request *http.Request) (*http.Response, error) {
+			return post(ctx, cmp.Or(client, own), request)
+		}
+	}
+	c := &courier{known: map[string]*alertmanager{}}
+	c.Manager = notifier.NewManager(&notifier.Options{QueueCapacity: queueCapacity, Do: through(c.postAlerts), Registerer: metrics}, model.UTF8Validation, log)
+	err := c.ApplyConfig(loaded)
+	for _, routed := range loaded.AlertingConfig.AlertmanagerConfigs {
+		plain := *routed
+		plain.AlertRelabelConfigs = nil
+		set := notifier.NewManager(&notifier.Options{QueueCapacity: errandCapacity, Do: through(c.postErrands)}, model.UTF8Validation, nil)
+		err = cmp.Or(err, set.ApplyConfig(&config.Config{AlertingConfig: config.AlertingConfig{AlertmanagerConfigs: config.AlertmanagerConfigs{&plain}}}))
+		c.sets = append(c.sets, set)
+	}
+	return c, err
+}
+
+// targets has the Alertmanagers that were found, by the name that Prometheus gives their set.
+type targets = map[string][]*targetgroup.Group
+
+func setName(index int) string { return fmt.Sprint("config-", index) }
+
+// follow runs the notifiers on the Alertmanagers that are found, until ctx ends.
+func (c *courier) follow(ctx context.Context, found <-chan targets) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	var updates []chan targets
+	for _, manager := range append(slices.Clone(c.sets), c.Manager) {
+		own := make(chan targets)
+		updates = append(updates, own)
+		running.Go(func() { manager.Run(own) })
+		defer manager.Stop()
+	}
+	for {
+		select {
+		case all, isOpen := <-found:
+			if !isOpen {
+				return
+			}
+			for i := range c.sets {
+				updates[i] <- targets{setName(0): all[setName(i)]}
+			}
+			updates[len(c.sets)] <- all
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -30,25 +30,20 @@ const (
 	// voucherLabel has the id of the store, since clusters may share an Alertmanager.
 	voucherLabel   = "terrace_rules_run_for_store"
 	voucherComment = "This silences nothing. It tells a Terrace engine which is cut off that another still runs the rules."
-	// errandLink marks the notice that carries an errand.
-	errandLink = "terrace:errand"
 )
 
-// Errand is what an engine wants of each Alertmanager, besides alerts.
+// Errand is what an engine wants of each Alertmanager, besides alerts. The zero value only tries whether it takes them.
 type Errand struct {
 	Store, Engine string
 	// Absent are the engines whose vouchers to look for. If there are none, the engine leaves its own.
 	Absent []string
 }
 
-// notice returns one that takes the errand to each Alertmanager that gets storeDownAlert, and is not passed on there.
+// notice returns one that takes the errand to each Alertmanager, and is not passed on there.
 // Only Prometheus's notifier has their clients, and it lends one only with a request.
 func (e Errand) notice() *notifier.Alert {
 	text, _ := json.Marshal(e) // It has only strings.
-	return &notifier.Alert{
-		Labels:      labels.FromStrings(labels.AlertName, storeDownAlert, "severity", "critical"),
-		Annotations: labels.FromStrings("errand", string(text)), GeneratorURL: errandLink,
-	}
+	return &notifier.Alert{Labels: labels.FromStrings(labels.AlertName, "errand"), Annotations: labels.FromStrings("errand", string(text))}
 }
 
 // runErrands leaves a voucher, or looks for one, if it is time to.
@@ -107,6 +102,23 @@ func (v *vouchers) noteFailure() {
 	if v.areFresh() {
 		v.noteRenewal(time.Now())
 	}
+}
+
+// post does the last errand of a request, since only that is still wanted, and then posts no alerts.
+func (v *vouchers) post(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
+	var notices []struct{ Annotations struct{ Errand string } }
+	err := json.NewDecoder(request.Body).Decode(&notices)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range slices.Backward(notices) {
+		var errand Errand
+		if json.Unmarshal([]byte(n.Annotations.Errand), &errand) == nil && errand.Store != "" {
+			v.run(ctx, client, request, errand)
+			break
+		}
+	}
+	return callLike(ctx, client, request, http.MethodPost, "alerts", []byte("[]"))
 }
 
 // run does an errand at the Alertmanager that a request is for. If that fails, engines do as they would without vouchers.

@@ -1,0 +1,124 @@
+package ruler
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const routedConfig = `
+alerting:
+  alertmanagers:
+    - static_configs: [{targets: [pages]}]
+      alert_relabel_configs: [{source_labels: [severity], regex: critical, action: keep}]
+    - static_configs: [{targets: [tickets]}]
+      alert_relabel_configs: [{source_labels: [severity], regex: warning, action: keep}]
+`
+
+// routes are an engine's links to two Alertmanagers. The world's stands for both.
+type routes struct {
+	to  *engine
+	cut map[string]*atomic.Bool
+}
+
+func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
+	if r.cut[request.URL.Hostname()].Load() {
+		return nil, errDown
+	}
+	return r.to.RoundTrip(request)
+}
+
+// startRouted starts an engine with the real notifier, and two Alertmanagers that get different alerts.
+func (w *world) startRouted(id string) routes {
+	file := filepath.Join(w.t.TempDir(), "alerting.yaml")
+	require.NoError(w.t, os.WriteFile(file, []byte(routedConfig), 0o600))
+	links := routes{cut: map[string]*atomic.Bool{"pages": {}, "tickets": {}}}
+	var stop func()
+	w.notifierOf = func(e *engine) Notifier {
+		links.to = e
+		real, _, stops, err := Config{AlertingConfig: file}.startNotifier(context.Background(), prometheus.NewRegistry(), discard, &http.Client{Transport: links})
+		require.NoError(w.t, err)
+		stop = stops
+		return real
+	}
+	w.start(id)
+	w.t.Cleanup(stop)
+	return links
+}
+
+func criticalGroups() (groups []plan.RuleGroup, pages []string) {
+	for i := range 6 {
+		groups = append(groups, groupOf(fmt.Sprint("g", i), fmt.Sprintf(`{alert: Broken%d, expr: broken == 0, labels: {severity: critical}}`, i)))
+		pages = append(pages, fmt.Sprintf("Broken%d 0", i))
+	}
+	return groups, pages
+}
+
+func TestAnEngineThatLosesARoutedAlertmanagerLeavesItsGroups(t *testing.T) {
+	for _, lost := range [][]string{{"pages"}, {"pages", "tickets"}} {
+		inWorld(t, 0, func(w *world) {
+			w.startRouted("0")
+			links := w.startRouted("1")
+			groups, pages := criticalGroups()
+			w.scrape(1, "broken", oneFor(time.Minute, 0))
+			w.install(time.Minute, groups...)
+			for _, name := range lost {
+				links.cut[name].Store(true)
+			}
+			time.Sleep(time.Minute)
+			w.requirePages(pages...)
+		})
+	}
+}
+
+func TestNoGroupMovesIfAllEnginesLoseOneAlertmanager(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		all := []routes{w.startRouted("0")}
+		time.Sleep(2 * time.Second)
+		all = append(all, w.startRouted("1"))
+		groups, _ := criticalGroups()
+		w.install(time.Minute, groups...)
+		for _, isCut := range []bool{true, false} {
+			for _, links := range all {
+				links.cut["tickets"].Store(isCut)
+			}
+			for range 100 {
+				time.Sleep(step)
+				require.Len(t, w.engines["0"].currentView().candidates, 2)
+			}
+		}
+	})
+}
+
+func TestACutOffEngineFindsItsVoucherAtRoutedAlertmanagers(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.startRouted("0")
+		w.startRouted("1")
+		groups, _ := criticalGroups()
+		w.install(time.Minute, groups...)
+		w.engines["1"].alone.Store(true)
+		time.Sleep(3 * time.Minute)
+		w.requirePages()
+	})
+}
+
+func (e *engine) SendErrand(errand Errand) {
+	body := fmt.Appendf(nil, `[{"annotations": {"errand": %q}}]`, errand.notice().Annotations.Get("errand"))
+	request := httptest.NewRequestWithContext(e.w.t.Context(), http.MethodPost, "http://alertmanager/api/v2/alerts", bytes.NewReader(body))
+	response, err := e.ledger.vouchers.post(e.w.t.Context(), &http.Client{Transport: e}, request)
+	if err == nil {
+		_ = response.Body.Close()
+	}
+}
