@@ -64,5 +64,5 @@ groups:
 	c := cluster.Start(t, rig.Config{Args: []string{"--alert-patience", "45s"}})
 	said, err := exec.CommandContext(t.Context(), c.Config.Binary, "plan", "install", "--url", c.Query[0], "--evaluate", rules).CombinedOutput()
 	require.NoError(t, err, "%s", said)
-	require.Contains(t, string(said), "overdue: Fleet. Each waits for its patience at most, which is 45s")
+	require.Contains(t, string(said), "overdue: Fleet, Lasting. Each waits for its patience at most, which is 45s")
 }
