@@ -23,6 +23,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport/replay"
 	"github.com/pellucid-freight/terrace/internal/storage/headlog"
+	"github.com/pellucid-freight/terrace/internal/storage/lookup"
 )
 
 // This file reads the folder of the embedded store, which docs/formats/earlier-releases.md describes.
@@ -33,7 +34,7 @@ const (
 )
 
 // IsEmbedded reports whether dir is the folder of an embedded store.
-func IsEmbedded(dir string) bool { return exists(dir, embeddedFormatFile) }
+func IsEmbedded(files *lookup.Files, dir string) bool { return files.Exists(dir, embeddedFormatFile) }
 
 // addEmbedded adds what the store would show after its next start.
 func (p *Plan) addEmbedded(ctx context.Context, dir string) error {
@@ -49,7 +50,7 @@ func (p *Plan) addEmbedded(ctx context.Context, dir string) error {
 		return err
 	}
 	from := origin{folder: filepath.Join(dir, "tsdb"), embedded: true}
-	if !exists(from.folder) {
+	if !p.files.Exists(from.folder) {
 		return fmt.Errorf("%s is missing", from.folder)
 	}
 	found, err := p.addBlocksIn(from)
@@ -74,7 +75,7 @@ func (p *Plan) findEmbeddedLogs(dir string) (replay.Head, error) {
 		return head, err
 	}
 	head.Judged = true
-	head.InOrder, err = withoutDoubtfulCheckpoint(dir, head.InOrder)
+	head.InOrder, err = p.withoutDoubtfulCheckpoint(dir, head.InOrder)
 	if err != nil {
 		return head, err
 	}
@@ -86,7 +87,7 @@ func (p *Plan) findEmbeddedLogs(dir string) (replay.Head, error) {
 		p.Damaged = append(p.Damaged, short...)
 	}
 	// The store has dropped damaged records, and was stopped before it could report that.
-	if exists(dir, "damaged") {
+	if p.files.Exists(dir, "damaged") {
 		p.Damaged = append(p.Damaged, filepath.Join(dir, "wal"))
 	}
 	head.Unfinished, err = readUnfinishedWrites(filepath.Join(dir, "redo"))
@@ -94,10 +95,10 @@ func (p *Plan) findEmbeddedLogs(dir string) (replay.Head, error) {
 }
 
 // withoutDoubtfulCheckpoint replaces a checkpoint that may not have reached the disk by the log that it was made of.
-func withoutDoubtfulCheckpoint(dir string, segments []string) ([]string, error) {
+func (p *Plan) withoutDoubtfulCheckpoint(dir string, segments []string) ([]string, error) {
 	held := filepath.Join(dir, "held")
 	checkpoint, through, _ := wlog.LastCheckpoint(filepath.Join(dir, "wal"))
-	if checkpoint == "" || exists(checkpoint, "synced") || !exists(wlog.SegmentName(held, through)) {
+	if checkpoint == "" || p.files.Exists(checkpoint, "synced") || !p.files.Exists(wlog.SegmentName(held, through)) {
 		return segments, nil
 	}
 	older, err := headlog.InOrder(held)

@@ -58,16 +58,16 @@ func (p *Plan) search(ctx context.Context, dir string) error {
 	}
 	p.searched[resolved] = true
 	switch {
-	case isBlock(dir) && exists(dir, "checksums"):
+	case p.isBlock(dir) && p.files.Exists(dir, "checksums"):
 		// Only its log knows whether it counts, and the log has the newest samples.
 		return fmt.Errorf("%s is a block of a Terrace store; move one of those with terrace backup and terrace restore", dir)
-	case isBlock(dir):
+	case p.isBlock(dir):
 		return p.addBlock(dir, origin{folder: filepath.Dir(dir)})
-	case IsEmbedded(dir):
+	case IsEmbedded(&p.files, dir):
 		return p.addEmbedded(ctx, dir)
-	case filepath.Base(dir) == "tsdb" && IsEmbedded(filepath.Dir(dir)):
+	case filepath.Base(dir) == "tsdb" && IsEmbedded(&p.files, filepath.Dir(dir)):
 		return p.search(ctx, filepath.Dir(dir))
-	case exists(dir, "wal") && !exists(dir, "snap"): // etcd has both, and a cluster's folder has etcd's.
+	case p.files.Exists(dir, "wal") && !p.files.Exists(dir, "snap"): // etcd has both, and a cluster's folder has etcd's.
 		return p.addServer(ctx, dir)
 	}
 	entries, err := os.ReadDir(dir)
@@ -76,7 +76,7 @@ func (p *Plan) search(ctx context.Context, dir string) error {
 	}
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
-		if !isDir(path) || entry.Name() == "lost+found" {
+		if !p.files.IsDir(path) || entry.Name() == "lost+found" {
 			continue
 		}
 		err = p.search(ctx, path)
@@ -89,13 +89,13 @@ func (p *Plan) search(ctx context.Context, dir string) error {
 
 // addBlocksIn adds the blocks of a server, and returns their paths.
 func (p *Plan) addBlocksIn(from origin) ([]string, error) {
-	found, err := blocksIn(from.folder)
+	found, err := p.blocksIn(from.folder)
 	if err != nil {
 		return nil, err
 	}
 	for _, dir := range found {
 		// A server gives a block its name only once it is whole.
-		if filepath.Ext(dir) == "" && !exists(dir, "meta.json") {
+		if filepath.Ext(dir) == "" && !p.files.Exists(dir, "meta.json") {
 			return nil, blockError(dir, errors.New("meta.json is missing"))
 		}
 		err = p.addBlock(dir, from)
@@ -106,34 +106,24 @@ func (p *Plan) addBlocksIn(from origin) ([]string, error) {
 	return found, nil
 }
 
-func blocksIn(dir string) (found []string, _ error) {
+func (p *Plan) blocksIn(dir string) (found []string, _ error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
-		if isBlock(path) {
+		if p.isBlock(path) {
 			found = append(found, path)
 		}
 	}
 	return found, err
 }
 
-func isDir(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.IsDir()
-}
-
-func isBlock(path string) bool {
-	if !isDir(path) {
+func (p *Plan) isBlock(path string) bool {
+	if !p.files.IsDir(path) {
 		return false
 	}
 	name, _, _ := strings.Cut(filepath.Base(path), ".")
 	_, err := ulid.ParseStrict(name)
-	return err == nil || exists(path, "meta.json") && exists(path, "index")
-}
-
-func exists(elements ...string) bool {
-	_, err := os.Stat(filepath.Join(elements...))
-	return err == nil
+	return err == nil || p.files.Exists(path, "meta.json") && p.files.Exists(path, "index")
 }
 
 func (p *Plan) skip(block Block, reason Reason) {
@@ -160,7 +150,7 @@ func (p *Plan) addBlock(dir string, from origin) error {
 	meta, err := readDescription(dir)
 	absent := errors.Is(err, fs.ErrNotExist)
 	switch {
-	case strings.HasSuffix(dir, ".tmp-for-deletion"), absent && markedForDeletion(dir):
+	case strings.HasSuffix(dir, ".tmp-for-deletion"), absent && p.markedForDeletion(dir):
 		p.skip(Block{Dir: dir}, Deleted)
 		return nil
 	case strings.HasPrefix(filepath.Ext(dir), ".tmp"), absent:
@@ -177,7 +167,7 @@ func (p *Plan) addBlock(dir string, from origin) error {
 	block.received = meta.Thanos.Source == "receive"
 	switch {
 	case block.Span.Empty():
-	case meta.Compaction.Deletable || markedForDeletion(dir) && !from.embedded:
+	case meta.Compaction.Deletable || p.markedForDeletion(dir) && !from.embedded:
 		p.skip(block, Deleted)
 	case meta.Thanos.Downsample.Resolution != 0:
 		p.skip(block, Downsampled)
@@ -192,12 +182,12 @@ func (p *Plan) addBlock(dir string, from origin) error {
 }
 
 // markedForDeletion looks for Thanos's mark, and for those that Cortex and Mimir keep for a block or a whole tenant.
-func markedForDeletion(dir string) bool {
+func (p *Plan) markedForDeletion(dir string) bool {
 	tenant := filepath.Dir(dir)
-	return exists(dir, "deletion-mark.json") ||
-		exists(tenant, "markers", filepath.Base(dir)+"-deletion-mark.json") ||
-		exists(tenant, "markers", "tenant-deletion-mark.json") ||
-		exists(filepath.Dir(tenant), "__markers__", filepath.Base(tenant), "tenant-deletion-mark.json")
+	return p.files.Exists(dir, "deletion-mark.json") ||
+		p.files.Exists(tenant, "markers", filepath.Base(dir)+"-deletion-mark.json") ||
+		p.files.Exists(tenant, "markers", "tenant-deletion-mark.json") ||
+		p.files.Exists(filepath.Dir(tenant), "__markers__", filepath.Base(tenant), "tenant-deletion-mark.json")
 }
 
 // checkFiles finds most blocks that were copied in part, before anything is imported.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/lookup"
 )
 
 // thanosTenantLabel is what a Thanos receiver adds to its own external labels.
@@ -147,12 +148,12 @@ func (in *input) sharedLabels(ctx context.Context) (shared []labels.Label, _ err
 
 // checkShipped fails if a block lacks labels that its server gives only to the copies that it uploads.
 // Its samples would come in a second time beside the bucket's, as other series.
-func (o Options) checkShipped(block Block) error {
+func (o Options) checkShipped(files *lookup.Files, block Block) error {
 	folder := block.origin.folder
-	if o.AsShown || block.origin.embedded || !exists(folder, "thanos.shipper.json") {
+	if o.AsShown || block.origin.embedded || !files.Exists(folder, "thanos.shipper.json") {
 		return nil
 	}
-	if exists(folder, "queries.active") { // Only Prometheus has this file.
+	if files.Exists(folder, "queries.active") { // Only Prometheus has this file.
 		if len(o.Labels) > 0 {
 			return nil
 		}

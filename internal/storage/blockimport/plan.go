@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/lookup"
 )
 
 const tenantLabel = "__org_id__"
@@ -155,6 +156,7 @@ type Plan struct {
 	metadata map[string][]metadata.Metadata
 	// searched has the real paths of the folders that have been looked at.
 	searched map[string]bool
+	files    lookup.Files
 	locks    []*os.File
 	scratch  []string
 }
@@ -196,6 +198,8 @@ func (p *Plan) prepare(ctx context.Context, paths []string) error {
 			return err
 		}
 		err = p.search(ctx, path)
+		// What could not be looked at may be the cause of that error.
+		err = cmp.Or(p.files.Err(), err)
 		if err != nil {
 			return err
 		}
@@ -217,10 +221,13 @@ func (p *Plan) prepare(ctx context.Context, paths []string) error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(streams)) {
-		err := streams[name].check(p.options)
+		err := streams[name].check(&p.files, p.options)
 		if err != nil {
 			return err
 		}
+	}
+	if p.files.Err() != nil {
+		return p.files.Err()
 	}
 	return p.checkClashes(ctx)
 }
@@ -243,9 +250,9 @@ func (p *Plan) streams() map[string]stream {
 }
 
 // check fails where the operator must decide, since an import cannot be undone.
-func (s stream) check(options Options) error {
+func (s stream) check(files *lookup.Files, options Options) error {
 	for _, block := range s.blocks {
-		err := cmp.Or(options.checkReplicaLabels(block), options.checkShipped(block))
+		err := cmp.Or(options.checkReplicaLabels(block), options.checkShipped(files, block))
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ func (p *Plan) addServer(ctx context.Context, dir string) error {
 		return err
 	}
 	// An ingester has no lock. If it has cut a block meanwhile, its log may have lost those samples before it was read.
-	after, err := blocksIn(dir)
+	after, err := p.blocksIn(dir)
 	if err == nil && !slices.Equal(found, after) {
 		return fmt.Errorf("%s changed while it was read; stop its server", dir)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/lookup"
 )
 
 // Cortex keeps two lists of the blocks in a bucket. An ingester lists those that it has uploaded and still holds, and
@@ -44,11 +45,13 @@ type indexedBlock struct {
 
 // checkBuckets returns a flaw for each of Cortex's lists that names a block which the folders lack.
 func checkBuckets(folders []string) (flaws []flaw, _ error) {
+	var files lookup.Files
+	isIngester := func(dir string) bool { return files.Exists(dir, "wal") }
 	// inBuckets also has the blocks that were merged into one that is there.
 	inBuckets := map[ulid.ULID]bool{}
 	made := map[string][]time.Time{}
 	for _, dir := range slices.DeleteFunc(slices.Clone(folders), isIngester) {
-		blocks, err := wholeBlocks(dir)
+		blocks, err := wholeBlocks(&files, dir)
 		if err != nil {
 			return nil, err
 		}
@@ -69,18 +72,16 @@ func checkBuckets(folders []string) (flaws []flaw, _ error) {
 			flaws = append(flaws, checkIndex(dir, made[dir], inBuckets)...)
 		}
 	}
-	return flaws, nil
+	return flaws, files.Err()
 }
 
-func isIngester(dir string) bool { return exists(dir, "wal") }
-
-func wholeBlocks(dir string) (blocks []tsdb.BlockMeta, _ error) {
-	paths, err := subfolders(dir)
+func wholeBlocks(files *lookup.Files, dir string) (blocks []tsdb.BlockMeta, _ error) {
+	paths, err := subfolders(files, dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, path := range paths {
-		if !isWholeBlock(path) {
+		if !isWholeBlock(files, path) {
 			continue
 		}
 		var meta tsdb.BlockMeta

@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/blockimport"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/lookup"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -43,8 +44,9 @@ func Check(ctx context.Context, b bucket.Bucket, dirs ...string) error {
 }
 
 func checkReceipt(ctx context.Context, b bucket.Bucket, dir string) error {
-	if !blockimport.IsEmbedded(dir) {
-		return nil
+	var files lookup.Files
+	if !blockimport.IsEmbedded(&files, dir) {
+		return files.Err()
 	}
 	needed := fmt.Errorf("%w: %s has samples that the store lacks; run terrace upgrade with that folder and the controllers'", ErrNeeded, dir)
 	store, err := objectlog.Open(ctx, b)
@@ -71,7 +73,7 @@ func checkReceipt(ctx context.Context, b bucket.Bucket, dir string) error {
 // IsUntouched reports whether a folder has an embedded store that no upgrade has finished with, as a backup from before the first one does.
 func IsUntouched(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, receiptFile))
-	return blockimport.IsEmbedded(dir) && errors.Is(err, fs.ErrNotExist)
+	return blockimport.IsEmbedded(new(lookup.Files), dir) && errors.Is(err, fs.ErrNotExist)
 }
 
 // receiptFor changes if the earlier release runs on the folder again, since each start begins a segment of its log.

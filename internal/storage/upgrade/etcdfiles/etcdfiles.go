@@ -7,8 +7,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+
+	"github.com/pellucid-freight/terrace/internal/storage/lookup"
 )
 
 // ErrRunning means that a controller is using the files.
@@ -36,10 +37,7 @@ func Compare(a, b *Replica) int {
 }
 
 // Is reports whether dir is a data folder of etcd.
-func Is(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, "member", "wal"))
-	return err == nil
-}
+func Is(files *lookup.Files, dir string) bool { return files.Exists(dir, "member", "wal") }
 
 // Read reads the database in a data folder, and applies what the log has beyond it.
 //
