@@ -19,11 +19,7 @@ type surplusKey struct{}
 // limitConnections answers 503 on a connection that s accepts while limit others are open. A tenth more may wait for
 // that answer, and the rest are closed at once. A limiting listener would leave clients waiting.
 func limitConnections(s *http.Server, limit int64, metrics prometheus.Registerer) {
-	refused := prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_connections_refused_total", Help: "Connections past a port's limit."})
-	err := metrics.Register(refused)
-	if otherPort, found := errors.AsType[prometheus.AlreadyRegisteredError](err); found {
-		refused = otherPort.ExistingCollector.(prometheus.Counter)
-	}
+	refused := refusedConnections(metrics)
 	var open atomic.Int64
 	handler, connContext, connState := s.Handler, s.ConnContext, s.ConnState
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -52,4 +48,14 @@ func limitConnections(s *http.Server, limit int64, metrics prometheus.Registerer
 		w.Header().Set("Connection", "close")
 		http.Error(w, fmt.Sprintf("this node has its limit of %d connections open; try again, and have clients reuse or close theirs", limit), http.StatusServiceUnavailable)
 	})
+}
+
+// refusedConnections returns the counter that a node's ports share.
+func refusedConnections(metrics prometheus.Registerer) prometheus.Counter {
+	refused := prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_connections_refused_total", Help: "Connections past a port's limit."})
+	err := metrics.Register(refused)
+	if otherPort, found := errors.AsType[prometheus.AlreadyRegisteredError](err); found {
+		return otherPort.ExistingCollector.(prometheus.Counter)
+	}
+	return refused
 }

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -20,10 +21,15 @@ import (
 	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/platform/openfiles"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
-const parallelDeletions = 16
+const (
+	parallelDeletions = 16
+	// maxConnections bounds what one process can hold of the server's. A further request waits for one.
+	maxConnections = 1024
+)
 
 // Config says where a bucket is. Nothing else is consulted: no file of AWS's, and no instance metadata.
 type Config struct {
@@ -45,20 +51,37 @@ func New(c Config) *Bucket { return &Bucket{client: NewClient(c), name: &c.Name}
 
 // NewClient returns the client that a Bucket uses.
 func NewClient(c Config) *s3.Client {
+	pooled := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.MaxConnsPerHost = min(openfiles.Bucket.Files(), maxConnections)
+		t.MaxIdleConns = 256
+		t.MaxIdleConnsPerHost = 256
+		t.ResponseHeaderTimeout = 2 * time.Minute
+	})
+	return newClient(c, pooled, awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.DisableKeepAlives = true }))
+}
+
+// newClient sends its probes through unpooled, since an outage may hold all of the pool's connections.
+func newClient(c Config, pooled, unpooled s3.HTTPClient) *s3.Client {
+	prober := s3.New(optionsOf(c, unpooled), func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	probe := func(ctx context.Context) bool {
+		_, err := prober.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &c.Name})
+		reply, replied := errors.AsType[*awshttp.ResponseError](err)
+		return err == nil || replied && reply.HTTPStatusCode() != 0 && !isRefusal(reply.HTTPStatusCode())
+	}
+	return s3.New(optionsOf(c, newBrake(newLookout(pooled, probe))))
+}
+
+func optionsOf(c Config, client s3.HTTPClient) s3.Options {
 	options := s3.Options{
 		Region:      c.Region,
 		Credentials: c.Credentials,
-		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.MaxIdleConns = 256
-			t.MaxIdleConnsPerHost = 256
-			t.ResponseHeaderTimeout = 2 * time.Minute
-		}),
+		HTTPClient:  client,
 		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
 			o.MaxAttempts = 4
 			o.Backoff = retry.BackoffDelayerFunc(pauseAfter)
 			o.RateLimiter = ratelimit.None
 			racing := retry.RetryableErrorCode{Codes: map[string]struct{}{"ConditionalRequestConflict": {}}}
-			o.Retryables = append(o.Retryables, racing)
+			o.Retryables = append(o.Retryables, racing, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusTooManyRequests: {}}})
 		}),
 		// Not every server knows S3's newer checksums. Writes carry Content-MD5, and the objects have their own.
 		RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
@@ -69,7 +92,7 @@ func NewClient(c Config) *s3.Client {
 		options.BaseEndpoint = &c.Endpoint
 		options.UsePathStyle = true
 	}
-	return s3.New(options)
+	return options
 }
 
 const (
@@ -81,12 +104,22 @@ const (
 
 // pauseAfter returns how long to wait after an attempt at a request, counted from 1. Its jitter keeps logs from coming back together.
 func pauseAfter(attempt int, err error) (time.Duration, error) {
-	isThrottled := retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
-	if !isThrottled {
+	if !isThrottle(err) {
 		return retry.NewExponentialJitterBackoff(longestPause).BackoffDelay(attempt, err)
 	}
 	least := throttledPause << max(attempt-1, 0)
 	return least + rand.N(least), nil
+}
+
+// isThrottle reports whether a server has asked for fewer requests. MinIO does so with a 429, or with SlowDownRead or SlowDownWrite.
+func isThrottle(err error) bool {
+	if reply, ok := errors.AsType[*awshttp.ResponseError](err); ok && reply.HTTPStatusCode() == http.StatusTooManyRequests {
+		return true
+	}
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok && strings.HasPrefix(refusal.ErrorCode(), "SlowDown") {
+		return true
+	}
+	return retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
 }
 
 // translate gives an error the meaning that bucket.Bucket promises. It goes by S3's code and never by the HTTP status:
