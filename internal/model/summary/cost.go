@@ -25,6 +25,8 @@ type Shape struct {
 	CellBytes, RollUpBytes float64
 	// Kept is that of Census, over the whole fleet. Zero means that every group is full.
 	Kept float64
+	// Churn is that of Size. Only the size of what engines store depends on it.
+	Churn float64
 	// Octaves is how widely the values of one group spread, in factors of two. Zero means spreadOctaves.
 	Octaves float64
 }

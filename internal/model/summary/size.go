@@ -7,6 +7,8 @@ import (
 
 	"github.com/axiomhq/hyperloglog"
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // MeasuredTime is how far back panes are measured for kinds whose pane sees only a few seconds.
@@ -27,6 +29,8 @@ type Size struct {
 	Undecided bool `cbor:",omitempty"`
 	// Distinct is an encoded HyperLogLog of the group keys.
 	Distinct []byte `cbor:",omitempty"`
+	// LastHalfHour and HalfHourBefore are like Distinct, for all the panes of those times. Only contributors whose series come and go have them.
+	LastHalfHour, HalfHourBefore []byte `cbor:",omitempty"`
 	// Cells and RollUp are encoded HyperLogLogs with an item for each byte of the cells of the merged panes
 	// at Times, and of one roll-up of them all. A byte that two contributors share counts once, as in a merge.
 	Cells, RollUp []byte  `cbor:",omitempty"`
@@ -69,6 +73,18 @@ func (b *Block) Size(spread string) Size {
 	}
 	return size
 }
+
+// Groups is Size with only AgentGroups and Distinct, for a kind that IsDense.
+func (b *Block) Groups() Size {
+	distinct := newDistinct(b.Len())
+	for i := range b.Len() {
+		distinct.Insert([]byte(b.GroupKey(i)))
+	}
+	return Size{AgentGroups: int64(b.Len()), Distinct: encodeDistinct(distinct)}
+}
+
+// IsDense reports whether the panes of a kind have a place for each group of their neighbours, so that churn makes them wider.
+func IsDense(kind plan.Kind) bool { return dense(kind) }
 
 func (b *Block) sizeCells(size *Size) {
 	items := 0
@@ -126,6 +142,31 @@ func mix(hash uint64, n int64) uint64 {
 // Groups estimates the distinct groups over all contributors. Its standard error is 0.8%.
 func (s Size) Groups() int64 { return max(s.AgentGroups, int64(decodeDistinct(s.Distinct).Estimate())) }
 
+// SetHalfHour takes the groups of the last half hour, which is 0, or of the one before.
+func (s *Size) SetHalfHour(half int, of Size) {
+	if half == 0 {
+		s.LastHalfHour = of.Distinct
+	} else {
+		s.HalfHourBefore = of.Distinct
+	}
+}
+
+// Churn estimates how many groups are replaced each hour. It goes by the calmer half hour, so one deployment or flood counts for nothing.
+func (s Size) Churn() float64 {
+	if len(s.LastHalfHour) == 0 || len(s.HalfHourBefore) == 0 {
+		return 0
+	}
+	with := func(sketches ...[]byte) float64 {
+		u := union{sketch: decodeDistinct(s.Distinct)}
+		for _, encoded := range sketches {
+			u.merge(encoded)
+		}
+		return float64(u.sketch.Estimate())
+	}
+	last := with(s.LastHalfHour)
+	return 2 * max(0, min(last-with(), with(s.LastHalfHour, s.HalfHourBefore)-last))
+}
+
 // CellBytes estimates what a group takes of the mean merged pane, and of a roll-up. It is zero for plain floats.
 func (s Size) CellBytes() (pane, rollUp float64) {
 	if len(s.Times) == 0 {
@@ -151,8 +192,9 @@ func (s Size) Merge(o Size) Size {
 
 // SizeMerger merges many sizes, and encodes their sketches only once. The zero value has none.
 type SizeMerger struct {
-	counts                  Size
-	distinct, cells, rollUp union
+	counts                       Size
+	distinct, cells, rollUp      union
+	lastHalfHour, halfHourBefore union
 }
 
 // Add takes in the size of further contributors.
@@ -169,6 +211,8 @@ func (m *SizeMerger) Add(o Size) {
 		AgentDisk: min(cmp.Or(s.AgentDisk, o.AgentDisk), cmp.Or(o.AgentDisk, s.AgentDisk)),
 	}
 	m.distinct.add(o.Distinct)
+	m.lastHalfHour.add(o.LastHalfHour)
+	m.halfHourBefore.add(o.HalfHourBefore)
 	m.cells.add(o.Cells)
 	m.rollUp.add(o.RollUp)
 }
@@ -179,6 +223,7 @@ func (m *SizeMerger) Size() Size {
 	s.Values, s.Spread = Values(nil).merge(s.Values), s.Spread.trimmed(widestKept)
 	s.Skew = s.Skew.trimmed()
 	s.Distinct, s.Cells, s.RollUp = m.distinct.encode(), m.cells.encode(), m.rollUp.encode()
+	s.LastHalfHour, s.HalfHourBefore = m.lastHalfHour.encode(), m.halfHourBefore.encode()
 	return s
 }
 

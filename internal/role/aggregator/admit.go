@@ -33,7 +33,7 @@ func (a *Aggregator) assignments(ctx context.Context, id int) (*shard, []assignm
 	for _, c := range s.table.contributors {
 		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
 		if len(recent) > 0 {
-			assignments = append(assignments, assignment{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics})
+			assignments = append(assignments, assignment{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics, newest: c.span.To})
 		}
 	}
 	return s, assignments, nil
@@ -89,8 +89,7 @@ func (a *Aggregator) prepareAgent(ctx context.Context, asked *agent, request pul
 	return nil
 }
 
-// measure merges the sizes of the contributors that can be measured in time, and counts the rest. One that is
-// left out can only make a reservation too small, which run-time caps then catch.
+// measure merges the sizes of the contributors that can be measured in time, and counts the rest. The controller allows for those.
 func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, request.Time())
 	defer cancel()
@@ -130,6 +129,15 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	return total.Reply(), err
 }
 
+// measuredAt returns the end of the hour that a stand-in measures. That of a host which has been silent for up to a day is its
+// newest sample, since a plan must still hold its history.
+func (asked assignment) measuredAt(now time.Time) time.Time {
+	if newest := time.UnixMilli(asked.newest); newest.Before(now) && now.Sub(newest) < 24*time.Hour {
+		return newest
+	}
+	return now
+}
+
 // profile returns the assignment's plan.Profile, or none if the index names none of its metrics. An assignment with no agent counts as one, since it may get one.
 func (asked assignment) profile(index *plan.Index) []plan.Profile {
 	named := slices.DeleteFunc(slices.Clone(asked.metrics), func(metric pane.Metric) bool { return !index.Names(metric) })
@@ -152,7 +160,7 @@ const (
 func (s *shard) measureOne(ctx context.Context, asked assignment, agents *hedgeGroup, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	sources := pull.SourcesOf(asked.sources)
 	standIn := func(ctx context.Context) (pull.MeasureReply, error) {
-		sizes, err := s.standIns.measure(ctx, s.scope(asked.cursor, sources), summaries, s.now())
+		sizes, err := s.standIns.measure(ctx, s.scope(asked.cursor, sources), summaries, asked.measuredAt(s.now()))
 		return pull.MeasureReply{Sizes: sizes}, err
 	}
 	if asked.agent == nil {

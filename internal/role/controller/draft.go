@@ -37,6 +37,8 @@ type planInputs struct {
 	sizes      []summary.Size
 	profiles   []plan.Profile
 	notes      []string
+	// measuredShare is the part of the fleet that they are of.
+	measuredShare float64
 	// retention is as far back as the plan may reach. It is 0 for an automatic plan, which reaches no further than the last.
 	retention int64
 }
@@ -135,6 +137,7 @@ func (c *controller) gatherPlanInputs(ctx context.Context, track plan.Track, que
 	up := *g.catalog
 	up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && g.catalog.PassesOver(n) })
 	fleet := c.seen.facts().countFleet(g.catalog)
+	g.measuredShare = shareMeasured(measured, len(g.catalog.Shards), len(fleet.agents))
 	g.topology = planner.TopologyOf(&up, len(fleet.agents), c.agentBudget(measured.AgentBudget))
 	g.topology.Sources, g.topology.AgentCores = max(g.topology.Sources, fleet.sources), c.options.AgentCores
 	g.topology.Taken = state.Taken(track, len(queries))
@@ -192,6 +195,9 @@ func (c *controller) draft(ctx context.Context, g *planInputs, intent rules.Inte
 		report.Fits, report.Reason = false, "no engine is up; start one with the controllers' addresses, and install again"
 	case report.Fits && beyondRetention(report.Plan, g.retention) != "":
 		report.Fits, report.Reason = false, beyondRetention(report.Plan, g.retention)
+	case report.Fits && g.isBlind(c.catalogCopy.current(), report.Plan):
+		return draft{}, wire.Errorf(wire.Busy, "the cluster has samples, and none could be measured, so it is unknown whether the plan fits: %s. "+
+			"Nothing was changed; check the aggregators and the raw store, and try again", g.notes[0])
 	case report.Fits:
 		report.Plan.SetGeneration(c.catalogCopy.current().Next())
 		report.Plan.SetID(newID())

@@ -78,6 +78,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 		}
 	}
 	sum := total.Reply()
+	sum.ShardsLeftOut = len(missing)
 	if sum.LeftOut > 0 {
 		notes = append(notes, fmt.Sprintf("the sources of %s could not be measured, so sizes may be too small: %s", english.Plural(sum.LeftOut, "agent", ""), sum.Why))
 	}

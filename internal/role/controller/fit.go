@@ -2,10 +2,13 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/summary"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 )
 
@@ -13,6 +16,9 @@ import (
 // or has little disk, it settles for less, and says how.
 func (g *planInputs) plan(queries []plan.Query) (report *planner.Report, concession string) {
 	measured := planner.NewMeasured(g.candidates, g.sizes).WithProfiles(g.profiles)
+	if g.measuredShare > 0 && g.measuredShare < 1 {
+		measured = measured.ForWhole(g.measuredShare)
+	}
 	report = planner.Plan(queries, g.topology, measured, g.running)
 	if report.Fits {
 		return report, ""
@@ -34,6 +40,33 @@ func (g *planInputs) plan(queries []plan.Query) (report *planner.Report, concess
 		}
 	}
 	return report, ""
+}
+
+// shareMeasured returns the part of a fleet of so many shards and agents that a measurement has.
+func shareMeasured(measured pull.MeasureReply, shards, agents int) float64 {
+	if measured.LeftOut > 0 && !slices.ContainsFunc(measured.Sizes, func(s summary.Size) bool { return s.Series > 0 }) {
+		return 0
+	}
+	ofShards := 1 - float64(measured.ShardsLeftOut)/float64(max(shards, 1))
+	answering := max(ofShards*float64(agents), float64(measured.LeftOut+1))
+	return ofShards * (1 - float64(measured.LeftOut)/answering)
+}
+
+// isBlind reports whether a user's plan has a new summary though nothing could be measured. One that only drops summaries needs no size.
+func (g *planInputs) isBlind(state *rules.State, p *plan.Plan) bool {
+	if g.measuredShare > 0 || g.retention == 0 {
+		return false
+	}
+	idOf := func(s *plan.Summary) string { return fmt.Sprint(s.Kind, s.Input, s.Grouping) }
+	known := map[string]bool{}
+	for _, listed := range state.Catalog().Generations {
+		if installed := state.Installed(listed.Number); installed != nil && listed.State != plan.Aborted {
+			for _, s := range installed.Plan.Summaries {
+				known[idOf(s)] = true
+			}
+		}
+	}
+	return slices.ContainsFunc(p.Summaries, func(s *plan.Summary) bool { return !known[idOf(s)] })
 }
 
 // withoutSmallDisks returns the engines above the largest step between their disk budgets, or all if those are equal.

@@ -51,11 +51,11 @@ func TestAGuessedInstallIsMeasuredBeforeItBecomesActive(t *testing.T) {
 	}
 }
 
-func TestAPlanThatNoAgentCanMeasureIsRejectedByItsBuild(t *testing.T) {
+func TestAPlanWhoseLargestAgentCannotBeMeasuredIsRejectedByItsBuild(t *testing.T) {
 	longtest.Skip(t)
 	servingOnDisks(t, 1<<30, func(c *cluster) {
 		c.script(func() {
-			c.groups["huge"], c.measuringTakes = 100_000, 50*time.Second
+			c.leftOut = 1
 			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
 				if s.Input == "huge" {
 					return controlapi.SummaryReport{Disk: 1 << 30, Problem: wire.Errorf(wire.OverBudget, "it has outgrown its disk")}

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"context"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
@@ -105,9 +108,12 @@ func TestAnEngineThatWasAwayHandsBackAPlanWhoseNumberIsTaken(t *testing.T) {
 	serving(t, func(c *cluster) {
 		restore := c.store.Backup()
 		c.stop("e1", "g0", "g1")
+		onlyMeasures := http.NewServeMux() // An install needs sizes, and no aggregator may hear of this one.
+		pull.ShardMeasure.Handle(wire.HTTPServer{Mux: onlyMeasures}, c.measure)
+		c.spawn("g0", onlyMeasures, func(ctx context.Context) { <-ctx.Done() })
 		c.install("c")
 		lost := c.plan(plan.Staged)
-		c.stop("e0")
+		c.stop("e0", "g0")
 		time.Sleep(2 * rules.DownAfter) // The leader forgets its last report.
 		restore()
 		c.addAggregators("g0", "g1")

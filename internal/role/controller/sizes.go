@@ -72,6 +72,7 @@ func (k *keptSizes) get(ctx context.Context, candidates []*plan.Summary, measure
 	}
 	reply.Profiles = append(reply.Profiles, measured.Profiles...)
 	reply.AgentBudget = pull.LeastBudget(reply.AgentBudget, measured.AgentBudget)
+	reply.LeftOut, reply.ShardsLeftOut = measured.LeftOut, measured.ShardsLeftOut
 	if len(notes) == 0 && len(asked) > 0 {
 		k.keep(asked, measured, freshTimes*time.Since(began))
 	}

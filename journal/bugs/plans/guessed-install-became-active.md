@@ -23,5 +23,5 @@ And installing the earlier files again left the notice in status. `TestARejectio
 
 **Agents' disks.** The manual said that `plan check` does not test them. It does, in 0.4.0 too: ten days of 5,000 series were refused for an agent with 16 MiB.
 
-**Still open.** An agent that still cannot be measured leaves only the build as a test, which does not foresee how a young metric fills the disk: `TestAYoungMetricThatWillNotFitIsRejectedThoughItIsNeverMeasured`.
+**Still open.** An agent that still cannot be measured leaves only the build as a test, which does not foresee how a young metric fills the disk. An install of which nothing can be measured [is now refused](sizes-came-from-an-empty-pane.md).
 A plan that is installed before its data is [measured once that comes](guessed-plan-was-never-measured.md).
