@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -26,8 +27,7 @@ type cachedMerge struct {
 // ShareMerged is Share for a merger. The reply has Results and Reflects.
 // All calls on one cache must have stamps of the same views, in the same order.
 func (c *Cache) ShareMerged(ctx context.Context, p *plan.Plan, wants []Want, floors []Floor, merge func(context.Context, []Want) PanesReply) PanesReply {
-	own, end := newSharedFetch(ctx)
-	defer end()
+	own := newSharedFetch(context.WithTimeout(context.WithoutCancel(ctx), Timeout(schedule.PriorityOf(ctx))))
 	own.merge = &cachedMerge{floors: floors}
 	results := c.get(ctx, p, wants, nil, own, func(ctx context.Context, _ *plan.Plan, wants []Want) []Result {
 		reply := merge(ctx, wants)

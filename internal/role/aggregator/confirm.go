@@ -22,16 +22,16 @@ import (
 // The newest panes are confirmed first, since each reply of those enters its contributor's cache.
 //
 // Invariant 9 of docs/design.md: a merge leaves here only once every copy in it is confirmed. Otherwise it is made again.
-func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want, allAsked func()) []pull.Result {
 	if schedule.PriorityOf(ctx).Newest() {
-		return s.gatherOnce(ctx, p, wants, nil)
+		return s.gatherOnce(ctx, p, wants, nil, allAsked)
 	}
 	pending := newConfirmations(ctx)
-	results := s.gatherOnce(pending.ctx, p, wants, pending)
+	results := s.gatherOnce(pending.ctx, p, wants, pending, allAsked)
 	if pending.wait() == nil {
 		return results
 	}
-	return s.gatherOnce(ctx, p, wants, nil)
+	return s.gatherOnce(ctx, p, wants, nil, allAsked)
 }
 
 // confirmations are those that run beside one merge.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/test/support/querytest"
+	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
 
 func TestAPaneLosesTheSamplesOfABlockThatWasGivenUp(t *testing.T) {
@@ -81,5 +83,52 @@ func TestAQueryOnAgentsWarnsOfABlockThatIsGivenUpMeanwhile(t *testing.T) {
 		require.Empty(t, query.Plain(answer.Value))
 		warnings, _ := answer.Notes(total)
 		require.Len(t, warnings, 1)
+	})
+}
+
+func TestPanesThatHaveComeWaitForTheStoreAndAreNotPulledAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		var isLate atomic.Bool
+		var repairs atomic.Int64
+		r.onPull = func(request pull.ShardPanesRequest) {
+			if isLate.Load() && request.Wants[0].Span.Has(r.old) && repairs.Add(1) == 1 {
+				time.Sleep(2 * time.Minute)
+				r.store.Net.SetCut("a", storetest.Host, true)
+			}
+		}
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		isLate.Store(true)
+		r.write("second", 2)
+		time.Sleep(4 * time.Minute) // The pull's own time is over.
+		r.store.Net.SetCut("a", storetest.Host, false)
+		twoRounds()
+		require.InDelta(t, 3, a.drawn().value, 0)
+		require.EqualValues(t, 1, repairs.Load())
+	})
+}
+
+func TestALaneThatStaysSlowLeavesNoHolesForRepairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		var isSlow atomic.Bool
+		var repairs atomic.Int64
+		r.onPull = func(request pull.ShardPanesRequest) {
+			if !isSlow.Load() {
+				return
+			}
+			if request.Asker == "" {
+				repairs.Add(1)
+			}
+			time.Sleep(55 * time.Second) // for the calls, however few their panes
+		}
+		r.start("a", t.TempDir())
+		twoRounds()
+		isSlow.Store(true)
+		time.Sleep(10 * time.Minute)
+		repairs.Store(0)
+		time.Sleep(10 * time.Minute)
+		require.Zero(t, repairs.Load())
 	})
 }

@@ -32,6 +32,8 @@ type generation struct {
 	bundles map[pull.Together]*bundle
 	// classes has the bundles that each live lane pulls.
 	classes map[pull.Class][]*bundle
+	// minutesBegan is when the live lane of the class Minutes began the pull that it has under way, or zero.
+	minutesBegan time.Time
 	// strandOf has the strand of each of the plan's summaries, and strands those of which some bundle is held.
 	strandOf []*strand
 	strands  []*heldStrand

@@ -10,8 +10,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// slowLivePull is the least time after which a pull of live panes is suspected to be stuck.
-const slowLivePull = time.Second
+const (
+	// slowLivePull is the least time after which a pull of live panes is suspected to be stuck.
+	slowLivePull = time.Second
+	// A lane is overloaded once overloadedAfter pulls in a row have each taken overlongPull, in which newer panes fall due.
+	// One such pull may only have met an outage.
+	overloadedAfter, overlongPull = 2, 15 * time.Second
+)
 
 // liveLane pulls the panes of the last few minutes, after each round.
 type liveLane struct {
@@ -24,6 +29,8 @@ type liveLane struct {
 	confirmedThrough int64
 	// slowest is how long the lane's slow pulls have lately taken.
 	slowest time.Duration
+	// overlong counts the last pulls that succeeded, but took overlongPull.
+	overlong int
 }
 
 func (c *Collector) startLiveLane(g *generation, class pull.Class) {
@@ -43,6 +50,7 @@ func (l *liveLane) run(ctx context.Context) {
 			batch = l.pick()
 			if len(batch) > 0 {
 				priority = l.priority()
+				l.noteBegun(time.Now())
 			}
 			return len(batch) > 0
 		})
@@ -58,7 +66,7 @@ func (l *liveLane) pick() []bundleFetch {
 	// While a round is under way, changes are still arriving and as_of cannot move yet.
 	// Each complete round still gets its pick, for slow rounds follow one another without a gap.
 	isMidRound := l.completed < l.rounds && l.problem == nil
-	if l.completed == 0 || (isMidRound && l.picked == l.completed) {
+	if l.completed == 0 || (isMidRound && l.picked == l.completed) || l.awaitsMinutes() {
 		return nil
 	}
 	l.picked = l.completed
@@ -81,8 +89,32 @@ func (l *liveLane) pick() []bundleFetch {
 	if len(all) == 0 {
 		return nil
 	}
-	l.newestFirst(needs)
-	return l.beginBatch(bundles, needs, all.Hull(), math.MaxInt64)
+	window := all.Hull()
+	if l.isOverloaded() {
+		// A pull costs mostly by its calls. If it took only the newest panes it would do so for ever, and leave the rest to dearer repairs.
+		window.From = max(window.From, window.To-2*catchUpBatch+1)
+	} else {
+		l.newestFirst(needs)
+	}
+	return l.beginBatch(bundles, needs, window, math.MaxInt64)
+}
+
+func (l *liveLane) isOverloaded() bool { return l.overlong >= overloadedAfter }
+
+// awaitsMinutes reports whether an overloaded lane of long windows must wait, and begin with the next pull of the short ones. The caller holds the lock.
+//
+// An agent evaluates all classes at its first call for a time. Lanes that have drifted apart ask for different times,
+// which triples its work, and so keeps them apart. See journal/decisions/a-deadline-discards-no-work.md.
+func (l *liveLane) awaitsMinutes() bool {
+	began := l.generation.minutesBegan
+	return l.isOverloaded() && (l.class == pull.Hours || l.class == pull.Day) && !began.IsZero() && time.Since(began) > slowLivePull
+}
+
+// noteBegun takes the time at which the lane began its pull, or zero once that has ended. The caller holds the lock.
+func (l *liveLane) noteBegun(at time.Time) {
+	if l.class == pull.Minutes {
+		l.generation.minutesBegan = at
+	}
 }
 
 // priority returns that of the lane's next pull. The caller holds the lock.
@@ -99,8 +131,17 @@ func (l *liveLane) priority() schedule.Priority {
 // pull brings a batch in, and ends its fetches.
 func (l *liveLane) pull(ctx context.Context, batch []bundleFetch, priority schedule.Priority) {
 	var reflected pull.Reflected
+	began, overlong := time.Now(), l.overlong+1
 	l.bringWatched(ctx, batch, priority, &reflected)
+	if time.Since(began) < overlongPull {
+		overlong = 0
+	}
+	l.mu.Lock()
+	l.noteBegun(time.Time{})
+	l.mu.Unlock()
+	l.overlong = 0
 	l.land(batch, reflected.Positions(), func(f *paneFetch) bool {
+		l.overlong = overlong
 		l.confirmSoon(f)
 		return false
 	})
