@@ -1,12 +1,13 @@
 package certs
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
 	"net/http"
+
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Server returns the settings of a listener that only the cluster's certificates can connect to.
@@ -44,15 +45,18 @@ const NotAccepted = "the caller's certificate is no longer accepted: "
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
 // TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
 // It refuses a revoked caller here, and not in the handshake, so that the caller learns why.
-// It also notes callers' certificates for Endings, Unconfined and Refused. The server must have its Handler and its ConnContext.
+// It also notes callers' certificates for Endings, Unconfined, Refused and IsCalling. The server must have its Handler and its ConnContext.
 func (c *Credential) RetireConnections(s *http.Server) {
+	if c.holder.Role == wire.Raw {
+		c.calls.follow(s)
+	}
 	handler, connContext := s.Handler, s.ConnContext
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return connContext(context.WithValue(ctx, versionKey{}, c.current()), conn)
 	}
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		now, chain := c.current(), r.TLS.VerifiedChains[0]
-		refusal := cmp.Or(now.admit(chain), c.grants.check(chain[0]))
+		refusal := c.admit(now, chain)
 		if refusal != nil || r.Context().Value(versionKey{}) != now {
 			w.Header().Set("Connection", "close") // in HTTP/2, the calls under way finish first
 			if refusal == nil {
@@ -65,6 +69,7 @@ func (c *Credential) RetireConnections(s *http.Server) {
 			return
 		}
 		c.noteCaller(chain)
+		c.calls.note(r.Context(), chain)
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), chainKey{}, chain)))
 	})
 }

@@ -1,7 +1,6 @@
 package certs
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -50,5 +49,5 @@ func (s *Session) Check() error {
 		}
 		s.verified.Store(now)
 	}
-	return cmp.Or(now.admit(s.chain), s.credential.grants.check(s.chain[0]))
+	return s.credential.admit(now, s.chain)
 }

@@ -28,8 +28,9 @@ type Enrolment struct {
 	Revoked     []byte `json:"revoked"`
 }
 
-// Enrol makes the first certificate of an agent, for a caller with a join token. It asks isOnNode if the token is for pods.
-func (c *Credential) Enrol(ctx context.Context, id string, request []byte, isOnNode func(Pods) error) (Enrolment, error) {
+// Enrol makes the first certificate of an agent, for a caller with a join token. If the token allows that, it asks
+// mayHaveID, with the token's pods or nil.
+func (c *Credential) Enrol(ctx context.Context, id string, request []byte, mayHaveID func(*Pods) error) (Enrolment, error) {
 	v, chain := c.current(), callerChain(ctx)
 	if len(chain) == 0 || holderOf(chain[0]).Role != wire.Token {
 		return Enrolment{}, wire.Errorf(wire.Denied, "an agent enrols with a join token")
@@ -47,12 +48,6 @@ func (c *Credential) Enrol(ctx context.Context, id string, request []byte, isOnN
 	if err != nil {
 		return Enrolment{}, wire.Errorf(wire.Denied, "%v", err)
 	}
-	if terms.Pods != nil {
-		err := isOnNode(*terms.Pods)
-		if err != nil {
-			return Enrolment{}, err
-		}
-	}
 	var scope wire.Scope
 	for _, source := range terms.Sources {
 		scope = append(scope, strings.ReplaceAll(source, IDPlaceholder, id))
@@ -62,7 +57,15 @@ func (c *Credential) Enrol(ctx context.Context, id string, request []byte, isOnN
 	if !hasAny {
 		return Enrolment{}, wire.Errorf(wire.Denied, "%s has been given other sources since the join %s was made; make a new one", agent, token)
 	}
-	return v.signAgent(chain[0], agent, scope, from, request)
+	// A request that can never succeed hears that first, and not that it should wait.
+	enrolment, err := v.signAgent(chain[0], agent, scope, from, request)
+	if err == nil {
+		err = mayHaveID(terms.Pods)
+	}
+	if err != nil {
+		return Enrolment{}, err
+	}
+	return enrolment, nil
 }
 
 // Renew gives an enrolled caller what this node trusts. With a request it also gives a new certificate, with the rights of the caller's.

@@ -61,7 +61,7 @@ func (a *Agent) Join(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s has no valid certificate of %s, so it must enrol: %w", a.Dir, a.identity(), err)
 		}
-		err = a.enrol(ctx, token)
+		err = a.enrol(ctx, token, nil)
 		if _, mayMend := errors.AsType[unanswered](err); !mayMend {
 			return err
 		}
@@ -83,7 +83,7 @@ func (a *Agent) Keep(ctx context.Context, credential *certs.Credential) {
 			if token == nil {
 				return err
 			}
-			err = a.enrol(ctx, token)
+			err = a.enrol(ctx, token, credential)
 			if err == nil {
 				credential.Reread()
 				renewing = pace{}
@@ -119,12 +119,19 @@ func (a *Agent) tokenToUse(credential *certs.Credential, renewal error) (*certs.
 	return nil, nil
 }
 
-func (a *Agent) enrol(ctx context.Context, token *certs.Token) error {
+// enrol takes the credential that the agent runs with, or nil.
+func (a *Agent) enrol(ctx context.Context, token *certs.Token, running *certs.Credential) error {
 	key, err := certs.NewKey()
 	if err != nil {
 		return err
 	}
 	request := EnrolRequest{ID: a.ID, Request: key.Request}
+	if running != nil {
+		request.Proof, err = running.Prove(key.Request)
+		if err != nil {
+			return err
+		}
+	}
 	if token.Terms.Pods != nil && a.PodToken != "" {
 		text, err := os.ReadFile(a.PodToken)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
@@ -199,7 +200,7 @@ func TestAnAgentWaitsForARawNodeThatCanSign(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(w.rawFile("signer.pem")))
 	w.raw.Credential.Reread()
-	err = a.enrol(t.Context(), token)
+	err = a.enrol(t.Context(), token, nil)
 	require.ErrorAs(t, err, new(unanswered))
 	require.ErrorContains(t, err, "copy its folder to it")
 
@@ -271,4 +272,31 @@ func TestAnAgentThatIsShutOutTriesAnOlderToken(t *testing.T) {
 		_, err := askAny(t.Context(), credential, a.RawURLs, Renew, RenewRequest{})
 		return err == nil
 	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestATokenDoesNotTakeTheIDOfAHostThatIsStillCalling(t *testing.T) {
+	w := newWorld(t)
+	file := w.token("web", forWeb)
+	host, credential := w.enrolled("web-1", file)
+	_, neighbour := w.enrolled("web-2", file)
+	client := node.PeerClient(credential)
+	_, err := Renew.Call(t.Context(), wire.HTTPTransport{Client: client}, wire.Peer{URL: w.raw.URL}, RenewRequest{})
+	require.NoError(t, err)
+
+	token, err := certs.LoadToken(file, host.ID)
+	require.NoError(t, err)
+	second := w.agent("web-1", file)
+	for _, url := range []string{w.raw.URL, w.startRaw(w.raw.URL, "https://127.0.0.1:1").URL} {
+		second.RawURLs = []string{url}
+		require.ErrorContains(t, second.enrol(t.Context(), token, nil), "another agent is running with the id web-1")
+		require.ErrorContains(t, second.enrol(t.Context(), token, neighbour), "another agent is running with the id web-1")
+	}
+	ofAnother, err := credential.Prove([]byte("another request"))
+	require.NoError(t, err)
+	_, err = askAny(t.Context(), token.Credential, host.RawURLs, Enrol, EnrolRequest{ID: host.ID, Request: greedyRequest(t, elliptic.P256()), Proof: ofAnother})
+	require.ErrorContains(t, err, "another agent is running")
+	require.NoError(t, host.enrol(t.Context(), token, credential), "the host itself may")
+
+	client.CloseIdleConnections()
+	require.NoError(t, second.Join(t.Context()), "the host has been rebuilt")
 }

@@ -40,24 +40,30 @@ func newWorld(t *testing.T) *world {
 	require.NoError(t, err)
 	_, err = w.Issue(w.rawFile(""), []wire.Identity{rawNode}, time.Hour, time.Now())
 	require.NoError(t, err)
+	w.raw = w.startRaw()
+	return w
+}
 
+// startRaw starts a node that knows of some others.
+func (w *world) startRaw(others ...string) (raw *node.Node) {
+	t := w.t
 	config := node.Config{ID: rawNode.ID, Data: t.TempDir(), Listen: "127.0.0.1:0", PeerListen: "127.0.0.1:0", Certs: w.rawFile(""), LogLevel: slog.LevelError}
 	started, ended := make(chan *node.Node), make(chan error, 1)
 	go func() {
 		ended <- node.Run(t.Context(), wire.Raw, config, func(ctx context.Context, n *node.Node) error {
-			Serve(n.Peers, n.Credential, quiet)
+			Serve(n.Peers, n.Credential, Others{Transport: n.Transport, URLs: func() []string { return others }}, quiet)
 			started <- n
 			<-ctx.Done()
 			return nil
 		})
 	}()
 	select {
-	case w.raw = <-started:
+	case raw = <-started:
 	case err := <-ended:
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { require.NoError(t, <-ended) })
-	return w
+	return raw
 }
 
 func (w *world) rawFile(name string) string { return filepath.Join(w.dir, "raw", name) }

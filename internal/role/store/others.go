@@ -3,7 +3,11 @@ package store
 import "github.com/pellucid-freight/terrace/internal/storage/objectlog"
 
 // otherNodes returns the addresses of the other raw nodes that owned a log when this one last looked. It does not ask the bucket.
+// A nil node knows of none.
 func (n *Node) otherNodes() (addresses []string) {
+	if n == nil {
+		return nil
+	}
 	k, err := n.currentManager()
 	if err != nil {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,7 +24,9 @@ const Folder = "store"
 
 // Run is the role: it serves a Node in a process until ctx ends.
 func Run(ctx context.Context, process *node.Node, config Config) error {
-	enrolment.Serve(process.Peers, process.Credential, process.Log)
+	var started atomic.Pointer[Node] // Enrolments do not wait for the bucket.
+	otherNodes := func() []string { return started.Load().otherNodes() }
+	enrolment.Serve(process.Peers, process.Credential, enrolment.Others{Transport: process.Transport, URLs: otherNodes}, process.Log)
 	trust.Serve(process.Peers, process.Credential)
 	objects, err := location.Open(ctx, cmp.Or(config.Bucket, filepath.Join(process.Dir, Folder)))
 	if err != nil {
@@ -44,6 +47,7 @@ func Run(ctx context.Context, process *node.Node, config Config) error {
 		return err
 	}
 	defer n.Close()
+	started.Store(n)
 	n.Register(process.Public, process.Metrics)
 	n.running.Go(func() { n.client.FollowSplits(n.ctx) })
 	follower := &trust.Follower{Credential: process.Credential, Client: n.env.HTTP, RawURLs: n.otherNodes, Log: process.Log}
