@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
@@ -46,10 +47,13 @@ type collector struct {
 }
 
 // AppenderV2 implements storage.AppendableV2.
-func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
+func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 { return c.newAppender(ctx) }
+
+func (c *collector) newAppender(ctx context.Context) *appender {
 	a := &appender{collector: c, began: time.Now(), external: c.choices.externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
 	a.pieceBytes = pieceBytes(c.account)
 	a.source = c.order.source()
+	a.target, _ = scrape.TargetFromContext(ctx)
 	name := a.source.Name
 	a.lane = laneOf(ctx, &c.choices, name)
 	if !c.choices.isChosen(ctx, name) {
@@ -62,6 +66,7 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 type appender struct {
 	*collector
 	began  time.Time
+	target *scrape.Target
 	lane   lane
 	source labels.Label
 	// reserved is the label that the exporter may not set, if any.
@@ -239,13 +244,19 @@ func (a *appender) Commit() error {
 	for _, s := range a.scraped {
 		if s.seen == nil {
 			s.seen = a.order.visit(s.key, a.began)
+			if s.seen.name == nil && !isLarge {
+				s.seen.name = &name{sent: s.sent, key: s.key} // It is enough to end the series by, and matches no naming.
+			}
 		} else if !isLarge { // Names would nearly double what the agent keeps of a large target.
 			s.seen.name = s.name
 		}
 		if s.sample.T <= s.seen.newest {
 			continue
 		}
-		s.seen.newest = s.sample.T
+		s.seen.newest, s.seen.target = s.sample.T, a.target
+		if s.sample.Stale() {
+			s.seen.target = nil
+		}
 		if s.metadata != nil {
 			s.seen.described = a.began.UnixMilli()
 		}

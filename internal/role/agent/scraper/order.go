@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/scrape"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
@@ -48,6 +49,8 @@ type seen struct {
 	passed int64
 	// name is set while a loop keeps giving the series. It spares the next scrape the work on labels.
 	name *name
+	// target gave its newest sample. It is nil if that ended the series.
+	target *scrape.Target
 }
 
 func newOrder(source func() labels.Label) *order {
@@ -106,7 +109,7 @@ func (o *order) sweep(now time.Time) {
 	maps.DeleteFunc(o.series, func(_ uint64, s *seen) bool {
 		idle := time.Duration(now.UnixMilli()-s.scraped) * time.Millisecond
 		if idle > forgetNameAfter {
-			s.name = nil
+			s.name, s.target = nil, nil
 		}
 		return idle > forgetAfter
 	})

@@ -18,6 +18,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/config"
 	"github.com/prometheus/prometheus/discovery"
+	"k8s.io/apimachinery/pkg/fields"
+	"k8s.io/apimachinery/pkg/labels"
 )
 
 func init() { discovery.RegisterConfig(&Config{}) }
@@ -81,8 +83,21 @@ func (c *Config) check() error {
 		return errors.New("settings of the HTTP client need api_server")
 	case !inCluster && c.Namespaces.Own:
 		return errors.New("namespaces.own_namespace does not go with api_server")
+	case !inCluster && (c.APIServer.Scheme != "http" && c.APIServer.Scheme != "https" || c.APIServer.Host == ""):
+		return errors.New("api_server must be a URL such as https://HOST:6443")
 	}
-	return c.Client.Validate()
+	return errors.Join(c.selector().check(), c.Client.Validate())
+}
+
+// check refuses what the API server could never parse.
+func (s selector) check() error {
+	if _, err := labels.Parse(s.Label); err != nil {
+		return fmt.Errorf("the selector of labels %q: %w", s.Label, err)
+	}
+	if _, err := fields.ParseSelector(s.Field); err != nil {
+		return fmt.Errorf("the selector of fields %q: %w", s.Field, err)
+	}
+	return nil
 }
 
 // ForNode confines the discovery to a node. It fails if the discovery could not start, or could find nothing there.

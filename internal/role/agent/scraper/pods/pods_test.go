@@ -37,12 +37,15 @@ func TestOptionsThatAreLackingAreRefusedByName(t *testing.T) {
 	t.Setenv("KUBERNETES_SERVICE_HOST", "")
 	const server = "api_server: 'https://127.0.0.1:1', "
 	for entry, want := range map[string]string{
-		"{role: endpoints}":                    `the role "endpoints"`,
-		"{}":                                   `the role ""`,
-		"{role: pod}":                          "does not run in a pod",
-		"{role: pod, kubeconfig_file: config}": "kubeconfig_file",
-		"{role: pod, bearer_token: x}":         "need api_server",
-		"{role: pod, selector: []}":            "field selector not found",
+		"{role: endpoints}":                         `the role "endpoints"`,
+		"{}":                                        `the role ""`,
+		"{role: pod}":                               "does not run in a pod",
+		"{role: pod, kubeconfig_file: config}":      "kubeconfig_file",
+		"{role: pod, bearer_token: x}":              "need api_server",
+		"{role: pod, selector: []}":                 "field selector not found",
+		"{role: pod, api_server: 'localhost:8001'}": "must be a URL",
+		"{" + server + "role: pod, selectors: [{role: pod, label: 'app: shop'}]}":      "selector of labels",
+		"{" + server + "role: pod, selectors: [{role: pod, field: status.phase}]}":     "selector of fields",
 		"{" + server + "role: pod, attach_metadata: {node: true}}":                     "attach_metadata.node",
 		"{" + server + "role: pod, selectors: [{role: node, label: a}]}":               "selectors",
 		"{" + server + "role: pod, namespaces: {own_namespace: true}}":                 "own_namespace",
@@ -52,7 +55,7 @@ func TestOptionsThatAreLackingAreRefusedByName(t *testing.T) {
 		_, err := parse(entry)
 		assert.ErrorContains(t, err, want, entry)
 	}
-	_, err := parse("{" + server + "role: pod, attach_metadata: {node: false}, selectors: [{role: pod, field: spec.nodeName==node-1}]}")
+	_, err := parse("{" + server + "role: pod, attach_metadata: {node: false}, selectors: [{role: pod, label: 'app in (a, b), !canary', field: spec.nodeName==node-1}]}")
 	assert.NoError(t, err)
 }
 
