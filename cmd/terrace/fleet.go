@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -16,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
@@ -83,10 +86,29 @@ func checkArguments(processes []*launch.Process) error {
 			continue
 		}
 		checked[p.Role] = true
-		_, err := parseArguments(p)
+		parsed, err := parseArguments(p)
+		if err == nil {
+			err = checkPort(p, parsed)
+		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkPort refuses a public port that the node would refuse.
+func checkPort(p *launch.Process, parsed *cli) error {
+	config := map[wire.Role]node.Config{wire.Agent: parsed.Agent.Node, wire.Engine: parsed.Engine.Node, wire.Raw: parsed.Raw.Node}[p.Role]
+	host, _, err := net.SplitHostPort(config.Listen)
+	// The node's own variables are not this process's, so it judges those itself.
+	hasVariable := slices.ContainsFunc(p.Env, func(entry string) bool { return strings.HasPrefix(entry, "TERRACE_OPEN_PORT=") })
+	if err != nil || wire.IsLoopback(host) || hasVariable {
+		return nil
+	}
+	err = config.CheckGuarded(p.Role)
+	if err != nil {
+		return fmt.Errorf("the settings of %s: %w", p.ID, err)
 	}
 	return nil
 }

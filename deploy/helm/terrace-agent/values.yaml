@@ -21,8 +21,10 @@ dataPath: /var/lib/terrace/agent
 # Agents use the node's network, so that they can scrape targets on its loopback. No other node connects to them.
 # This port takes Remote Write and OTLP, and serves metrics and health.
 port: 9201
-# Opens that port on every address of the node. Whoever reaches it can then write this node's series, with no password.
+# Puts that port on every address of the node. It then needs openPort too.
 expose: false
+# Says that whoever reaches the port may write this node's series, with no password.
+openPort: false
 
 scrapeInterval: 30s
 # More jobs, as in Prometheus's scrape_configs. Every agent runs each of them.

@@ -202,7 +202,7 @@ func (b *bench) linked(ctx context.Context, n int, binary string, machines []*ri
   controller: {port: %[1]d020, peer_port: %[1]d030, replica_port: %[1]d040}
   aggregator: {port: %[1]d050, peer_port: %[1]d060}
   agent: {port: %[1]d100, peer_port: %[1]d500}
-  engine: {expose: true, web_config: /dev/null, flags: {%[5]s}, env: {GOMAXPROCS: "%[2]d"}}
+  engine: {expose: true, web_config: /dev/null, flags: {%[5]s}, env: {GOMAXPROCS: "%[2]d", TERRACE_OPEN_PORT: "true"}}
 machines:
   - {name: m0, address: %[3]s, run: {raw: 1, controller: 1, aggregator: 4, agent: %[4]d}}
 `, 10+n, b.cores.driver.Count(), rig.HubAddress, min(linkedAgents, b.Hosts), [...]string{strings.Join(b.EngineFlags, ", "), ""}[n])

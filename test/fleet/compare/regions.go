@@ -99,7 +99,7 @@ func (s *spreadSystem) startNodes(ctx context.Context) error {
 	description := s.dir + "-fleet.yaml"
 	file := fmt.Appendf(nil, `roles:
   raw: {flags: {max-memory: 8GiB}}
-  agent: {expose: true, web_config: /dev/null}
+  agent: {expose: true, web_config: /dev/null, env: {TERRACE_OPEN_PORT: "true"}}
   aggregator: {env: {GOMAXPROCS: "4"}}
   engine: {flags: {disk: 64GiB, %s}, env: {GOMAXPROCS: "4"}}
 machines:

@@ -14,8 +14,12 @@ import (
 	"time"
 
 	"github.com/prometheus/common/config"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -154,7 +158,7 @@ func TestTheChartsAgentsScrapeTheirNodesPods(t *testing.T) {
 
 	_, err := k.tryAs(config.Secret(k.token("terrace", first.ServiceAccountName, "")), http.MethodGet, "/api/v1/namespaces/terrace/secrets", "")
 	require.ErrorContains(t, err, "Forbidden")
-	k.helm("upgrade", "agents", chart, "--reuse-values", "--set", "expose=true,certs.hostPath=/etc/terrace/certs")
+	k.helm("upgrade", "agents", chart, "--reuse-values", "--set", "expose=true,openPort=true,certs.hostPath=/etc/terrace/certs")
 	third, _ := k.agentPod()
 	require.Contains(t, third.Containers[0].Args, "--listen=:"+third.Containers[0].ReadinessProbe.HTTPGet.Port.String())
 	require.Contains(t, third.Containers[0].Args, "--certs=/etc/terrace/certs")
@@ -208,10 +212,38 @@ func TestTheChartNamesAMissingOrMistypedValue(t *testing.T) {
 		"image=terrace:1,rawURLs={http://core1:8510}": "rawURLs",
 		complete + ",rawUrls={https://core2:8510}":    "rawUrls",
 		complete + ",scrapeInterval=30":               "scrapeInterval",
+		complete + ",expose=true":                     "set openPort",
 		complete + ",certs.joinSecret=":               "set certs.joinSecret",
 	} {
 		out, err := output(t, helmEnv(t, ""), "helm", "template", "agents", chart, "--set", values)
 		require.Error(t, err, values)
 		require.Contains(t, string(out), says)
+	}
+}
+
+func TestTheChartScrapesOnlyPortsThatAPodDeclaresOrNames(t *testing.T) {
+	long(t)
+	needPrograms(t, "helm")
+	out, err := output(t, helmEnv(t, ""), "helm", "template", "agents", chart, "--set", "image=terrace:1,rawURLs={https://core1:8510}", "--show-only", "templates/config.yaml")
+	require.NoError(t, err, "%s", out)
+	var configMap struct{ Data map[string]string }
+	require.NoError(t, yaml.Unmarshal(out, &configMap))
+	var file struct {
+		Jobs []struct {
+			Name  string            `yaml:"job_name"`
+			Rules []*relabel.Config `yaml:"relabel_configs"`
+		} `yaml:"scrape_configs"`
+	}
+	require.NoError(t, yaml.Unmarshal([]byte(configMap.Data["scrape.yaml"]), &file))
+	job := file.Jobs[1]
+	require.Equal(t, "kubernetes-pods", job.Name)
+	for _, rule := range job.Rules {
+		require.NoError(t, rule.Validate(model.UTF8Validation))
+	}
+	const pod = "__meta_kubernetes_pod_"
+	for ports, isScraped := range map[[2]string]bool{{"", ""}: false, {"8080", ""}: true, {"", "9090"}: true, {"8080", "9090"}: true} {
+		target := labels.NewBuilder(labels.FromStrings(pod+"annotation_prometheus_io_scrape", "true", pod+"phase", "Running", pod+"ip", "127.0.0.1",
+			pod+"container_port_number", ports[0], pod+"annotation_prometheus_io_port", ports[1]))
+		require.Equal(t, isScraped, relabel.ProcessBuilder(target, job.Rules...), "declared and annotated: %q", ports)
 	}
 }

@@ -48,6 +48,11 @@ spec:
             {{- end }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            {{- if .Values.openPort }}
+            - {name: TERRACE_OPEN_PORT, value: "true"}
+            {{- else if and .Values.expose (not (contains "--web-config" (join " " .Values.extraArgs))) }}
+            {{- fail "with expose, whoever reaches a node can write its series; set openPort to allow that" }}
+            {{- end }}
           # There is no liveness probe, since a restart mends no outage of the store and would stop the scrapes.
           readinessProbe:
             httpGet: {host: 127.0.0.1, port: {{ int .Values.port }}, path: /-/ready}
