@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query/eval"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/test/support/outcome"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestDatedAnswers(t *testing.T) {
@@ -125,4 +126,21 @@ load 5s
 			require.LessOrEqual(t, fresh.RelativeError, 0.01)
 		})
 	}
+}
+
+func TestAPanelDoesNotGoBackInTimeWhenItBecomesDated(t *testing.T) {
+	xfail.Always(t, "a dated answer has no floor (33.6)")
+	w := &world{t: t, store: promqltest.LoadedStorage(t, "load 5s\n  c_total{service=\"a\", host=\"1\"} 0+5x720\n"), plan: newPlan(7)}
+	w.coverage.Runs = []pane.Run{{Spans: pane.Set(seconds(600, 3300)), AsOf: 3_305_000}}
+	e := New(w, w, Limits{}, nil)
+	panel := Request{Query: rates, Start: 3_600_000, End: 3_600_000, MaxLag: DefaultMaxLag, MaxLagIsDefault: true, Draw: true}
+	fresh, err := e.Query(t.Context(), panel)
+	require.NoError(t, err)
+	defer fresh.Close()
+
+	w.rawErr = errors.New("connection refused")
+	dated, err := e.Query(t.Context(), panel)
+	require.NoError(t, err)
+	defer dated.Close()
+	require.GreaterOrEqual(t, dated.EvaluatedAt, fresh.EvaluatedAt)
 }
