@@ -37,7 +37,7 @@ type headerRoom struct {
 
 func (r *headerRoom) isHeld() bool { return time.Now().Before(r.until) }
 
-// renew follows a write of new samples.
+// renew follows a write of new samples that are recent. A backlog of a pod that has long ended reserves nothing.
 func (r *headerRoom) renew() {
 	lasts := idleAfter
 	if r.interval > 0 {
@@ -66,6 +66,24 @@ func (t *transaction) checkReturn() error {
 		return fmt.Errorf("%w: the source %.200q is back, and too many others are live; retry, or raise --max-memory", memory.ErrShort, a.name)
 	}
 	return nil
+}
+
+// noteEndedSource follows the first write of a source that has no recent sample. Those that come once the room is crowded
+// do not count, or a flood that is let in slowly would keep senders waiting for good.
+func (r *Resources) noteEndedSource() {
+	if r.tablesFilled() <= openShare {
+		r.packedBy.Store(time.Now().Add(mostReserved).UnixMilli())
+	}
+}
+
+// checkPassingLack fails if a new source has found no room while a backlog's ended sources have yet to be packed.
+// That will pass, so senders must retry.
+func (t *transaction) checkPassingLack() error {
+	r := t.rules.resources
+	if t.lackOfRoom == nil || r.tablesFilled() <= openShare || time.Now().UnixMilli() > r.packedBy.Load() {
+		return nil
+	}
+	return fmt.Errorf("%w: the source %.200q is new, and a backlog's sources have yet to give their room back; retry", memory.ErrShort, t.appender.name)
 }
 
 func (l *Log) releaseLoop(ctx context.Context) {

@@ -50,6 +50,60 @@ func TestChurnOfPodsKeepsNoNewPodOut(t *testing.T) {
 	})
 }
 
+// The node has room for 120 live sources. A sender replays a day of 3,000, and repeats what gets a 503.
+func TestABacklogOfEndedPodsKeepsNoPodOut(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const pods, each = 3000, 50
+		w.withMemory(8 << 20)
+		send := func(all []series.Series) {
+			for began := time.Now(); ; time.Sleep(5 * time.Second) {
+				reply, err := w.Write(w.ctx, Write{Writer: agent("a"), Series: all})
+				require.Empty(w.t, reply.Refusals)
+				if err == nil {
+					return
+				}
+				require.ErrorIs(w.t, err, memory.ErrShort)
+				require.Less(w.t, time.Since(began), mostReserved)
+			}
+		}
+		for first := 0; first < pods; first += each {
+			backlog := scrapeOf("ended", first, first+each)
+			for _, one := range backlog {
+				one.Samples[0].T -= 25*hour - int64(first)*23*hour/pods
+			}
+			send(backlog)
+		}
+		send(scrapeOf("live", 0, each))
+		require.Len(w.t, w.look().Sources(), pods+each)
+	})
+}
+
+func TestTheHeadersOfALongLagTakeNoMoreThanOneForEachSource(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		const pods = 1800
+		var sent []series.Series
+		var first objectlog.Position
+		for scrape := range exactHeaders {
+			sent = append(sent, scrapeOf("pod", 0, pods)...)
+			require.Empty(w.t, w.write(sent[scrape*pods:]...))
+			if scrape == 0 {
+				first = w.look().Head().Position
+			}
+			if scrape == 2 {
+				require.Len(w.t, w.headersAfter(first), 2*pods, "a small reply stays exact")
+			}
+			time.Sleep(15 * time.Second)
+		}
+		headers := w.headersAfter(first)
+		require.Len(w.t, headers, pods)
+		w.requireCovered(headers, sent[pods:])
+		for _, h := range headers {
+			row, _ := w.look().Source(h.Source)
+			require.Equal(w.t, [2]objectlog.Position{row.First, row.Newest}, [2]objectlog.Position{h.Previous, h.Position})
+		}
+	})
+}
+
 func TestPackingAnIdleSourceChangesNothingThatIsToldOfIt(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		random := rand.New(rand.NewPCG(24, 2))

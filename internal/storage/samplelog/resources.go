@@ -39,6 +39,8 @@ type Resources struct {
 	active []*activeCounts
 	// waiting has the new sources that have found their room crowded.
 	waiting waitingSources
+	// packedBy is when, in Unix milliseconds, the ended sources of backlogs will have been packed.
+	packedBy atomic.Int64
 	// refused says that a write has found no room since the last cut.
 	refused atomic.Bool
 	// A cut frees memory, so it never waits for a merge.

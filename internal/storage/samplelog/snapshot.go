@@ -230,8 +230,13 @@ func (s *Snapshot) HasWritten(writerID string, name plan.Source) bool {
 // ErrAhead means that a snapshot was asked for a position that it is too old for.
 var ErrAhead = errors.New("the position is later than the snapshot")
 
-// headerBytes is about what a header.Header takes.
-const headerBytes = 320
+const (
+	// headerBytes is about what a header.Header takes.
+	headerBytes = 320
+	// Past mostUnmergedBytes, a reply has one header for each source. Otherwise it would grow with the caller's lag,
+	// and a caller that had once found no room for it would never catch up.
+	mostUnmergedBytes = 8 << 20
+)
 
 // Headers returns the headers of some shards, or of all if none is given, for the records after one position and up to another.
 // A zero after is the log's start, and a zero upTo the snapshot's position. They come by source, oldest first.
@@ -253,21 +258,29 @@ func (s *Snapshot) HeadersFor(ctx context.Context, agent string, shards []int, a
 	if max(after.Seq, upTo.Seq) > s.head.Position.Seq {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, ErrAhead)
 	}
+	if after.Seq >= upTo.Seq {
+		return nil, nil
+	}
+	sources, bytes := s.inShards(shards, after.Seq), 0
+	for _, src := range sources {
+		_, wanted := src.history.between(after.Seq, upTo.Seq)
+		bytes += wanted.replyBytes()
+	}
 	var headers []header.Header
-	for _, src := range s.inShards(shards, after.Seq) {
-		from := src.history.after(after.Seq)
-		err := memory.HoldOf(ctx).Add(int64(headerBytes * (len(src.history) - from)))
+	for _, src := range sources {
+		before, wanted := src.history.between(after.Seq, upTo.Seq)
+		if bytes > mostUnmergedBytes {
+			wanted = wanted.merged()
+		}
+		err := memory.HoldOf(ctx).Add(int64(headerBytes * len(wanted)))
 		if err != nil {
 			return nil, err
 		}
 		var previous objectlog.Position
-		if from > 0 {
-			previous = objects.Position(src.history[from-1].last)
+		if len(before) > 0 {
+			previous = objects.Position(before[len(before)-1].last)
 		}
-		for _, e := range src.history[from:] {
-			if e.first > upTo.Seq || after.Seq >= upTo.Seq {
-				break
-			}
+		for _, e := range wanted {
 			position := objects.Position(e.last)
 			headers = append(headers, header.Header{
 				Source: src.name, Shard: src.home.shard, Position: position, Previous: previous,

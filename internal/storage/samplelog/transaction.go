@@ -450,10 +450,12 @@ func (t *transaction) commit(u *update, seq uint64) {
 	if len(t.kept) == 0 {
 		return
 	}
+	isLive := false
 	for i := range t.kept {
 		k := &t.kept[i]
 		s := &a.series[k.at]
 		last := k.samples[len(k.samples)-1]
+		isLive = isLive || t.rules.isRecent(last.T)
 		if s.active && !math.IsNaN(s.base) {
 			a.room.interval = max(a.room.interval, k.samples[0].T-s.latest)
 		}
@@ -468,8 +470,11 @@ func (t *transaction) commit(u *update, seq uint64) {
 			t.activate(k.at, k.labels)
 		}
 	}
-	if !t.rules.mending {
+	if isLive && !t.rules.mending {
 		a.room.renew()
+	}
+	if !isLive && t.askedForRoom {
+		t.rules.resources.noteEndedSource()
 	}
 	t.commitBacklog()
 	a.defined += u.addition.defined.Count
