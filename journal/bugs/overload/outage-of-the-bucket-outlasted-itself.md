@@ -17,6 +17,8 @@ The pause after a throttle went by Amazon's codes, and MinIO says 429. Each leve
 
 **Options not taken.** Shorter time limits would never learn the pace of a slow bucket. Ending a request whenever a later one is answered would starve a large upload.
 
-**Cost.** A silent bucket gets a `HeadBucket` every 2 s from each raw node. Any status but a refusal counts as an answer, so that needs no permission.
+**Cost.** A silent bucket gets a read of an absent key every 2 s from each raw node.
+
+**Wrong guess.** The first probe was a `HeadBucket`. The proxy that showed the bug answered that itself, so no probe ever failed, and the owner was still deposed.
 
 **Not covered.** An outage that swallows writes while reads are answered still waits out the time limits.

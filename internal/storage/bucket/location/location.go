@@ -132,6 +132,7 @@ func parseS3(location string) (s3Address, error) {
 		prefix += "/"
 	}
 	config := s3bucket.Config{Name: u.Host, Endpoint: endpoint, Region: cmp.Or(region, "us-east-1")}
+	config.Prefix = prefix
 	return s3Address{config: config, prefix: prefix, credentials: query.Get("credentials")}, nil
 }
 

@@ -3,6 +3,7 @@ package s3bucket
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,9 @@ func TestARequestThatAnOutageSwallowedIsRepeatedOnceThatEnds(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			back := time.Now().Add(outage)
 			b := bucketAt(func(request *http.Request) (*http.Response, error) {
+				if request.Method == http.MethodHead { // as a proxy may
+					return replyOf(http.StatusNotImplemented, "")
+				}
 				if time.Now().Before(back) {
 					<-request.Context().Done()
 					return nil, request.Context().Err()
@@ -40,7 +44,7 @@ func TestASlowRequestIsNotTakenForALostOne(t *testing.T) {
 			var sent atomic.Int64
 			b := bucketAt(func(request *http.Request) (*http.Response, error) {
 				takes := probeTakes
-				if request.Method != http.MethodHead {
+				if !strings.HasSuffix(request.URL.Path, probeKey) {
 					sent.Add(1)
 					takes = 20 * time.Second
 				}

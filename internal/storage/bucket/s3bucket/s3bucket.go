@@ -27,6 +27,8 @@ import (
 
 const (
 	parallelDeletions = 16
+	// probeKey has no object. A read of it takes the same way as any other, where a proxy might answer another method itself.
+	probeKey = "lookout"
 	// maxConnections bounds what one process can hold of the server's. A further request waits for one.
 	maxConnections = 1024
 )
@@ -34,6 +36,8 @@ const (
 // Config says where a bucket is. Nothing else is consulted: no file of AWS's, and no instance metadata.
 type Config struct {
 	Name string
+	// Prefix is where the credentials may read. It is not added to the keys of requests.
+	Prefix string
 	// Endpoint is the URL of the server, or empty for Amazon's in the region.
 	Endpoint    string
 	Region      string
@@ -64,9 +68,12 @@ func NewClient(c Config) *s3.Client {
 func newClient(c Config, pooled, unpooled s3.HTTPClient) *s3.Client {
 	prober := s3.New(optionsOf(c, unpooled), func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
 	probe := func(ctx context.Context) bool {
-		_, err := prober.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &c.Name})
+		object, err := prober.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.Name, Key: aws.String(c.Prefix + probeKey)})
+		if err == nil {
+			return object.Body.Close() == nil
+		}
 		reply, replied := errors.AsType[*awshttp.ResponseError](err)
-		return err == nil || replied && reply.HTTPStatusCode() != 0 && !isRefusal(reply.HTTPStatusCode())
+		return replied && reply.HTTPStatusCode() != 0 && !isRefusal(reply.HTTPStatusCode())
 	}
 	return s3.New(optionsOf(c, newBrake(newLookout(pooled, probe))))
 }
