@@ -72,11 +72,26 @@ func newAdmission(cores int, folder bool, logger *slog.Logger) *admission {
 const writesQueueAfter = 100 * time.Millisecond
 
 // enterWrite waits for a write's place. No pane can be fresh while a backlog of writes is waiting.
+//
+// It refuses a write that has only a quarter of its time left. In a longer line each would get its place just before its deadline,
+// and the node would spend all its cores on writes that are never acknowledged.
 func (a *admission) enterWrite(ctx context.Context) error {
 	defer time.AfterFunc(writesQueueAfter, a.queries.NoteBacklog).Stop()
 	defer a.queries.Spare.Hold()()
-	return a.writes.Enter(ctx)
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		return a.writes.Enter(ctx)
+	}
+	waiting, cancel := context.WithTimeout(ctx, time.Until(deadline)/4*3)
+	defer cancel()
+	err := a.writes.Enter(waiting)
+	if err != nil && ctx.Err() == nil {
+		return errWritesQueue
+	}
+	return err
 }
+
+var errWritesQueue = wire.Errorf(wire.Busy, "more writes are waiting than this raw node can take in time; if that lasts, add raw nodes or cores")
 
 // noteRead tells the queries of a read on which the panes that serve may depend: a stand-in's, or an agent's of its own sources.
 // The caller calls end when the read is over.
