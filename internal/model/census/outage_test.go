@@ -15,7 +15,7 @@ func TestASourceThatStopsAgainInALongOutageCountsOnce(t *testing.T) {
 		var sources []Source
 		for host := range int64(12) {
 			first := 60*minute + host*27_000
-			sources = append(sources, Source{Live: live, Silent: map[pane.Metric]int64{1: first, 2: first + 330_000, 3: first + 660_000}})
+			sources = append(sources, Source{Live: live, Silent: StoppedOf(map[pane.Metric]int64{1: first, 2: first + 330_000, 3: first + 660_000})})
 		}
 		outages := region{Silent: NewSilent(sources)}.outages(pane.Metrics{1, 2, 3})
 		require.Len(t, outages, 1)
@@ -31,11 +31,11 @@ func censusOf(now int64, hosts []host) *Census {
 	var overdue []pane.Progress
 	var sources []Source
 	for i, h := range hosts {
-		p, source := pane.Progress{Source: fmt.Sprint(i)}, Source{Name: fmt.Sprint(i), Silent: map[pane.Metric]int64{}}
+		p, source := pane.Progress{Source: fmt.Sprint(i)}, Source{Name: fmt.Sprint(i)}
 		for metric, last := range h {
 			p.Lags = append(p.Lags, pane.Lag{Metrics: pane.MetricsOf(metric), Spans: pane.Spans{{From: last + 15_000, To: last + BehindFor - 1}}})
 			if last+BehindFor <= now+minute {
-				source.Silent[pane.MetricOf(metric)] = last + BehindFor
+				source.stop(metric, last+BehindFor)
 			} else {
 				source.Live = true
 			}

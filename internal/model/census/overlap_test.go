@@ -18,7 +18,7 @@ func lateAndStopped(late ...string) *Census {
 		lag := pane.Lag{Metrics: pane.MetricsOf("late"), Spans: pane.Spans{{From: noon - minute, To: noon + 4*minute}}}
 		overdue = append(overdue, pane.Progress{Source: name, Lags: []pane.Lag{lag}})
 	}
-	a := Source{Name: "a", Live: true, Silent: map[pane.Metric]int64{pane.MetricOf("stopped"): noon - 10*minute}}
+	a := Source{Name: "a", Live: true, Silent: StoppedOf(map[pane.Metric]int64{pane.MetricOf("stopped"): noon - 10*minute})}
 	return New(Shard{Report: NewReport(overdue, []Source{a, {Name: "b", Live: true}})})
 }
 
@@ -53,17 +53,17 @@ func TestASourceThatHasCaughtUpIsSilentAgain(t *testing.T) {
 func (d dice) sources() []Source {
 	all := make([]Source, 250)
 	for i := range all {
-		all[i] = Source{Name: fmt.Sprint(i), Live: true, Silent: map[pane.Metric]int64{}}
+		all[i] = Source{Name: fmt.Sprint(i), Live: true}
 		since := 1 + d.Int64N(18)
 		for range d.IntN(3) {
-			all[i].Silent[pane.MetricOf(d.word("m", 4))] = since
+			all[i].stop(d.word("m", 4), since)
 		}
 	}
 	return all
 }
 
 func isSilent(source Source, t int64, s pane.Selector) bool {
-	for metric, since := range source.Silent {
+	for metric, since := range source.Silent.ByMetric() {
 		if since <= t && s.Metrics().Meets(pane.Metrics{metric}) {
 			return true
 		}

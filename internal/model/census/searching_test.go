@@ -14,7 +14,7 @@ func TestAReportThatIsStillSearchingKeepsTheSilentSourcesOfTheLast(t *testing.T)
 	reportOf := func(searching bool, names ...string) Report {
 		var all []Source
 		for _, name := range names {
-			all = append(all, Source{Name: name, Silent: map[pane.Metric]int64{pane.MetricOf("up"): stopped}})
+			all = append(all, Source{Name: name, Silent: StoppedOf(map[pane.Metric]int64{pane.MetricOf("up"): stopped})})
 		}
 		report := NewRegionalReport(nil, all, regions)
 		report.Searching = searching

@@ -67,9 +67,8 @@ type Stop struct {
 type Source struct {
 	Name string
 	// Live means that it still writes some metric.
-	Live bool
-	// Silent has the metrics that it left unended, and from when each counts as silent.
-	Silent map[pane.Metric]int64
+	Live   bool
+	Silent Stopped
 }
 
 // NewSilent counts the sources of a shard. Overdue are the Sources of its Overdue.
@@ -82,50 +81,63 @@ func NewSilent(sources []Source, overdue ...string) (silent Silent) {
 		since int64
 		name  string
 	}
-	groups, stops := map[string]SilentGroup{}, map[string][]namedStop{}
+	groups, stops := map[groupKey]*SilentGroup{}, map[*SilentGroup][]namedStop{}
 	for _, source := range sources {
 		if source.Live {
 			silent.Live++
 		}
-		for _, g := range source.groups() {
-			key := fmt.Sprint(g.Kind, len(g.Metrics)) + " " + keyOf(g.Metrics) + keyOf(g.Earlier)
-			g.Listed = groups[key].Listed
-			if row, listed := rows[source.Name]; listed {
-				g.Listed = append(g.Listed, ListedStop{Since: g.Stops[0].Since, Row: row})
+		for key, since := range source.groups {
+			g := groups[key]
+			if g == nil {
+				g = &SilentGroup{Metrics: metricsIn(key.metrics), Earlier: metricsIn(key.earlier), Kind: key.kind}
+				groups[key] = g
 			}
-			g.Stops = append(groups[key].Stops, g.Stops...)
-			stops[key] = append(stops[key], namedStop{g.Stops[len(g.Stops)-1].Since, source.Name})
-			groups[key] = g
+			if row, listed := rows[source.Name]; listed {
+				g.Listed = append(g.Listed, ListedStop{Since: since, Row: row})
+			}
+			g.Stops = append(g.Stops, Stop{Since: since, Sources: 1})
+			stops[g] = append(stops[g], namedStop{since, source.Name})
 		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(groups)) {
+	for _, key := range slices.SortedFunc(maps.Keys(groups), groupKey.compare) {
 		g := groups[key]
-		g.Stops = joinStops(1, g)
-		slices.SortFunc(stops[key], func(a, b namedStop) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.name, b.name)) })
-		for _, stop := range stops[key] {
+		g.Stops = joinStops(1, *g)
+		slices.SortFunc(stops[g], func(a, b namedStop) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.name, b.name)) })
+		for _, stop := range stops[g] {
 			g.Names = append(g.Names, stop.name)
 		}
-		silent.Groups = append(silent.Groups, g)
+		silent.Groups = append(silent.Groups, *g)
 	}
 	return silent
 }
 
-// groups returns one for each time that the source stopped. Metrics that stopped within a minute, as those of
-// several scrapes do, count from the last of them.
-func (s Source) groups() (groups []SilentGroup) {
-	left := slices.SortedFunc(maps.Keys(s.Silent), func(a, b pane.Metric) int { return cmp.Compare(s.Silent[a], s.Silent[b]) })
-	var earlier pane.Metrics
-	var last int64
-	for len(left) > 0 {
-		n := sort.Search(len(left), func(i int) bool { return s.Silent[left[i]] > s.Silent[left[0]]+minute })
-		since := s.Silent[left[n-1]]
-		kind := StopKind{Later: last != 0, Soon: since-last <= together, Live: s.Live}
-		metrics := slices.Sorted(slices.Values(left[:n]))
-		groups = append(groups, SilentGroup{Metrics: metrics, Earlier: earlier, Kind: kind, Stops: []Stop{{Since: since, Sources: 1}}})
-		earlier = slices.Sorted(slices.Values(slices.Concat(earlier, metrics)))
-		left, last = left[n:], since
+// groupKey is what the sources of a SilentGroup share.
+type groupKey struct {
+	kind             StopKind
+	metrics, earlier metricSet
+}
+
+func (k groupKey) compare(other groupKey) int {
+	if k.kind != other.kind {
+		return cmp.Compare(fmt.Sprint(k.kind), fmt.Sprint(other.kind))
 	}
-	return groups
+	return cmp.Or(cmp.Compare(k.metrics.Value(), other.metrics.Value()), cmp.Compare(k.earlier.Value(), other.earlier.Value()))
+}
+
+// groups yields one for each time that the source stopped, with that time. Metrics that stopped within a minute, as those of
+// several scrapes do, count from the last of them.
+func (s Source) groups(yield func(groupKey, int64) bool) {
+	stops := s.Silent.stops
+	var last int64
+	for first := 0; first < len(stops); {
+		end := sort.Search(len(stops), func(i int) bool { return stops[i].since > stops[first].since+minute })
+		since := stops[end-1].since
+		kind := StopKind{Later: last != 0, Soon: since-last <= together, Live: s.Live}
+		if !yield(groupKey{kind, joined(stops[first:end]), joined(stops[:first])}, since) {
+			return
+		}
+		first, last = end, since
+	}
 }
 
 // joinStops returns the stops of some groups in order, with their times rounded down to a step, and one for each time.

@@ -14,7 +14,7 @@ const noon = 1799150400_000
 // stopping returns sources of a metric that count as silent one after another.
 func stopping(sources int, first, gap int64, metric string) (all []Source) {
 	for i := range int64(sources) {
-		all = append(all, Source{Silent: map[pane.Metric]int64{pane.MetricOf(metric): first + i*gap}})
+		all = append(all, Source{Silent: StoppedOf(map[pane.Metric]int64{pane.MetricOf(metric): first + i*gap})})
 	}
 	return all
 }
@@ -79,7 +79,7 @@ func TestSilentSourcesCountForTheirMetricsFromWhenTheyFellSilent(t *testing.T) {
 func TestASourceThatStopsItsMetricsOneByOneCountsOnce(t *testing.T) {
 	for _, live := range []bool{false, true} {
 		silent := map[pane.Metric]int64{pane.MetricOf("up"): noon, pane.MetricOf("soon"): noon + 3*minute, pane.MetricOf("late"): noon + 30*minute}
-		shard := shardOf("eu", 8, slices.Repeat([]Source{{Live: live, Silent: silent}}, 12))
+		shard := shardOf("eu", 8, slices.Repeat([]Source{{Live: live, Silent: StoppedOf(silent)}}, 12))
 		require.Equal(t, Count{}, New(shard).Count(noon+minute, named("late")))
 		for _, room := range []int64{1 << 20, 1} {
 			c := New(Shard{"eu", sent(t, shard.Within(room))})
@@ -94,7 +94,7 @@ func TestASourceThatStopsItsMetricsOneByOneCountsOnce(t *testing.T) {
 }
 
 func TestAMetricThatHostsHaveDroppedIsNoOutageOfOthers(t *testing.T) {
-	dropped := Source{Live: true, Silent: map[pane.Metric]int64{pane.MetricOf("renamed"): noon}}
+	dropped := Source{Live: true, Silent: StoppedOf(map[pane.Metric]int64{pane.MetricOf("renamed"): noon})}
 	c := New(shardOf("eu", 0, slices.Repeat([]Source{dropped}, 50), stopping(1, noon, 0, "up")))
 	require.Equal(t, Count{Silent: 1}, c.Count(noon, named("up")))
 	require.Len(t, c.Count(noon, named("renamed")).Outages, 1)

@@ -62,7 +62,7 @@ func TestSourcesThatHaveReturnedCountAsIfTheyWereNeverSilent(t *testing.T) {
 		returned := map[string]bool{}
 		for i, source := range sources {
 			if silent[source.Name] != nil && d.IntN(2) == 0 {
-				returned[source.Name], sources[i].Silent = true, nil
+				returned[source.Name], sources[i].Silent = true, Stopped{}
 			}
 		}
 		want := New(Shard{Report: NewReport(progress, sources)}).Count(at, selectors...)

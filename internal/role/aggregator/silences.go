@@ -61,7 +61,7 @@ type sourceActivity struct {
 	// newest is the time of its last known sample.
 	newest int64
 	// silent has when each metric counts as silent, if that is past or near. listed are those of them that the last round had.
-	silent map[pane.Metric]int64
+	silent census.Stopped
 	listed pane.Metrics
 	// unread is the time from which it may have samples that the rest does not reflect. pressing means that this is likely.
 	unread int64
@@ -101,7 +101,7 @@ func (s *silences) note(observations []observation, now int64) {
 			continue
 		}
 		if h == nil {
-			h = &sourceActivity{silent: map[pane.Metric]int64{}, unread: nothingUnread}
+			h = &sourceActivity{unread: nothingUnread}
 			if seen.hasUnseenEnd(now) {
 				h.reread(now-census.SilentFor, true)
 				h.unsearched = true
@@ -154,18 +154,23 @@ func silentFrom(lag pane.Lag) int64 { return lag.Spans.Hull().To + 1 }
 func (h *sourceActivity) noteMetrics(lags []pane.Lag, now int64) {
 	// An agent may have forgotten the staleness marker that followed an older sample.
 	lags = slices.DeleteFunc(slices.Clone(lags), func(lag pane.Lag) bool { return silentFrom(lag) < now-remembered })
+	defer func() { h.silent = h.silent.After(now - census.SilentFor + census.BehindFor) }()
+	if len(lags) == 0 && len(h.listed) == 0 {
+		return
+	}
 	// A metric may be in several lags, and the last to end counts.
 	slices.SortFunc(lags, func(a, b pane.Lag) int { return cmp.Compare(silentFrom(a), silentFrom(b)) })
+	silent := h.silent.ByMetric()
 	var listed pane.Metrics
 	for _, lag := range lags {
 		since := silentFrom(lag)
-		if since > now+silentAhead && len(h.silent) == 0 {
+		if since > now+silentAhead && len(silent) == 0 {
 			break
 		}
 		for _, metric := range lag.Metrics {
-			delete(h.silent, metric)
+			delete(silent, metric)
 			if since <= now+silentAhead {
-				h.silent[metric] = since
+				silent[metric] = since
 				listed = append(listed, metric)
 			}
 		}
@@ -175,13 +180,12 @@ func (h *sourceActivity) noteMetrics(lags []pane.Lag, now int64) {
 	// A metric that leaves the list early has been ended, or its agent has lost its disk.
 	for _, metric := range h.listed {
 		_, stays := slices.BinarySearch(listed, metric)
-		since, silent := h.silent[metric]
-		if silent && !stays && since >= now-remembered {
+		since, isSilent := silent[metric]
+		if isSilent && !stays && since >= now-remembered {
 			h.reread(min(h.newest, since-census.BehindFor), true)
 		}
 	}
-	h.listed = listed
-	maps.DeleteFunc(h.silent, func(_ pane.Metric, since int64) bool { return since-census.BehindFor <= now-census.SilentFor })
+	h.listed, h.silent = listed, census.StoppedOf(silent)
 }
 
 // reread has the source's samples from a time on looked up.
@@ -192,14 +196,16 @@ func (h *sourceActivity) reread(from int64, pressing bool) {
 
 // ended takes in what a look-up found. A round may have learned more meanwhile, and the next corrects that.
 func (h *sourceActivity) ended(ending evaluate.Ending, now int64) {
+	silent := h.silent.ByMetric()
 	for metric, e := range ending {
 		h.newest = max(h.newest, e.Newest)
-		delete(h.silent, metric)
+		delete(silent, metric)
 		since := e.Unended + census.BehindFor
 		if e.Open() && (since <= now+silentAhead || !h.live) {
-			h.silent[metric] = since
+			silent[metric] = since
 		}
 	}
+	h.silent = census.StoppedOf(silent)
 }
 
 // noteWrites takes in writes to a source that is not live. If they are recent, they can only be staleness markers.
@@ -209,7 +215,7 @@ func (h *sourceActivity) noteWrites(changed pane.Spans, now int64) {
 		return
 	}
 	late := changed[0].From <= now-census.BehindFor
-	if late || len(h.silent) > 0 {
+	if late || !h.silent.IsEmpty() {
 		h.reread(changed[0].From, late)
 	}
 }

@@ -224,10 +224,11 @@ func (r *roster) report(overdue []pane.Progress, lastRound int64) census.Report 
 		since := host.newest + census.BehindFor
 		source := census.Source{Name: host.name, Live: since > r.at+2*rawCensusLife.Milliseconds()}
 		if !source.Live && since > lastRound {
-			source.Silent = map[pane.Metric]int64{}
+			stopped := map[pane.Metric]int64{}
 			for _, metric := range slices.Concat(host.metrics, ruler.UpSeries.Metrics()) {
-				source.Silent[metric] = since
+				stopped[metric] = since
 			}
+			source.Silent = census.StoppedOf(stopped)
 		}
 		sources = append(sources, source)
 	}
