@@ -116,3 +116,6 @@ func (o Output) MayRead(writer Output) bool {
 	}
 	return slices.ContainsFunc(Analyse(o.expr).Inputs, func(input Input) bool { return !slices.ContainsFunc(input.Selector, refuses) })
 }
+
+// Inputs returns all that the rule reads.
+func (o Output) Inputs() []Input { return Analyse(o.expr).Inputs }

@@ -24,8 +24,16 @@ var _ query.Census = (*Engine)(nil)
 
 // Absent implements query.Census. Each engine whose panes were read counts for them, since only its own rounds
 // say what they lack. This engine's last round before theirs may be from the middle of an outage that they have seen the end of.
-func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64, draw bool) (count census.Count) {
+func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64, draw bool) census.Count {
 	selectors = e.nameMetrics(ctx, selectors, asOf)
+	count := e.absentFromPanes(ctx, views, selectors, at, asOf, draw)
+	if inputs := e.recorded.of(selectors); e.mayHaveOutages(inputs, at, asOf) {
+		count = withOutagesOf(count, e.absentFromPanes(ctx, views, inputs, at, asOf, draw))
+	}
+	return count
+}
+
+func (e *Engine) absentFromPanes(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64, draw bool) (count census.Count) {
 	counted := map[string]bool{}
 	for _, view := range views {
 		switch remote, ok := view.(*remoteView); {
@@ -107,6 +115,14 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 // AbsentFromStore implements query.Census. The last round names the suspects, and the store says which of them have caught up or returned since.
 func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64, afterRead bool) census.Count {
 	selectors = e.nameMetrics(ctx, selectors, e.clock.Now().Add(-rawCensusLife).UnixMilli())
+	count := e.absentFromStore(ctx, selectors, at, afterRead)
+	if inputs := e.recorded.of(selectors); e.mayHaveOutages(inputs, at, e.clock.Now().UnixMilli()) {
+		count = withOutagesOf(count, e.absentFromStore(ctx, inputs, at, afterRead))
+	}
+	return count
+}
+
+func (e *Engine) absentFromStore(ctx context.Context, selectors []pane.Selector, at int64, afterRead bool) census.Count {
 	round, now := e.collector.CensusAt(math.MaxInt64), e.clock.Now().UnixMilli()
 	isOutdated, patience := round.Outdated(selectors, at, now), recheckTimeout
 	if isOutdated {

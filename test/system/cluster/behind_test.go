@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,4 +65,33 @@ func TestALateHostCountsOnlyForQueriesThatMayReadIt(t *testing.T) {
 	for query, want := range map[string]int{`sum(whole)`: 0, `sum(other)`: 1, `sum(whole) + sum(other)`: 1, `count({host=~".+"})`: 1} {
 		require.Equal(t, want, c.Ask(load.Instant(query, at)).Terrace.SourcesBehind, query)
 	}
+}
+
+func TestAnAnswerOfARecordedSeriesNamesTheLostHostsOfItsInputs(t *testing.T) {
+	longtest.Skip(t)
+	t.Parallel()
+	c, stopped := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1}), time.Now().Add(-2*time.Minute)
+	for host := range 12 {
+		c.Write(0, Steady(stopped.Add(-5*time.Minute), stopped, "__name__", "requests_total", "host", fmt.Sprint(host)))
+	}
+	out, err := c.Terrace("plan", "install", "--evaluate", File(t, "rules.yaml", `groups:
+- name: g
+  rules:
+  - {record: "host:requests:rate1m", expr: "rate(requests_total[1m])"}
+  - {record: "all:requests:rate1m", expr: "sum(host:requests:rate1m)"}
+  - {record: "all:others:sum", expr: "sum(others)"}`))
+	require.NoError(t, err, "%s", out)
+	c.Wait()
+	warningsOf := func(expr string) string {
+		return strings.Join(c.Ask(load.Instant(expr, time.Now())).Warnings, "\n")
+	}
+	for _, expr := range []string{"sum(host:requests:rate1m)", "all:requests:rate1m"} {
+		require.NoError(t, Await("a warning of "+expr, func() error {
+			if warnings := warningsOf(expr); !strings.Contains(warnings, "12 of 12 sources") {
+				return fmt.Errorf("it has %q", warnings)
+			}
+			return nil
+		}))
+	}
+	require.NotContains(t, warningsOf("all:others:sum"), "12 of 12 sources")
 }
