@@ -181,11 +181,7 @@ func (t *activeCounts) edit(change func(*activeCounts)) {
 func (a *appender) activate(at uint32, name labels.Labels) bool {
 	s := &a.series[at]
 	if s.isDraft() {
-		if !s.active {
-			s.active = true
-			a.count(s, 1)
-		}
-		return a.activateShown(name, s.latest)
+		return a.activateDraft(at, name)
 	}
 	if s.active {
 		return false

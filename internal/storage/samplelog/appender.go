@@ -54,8 +54,8 @@ type appender struct {
 	// counted and perMetric are how many of them are active, and so count towards the source's limits.
 	counted   int
 	perMetric map[pane.Metric]int
-	// drafts is how many drafts are active. They are not among the counted.
-	drafts int
+	// foreignDrafts is how many of exports' free drafts are active. They are not among the counted.
+	foreignDrafts int
 	// activeWeight is what they count towards the node's limit.
 	activeWeight int64
 	// teamLabel is the one by which they were given their teams, and changes is what activeCounts has not heard of them.
@@ -112,9 +112,13 @@ func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries
 	t := segment.TraitsOf(name)
 	s := knownSeries{key: key, latest: latest, base: math.NaN(), metric: t.Metric, isCopy: t.IsCopy, isBeat: t.IsBeat}
 	if !s.isBeat && !replica.IsDraft(name) {
-		s.weight = uint8(min(1+name.ByteSize()/labelBytesPerWeight, math.MaxUint8))
+		s.weight = weightOf(name)
 	}
 	return s
+}
+
+func weightOf(name labels.Labels) uint8 {
+	return uint8(min(1+name.ByteSize()/labelBytesPerWeight, math.MaxUint8))
 }
 
 func (s *knownSeries) traits() segment.Traits {
@@ -223,7 +227,7 @@ func (a *appender) reset() {
 	a.series = nil
 	a.byKey = segment.HashIndex{}
 	a.counted = 0
-	a.drafts = 0
+	a.foreignDrafts = 0
 	a.activeWeight = 0
 	a.perMetric = map[pane.Metric]int{}
 }
@@ -241,8 +245,8 @@ func (a *appender) add(s knownSeries) uint32 {
 }
 
 func (a *appender) count(s *knownSeries, sign int) {
-	if s.isDraft() && s.active {
-		a.drafts += sign
+	if s.isDraft() && s.active && s.team == exported {
+		a.foreignDrafts += sign
 	}
 	if s.weight == 0 || !s.active {
 		return

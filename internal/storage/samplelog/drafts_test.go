@@ -110,8 +110,34 @@ func TestAnExportsDraftsOfOneSeriesAreBounded(t *testing.T) {
 			return len(w.write(all[:500]...)) + len(w.write(all[500:]...))
 		}
 		foreign := replica.ExportMark("key") + "rule"
-		require.Equal(w.t, 1000-spareDrafts-draftsPerSeries, flood(foreign, now()))
+		require.Equal(w.t, 1000-spareDrafts-10*draftsPerSeries-9, flood(foreign, now()))
+		require.EqualValues(w.t, 10, w.Teams()["t"])
 		require.Equal(w.t, 1000-10, flood(foreign+"2", now()-3*hour))
 		require.Zero(w.t, flood("own", now()))
+	})
+}
+
+// Sixty hosts return one by one, and each changes every sum. The store's own rules have been mended as often.
+func TestAnExportsMendsAreRefusedOnlyAtALimitOnSeries(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		const sums, mends = 100, 60
+		mend := func(metric, rule string, number int) {
+			var all []series.Series
+			for i := range sums {
+				name := replica.Draft(labels.FromStrings("__name__", metric, "team", "t", "service", fmt.Sprint(i)), rule, number)
+				all = append(all, series.Series{Labels: name, Samples: []series.Sample{{T: now(), F: float64(number)}}})
+			}
+			require.Empty(w.t, w.write(all...))
+		}
+		for number := range mends {
+			mend("own:x", "own", number)
+		}
+		for number := range mends {
+			mend("job:x", replica.ExportMark("key")+"rule", number)
+			if number == draftsPerSeries {
+				require.EqualValues(w.t, 2*sums, w.Teams()["t"])
+			}
+		}
+		require.Less(w.t, w.Teams()["t"], int64(2*sums+sums*mends/draftsPerSeries))
 	})
 }

@@ -89,7 +89,7 @@ type growth struct {
 	teams map[string]*teamCount
 	// recorded has the series that were admitted for a draft, so that their other drafts do not count.
 	recorded map[seriesKey]bool
-	// foreignDrafts counts the drafts that an export has brought.
+	// foreignDrafts counts the free drafts that an export has brought.
 	foreignDrafts int64
 	// needsCounts says that a series has met a quota only by doubted series.
 	needsCounts bool
