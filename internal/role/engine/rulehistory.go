@@ -30,8 +30,10 @@ func lossesOf(logs []header.Losses) (all ruler.Losses) {
 		all.Final = all.Final.Union(pane.Set(pane.Span{To: max(0, log.ForgottenBefore) - 1}))
 		for _, gap := range log.Gaps {
 			span := pane.Span{From: max(0, gap.From), To: gap.To}
-			all.Gaps = append(all.Gaps, ruler.Gap{ID: gap.ID, Span: span, Found: gap.Written})
+			isGivenUp := gap.Final && !gap.IsRepair()
+			all.Gaps = append(all.Gaps, ruler.Gap{ID: gap.ID, Span: span, Found: gap.Written, KeptUntil: max(gap.BackedUp, gap.WholeAt), IsGivenUp: isGivenUp})
 			switch {
+			case isGivenUp:
 			case gap.Final: // A sample that was sent ahead of its time, and lost, is in no recorded point.
 				all.Final = all.Final.Union(pane.Set(pane.Span{From: span.From, To: min(gap.To, gap.Written)}))
 			case !gap.Mended:

@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"math"
-	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
@@ -37,8 +36,7 @@ func (o output) mustBeExact() bool {
 
 // exactFrom returns the first time that is known to be exact, if mends have taken in all that happened before some moment.
 func (r readership) exactFrom(mended int64) int64 {
-	const heardWithin = time.Minute
-	if !r.isRead || r.readSince+heardWithin.Milliseconds() > mended {
+	if !r.isRead || r.readSince+mendEvery.Milliseconds() > mended {
 		return math.MaxInt64
 	}
 	return r.readFrom

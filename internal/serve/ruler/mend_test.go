@@ -312,18 +312,20 @@ func TestARuleThatASenderOverridesFails(t *testing.T) {
 	})
 }
 
-func TestThePointsOfAnotherDefaultIntervalStay(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		w.scrape(1, "x", one)
-		w.install(10*time.Minute, groupOf("g", sumRule))
-		w.stop("0")
-		w.settings.Interval = time.Minute
-		w.start("0")
-		from := w.installed.Add(time.Minute)
-		w.sendBacklog("late", from, from.Add(5*time.Minute))
-		time.Sleep(3 * mendEvery)
-		require.Equal(w.t, map[float64]int{1: 20}, w.recordedIn("total", from, from.Add(5*time.Minute)))
-	})
+func TestThePointsOfAnotherDefaultIntervalAreMendedAtTheirOwnTimes(t *testing.T) {
+	for _, interval := range []time.Duration{time.Minute, 20 * time.Second} {
+		inWorld(t, 1, func(w *world) {
+			w.scrape(1, "x", one)
+			w.install(10*time.Minute, groupOf("g", sumRule))
+			w.stop("0")
+			w.settings.Interval = interval
+			w.start("0")
+			from := w.installed.Add(time.Minute)
+			w.sendBacklog("late", from, from.Add(5*time.Minute))
+			time.Sleep(3 * mendEvery)
+			require.Equal(w.t, map[float64]int{2: 20}, w.recordedIn("total", from, from.Add(5*time.Minute)))
+		})
+	}
 }
 
 func TestEachTimeIsMendedByItsOwnVersion(t *testing.T) {

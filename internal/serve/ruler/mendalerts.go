@@ -133,11 +133,10 @@ func (m *mend) evaluateAlerts(ctx context.Context, t *task, span pane.Span) {
 
 // unrepeatable returns the times at which evaluating the rule again may not give its true result.
 func (r *recorder) unrepeatable(losses Losses) pane.Spans {
-	times := r.reaching(losses.Final.Union(losses.Unmended))
+	times, _ := r.protected(losses)
+	times = times.Union(r.reaching(losses.Unmended))
 	for _, v := range r.versions {
-		if v.group.once[r.id] {
-			times = times.Union(pane.Set(v.spec.times))
-		}
+		times = times.Union(pane.Set(v.writtenOnce()))
 	}
 	return times
 }

@@ -29,6 +29,7 @@ type mendBacklog struct {
 	rules map[string]*ruleBacklog
 	// hasCollected is unset while it knows only what a mark has told it.
 	hasCollected bool
+	review
 }
 
 type ruleBacklog struct {
@@ -48,8 +49,9 @@ type ruleBacklog struct {
 func newMendBacklog(from mendMark, losses Losses) *mendBacklog {
 	b := &mendBacklog{asOf: from.asOf, horizon: from.through - 1, installed: from.installed, gaps: map[string]bool{}, rules: map[string]*ruleBacklog{}}
 	b.upgraded = from.upgraded
+	b.review = review{reviewed: from.reviewed, reviewUntil: from.through - 1, isReviewed: from.reviewed >= from.through}
 	for _, gap := range losses.Gaps {
-		b.gaps[gap.ID] = gap.Found < from.through
+		b.gaps[gap.ID] = gap.isPassed(from.through)
 	}
 	return b
 }
@@ -106,20 +108,25 @@ func (b *mendBacklog) collect(l *lineage, changed pane.Changes, losses Losses, a
 			written := changed.Of(pane.MetricsOf(r.metric))
 			own.stale = own.stale.Union(written).Union(r.endsAfter(written))
 		}
-		own.stale = own.stale.Intersect(pane.Set(mendable)).Subtract(r.reaching(losses.Final))
+		protected, _ := r.protected(losses)
+		own.stale = own.stale.Intersect(pane.Set(mendable)).Subtract(protected)
 		own.hindered = own.hindered.Intersect(own.stale)
 	}
 	b.asOf, b.horizon, b.installed, b.gaps, b.hasCollected = asOf, horizon, slices.Max(installs), gaps, true
 }
 
-// isEmpty reports whether every time up to the horizon is right for the writes before asOf.
-func (b *mendBacklog) isEmpty() bool {
+// state reports whether every time up to the horizon is right for the writes before asOf, and whether all that are not are hindered.
+// The times under review do not count.
+func (b *mendBacklog) state() (isEmpty, isTried bool) {
+	isEmpty = true
 	for _, own := range b.rules {
-		if len(own.stale) > 0 && own.stale[0].From <= b.horizon {
-			return false
+		left := own.stale.Intersect(pane.Spans{{To: b.horizon}}).Subtract(b.window)
+		if len(left.Subtract(own.hindered)) > 0 {
+			return false, false
 		}
+		isEmpty = isEmpty && len(left) == 0
 	}
-	return true
+	return isEmpty, true
 }
 
 // mendAgenda has the times that a turn is yet to take, by rule.

@@ -44,6 +44,7 @@ type mends struct {
 	urgent, ordinary mendLane
 	losses           knownLosses
 	sizes            mendSizes
+	refills          refills
 	// openSeries is the room of the series that evaluations end by themselves.
 	openSeries room
 	// menders are by the name of their lineage. Only Run changes it, under Ruler.mu.
@@ -59,6 +60,7 @@ type mendLane struct {
 
 func newMends(account *memory.Account) *mends {
 	m := &mends{losses: knownLosses{gate: await.NewGate(1)}, menders: map[string]*mender{}}
+	m.refills.gate = await.NewGate(1)
 	m.openSeries.limit = partOf(account, openSeriesShare)
 	m.sizes.room, m.sizes.weights = partOf(account, mendShare), map[string]float64{}
 	for _, lane := range []*mendLane{&m.urgent, &m.ordinary} {
@@ -76,6 +78,8 @@ type mender struct {
 	stop   context.CancelFunc
 	// through is a time before which all were right for the writes before it, or 0.
 	through atomic.Int64
+	// tried is the same, but for the times whose queries have failed.
+	tried atomic.Int64
 	// clashes has errors by the id of their rule.
 	clashes sync.Map
 
@@ -197,7 +201,7 @@ func (m *mender) turn(ctx context.Context, l *lineage, isWhole bool, deadline ti
 	if !isWhole && (len(watched) == 0 || m.backlog == nil) {
 		return nil
 	}
-	losses, err := m.collect(ctx, l, isWhole)
+	losses, hasInputs, err := m.collect(ctx, l, isWhole)
 	if err != nil {
 		return err
 	}
@@ -212,28 +216,40 @@ func (m *mender) turn(ctx context.Context, l *lineage, isWhole bool, deadline ti
 		older.To = recent.From - 1
 	}
 	err = cmp.Or(t.mendWithin(ctx, l.recorders, older, false), err)
-	if b.isEmpty() {
-		mark := mendMark{through: min(b.asOf, b.horizon+1), asOf: b.asOf, installed: b.installed, upgraded: b.upgraded}
-		m.through.Store(mark.through)
-		err = cmp.Or(err, m.saveMark(ctx, l, mark))
+	b.advanceReview(l, &m.ruler.mends.sizes)
+	if isEmpty, isTried := b.state(); isTried && hasInputs {
+		mark := b.mark()
+		m.tried.Store(mark.through)
+		if isEmpty {
+			m.through.Store(mark.through)
+			err = cmp.Or(err, m.saveMark(ctx, l, mark, losses))
+		}
 	}
 	return err
 }
 
 // collect brings the backlog up to date. Only a whole turn adds the new times.
-func (m *mender) collect(ctx context.Context, l *lineage, isWhole bool) (Losses, error) {
+// hasInputs is unset if the groups that this one reads may lack points that a gap has taken.
+func (m *mender) collect(ctx context.Context, l *lineage, isWhole bool) (_ Losses, hasInputs bool, _ error) {
 	r := m.ruler
 	losses, err := r.lossesAfter(ctx, time.Now().Add(-goneAfter))
 	if err != nil {
-		return losses, err
+		return losses, false, err
 	}
 	if m.backlog == nil {
 		m.saved, err = r.loadMark(ctx, l)
 		if err != nil {
-			return losses, err
+			return losses, false, err
 		}
 		m.backlog = newMendBacklog(m.saved, losses)
 		m.through.Store(m.saved.through)
+	}
+	inputsSince, hasInputs := m.awaitInputs(ctx, l, losses)
+	if inputsSince != 0 { // It has waited.
+		losses, err = r.lossesAfter(ctx, time.Now().Add(-goneAfter))
+		if err != nil {
+			return losses, false, err
+		}
 	}
 	horizon := m.backlog.horizon
 	switch {
@@ -244,13 +260,13 @@ func (m *mender) collect(ctx context.Context, l *lineage, isWhole bool) (Losses,
 	}
 	changed, asOf, err := r.env.History.ChangesSince(ctx, m.backlog.asOf)
 	if err != nil {
-		return losses, err
+		return losses, false, err
 	}
 	if now := r.env.Now(); now.Sub(time.UnixMilli(asOf)) > roundPatience {
 		changed = changed.Merge(pane.OfAll(pane.Span{From: horizon - unheardFor.Milliseconds(), To: horizon})...)
 	}
 	m.backlog.collect(l, changed, losses, asOf, horizon)
-	return losses, nil
+	return losses, hasInputs && asOf >= inputsSince, nil
 }
 
 // horizonOf returns the last time that a group's evaluations have left to its mends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,9 +20,9 @@ import (
 
 const (
 	// A group's mark is stored as notes. Each is a series of noteMetric, whose value is a time in Unix seconds.
-	noteMetric, noteLabel     = "terrace:rule:note", "terrace_note"
-	mendedNote, installedNote = "mended", "installed"
-	upgradedNote              = "upgraded"
+	noteMetric, noteLabel      = "terrace:rule:note", "terrace_note"
+	mendedNote, installedNote  = "mended", "installed"
+	upgradedNote, reviewedNote = "upgraded", "reviewed"
 	// markEvery is how far a mark must have moved to be stored again.
 	markEvery = 5 * time.Minute
 	// clocksWithin allows for the difference between two engines' as_of.
@@ -36,19 +37,31 @@ type mendMark struct {
 	through, asOf, installed int64
 	// upgraded is when an engine that writes drafts first had the group, or 0 if no earlier release has run it.
 	upgraded int64
+	// reviewed is the first time that is yet to be reviewed, if it is before through.
+	reviewed int64
+}
+
+// mark returns that of a backlog which is empty.
+func (b *mendBacklog) mark() mendMark {
+	mark := mendMark{through: min(b.asOf, b.horizon+1), asOf: b.asOf, installed: b.installed, upgraded: b.upgraded, reviewed: b.reviewed}
+	if b.isReviewed {
+		mark.reviewed = mark.through
+	}
+	return mark
 }
 
 // noteID stands in the place of a rule's id.
 func (l *lineage) noteID() string { return fmt.Sprintf("%016x", xxhash.Sum64String(l.name())) }
 
 // saveMark stores a mark, unless the last one is nearly as good.
-func (m *mender) saveMark(ctx context.Context, l *lineage, mark mendMark) error {
-	if mark.through-m.saved.through < markEvery.Milliseconds() && mark.installed == m.saved.installed {
+func (m *mender) saveMark(ctx context.Context, l *lineage, mark mendMark, losses Losses) error {
+	passesGap := slices.ContainsFunc(losses.Gaps, func(gap Gap) bool { return gap.isPassed(mark.through) && !gap.isPassed(m.saved.through) })
+	if mark.through-m.saved.through < markEvery.Milliseconds() && mark.installed == m.saved.installed && !passesGap {
 		return nil
 	}
 	var notes []series.Series
 	now := m.ruler.env.Now().UnixMilli()
-	times := map[string]int64{mendedNote: mark.through, installedNote: mark.installed}
+	times := map[string]int64{mendedNote: mark.through, installedNote: mark.installed, reviewedNote: mark.reviewed}
 	if mark.upgraded > now-rulegroup.MendedFor.Milliseconds() {
 		times[upgradedNote] = mark.upgraded
 	}
@@ -75,22 +88,30 @@ func (r *Ruler) loadMark(ctx context.Context, l *lineage) (mendMark, error) {
 	for _, from := range []int64{now - 3*markEvery.Milliseconds(), first} {
 		notes, err := r.readMarks(ctx, l, pane.Span{From: from, To: now})
 		if through, found := notes[mendedNote]; found || err != nil {
-			return mendMark{through: through, asOf: through - clocksWithin.Milliseconds(), installed: notes[installedNote], upgraded: notes[upgradedNote]}, err
+			mark := mendMark{through: through, asOf: through - clocksWithin.Milliseconds(), installed: notes[installedNote], upgraded: notes[upgradedNote]}
+			mark.reviewed = max(notes[reviewedNote], first, mark.upgraded)
+			return mark, err
 		}
 		if from <= first {
 			break
 		}
 	}
 	if oldest.installed.Undrafted {
-		return mendMark{through: now - upgradeWithin.Milliseconds(), asOf: now, installed: oldest.installed.Since, upgraded: now}, nil
+		return mendMark{through: now - upgradeWithin.Milliseconds(), asOf: now, installed: oldest.installed.Since, upgraded: now, reviewed: now}, nil
 	}
-	return mendMark{through: min(first, now), asOf: now}, nil
+	return mendMark{through: min(first, now), asOf: now, reviewed: now}, nil
 }
 
 // readMarks returns the last value of each of a group's notes in a span, by kind.
+// It leaves out the review's, if release 0.5 has stored a mark since.
 func (r *Ruler) readMarks(ctx context.Context, l *lineage, span pane.Span) (map[string]int64, error) {
-	notes, q := map[string]int64{}, draftQuery{ids: []string{l.noteID()}, metrics: []string{noteMetric}}
-	return notes, r.eachStored(ctx, span, q.matchers(), func(s storage.Series) error {
-		return eachSample(s, span, func(point series.Sample) { notes[s.Labels().Get(noteLabel)] = int64(math.Round(point.F * 1000)) })
+	notes, stored, q := map[string]int64{}, map[string]int64{}, draftQuery{ids: []string{l.noteID()}, metrics: []string{noteMetric}}
+	err := r.eachStored(ctx, span, q.matchers(), func(s storage.Series) error {
+		kind := s.Labels().Get(noteLabel)
+		return eachSample(s, span, func(point series.Sample) { notes[kind], stored[kind] = int64(math.Round(point.F*1000)), point.T })
 	})
+	if stored[reviewedNote] < stored[mendedNote] {
+		delete(notes, reviewedNote)
+	}
+	return notes, err
 }

@@ -105,11 +105,15 @@ func (s *mendSizes) cut(tasks []*task) (part, rest []*task) {
 	return tasks[:n], tasks[n:]
 }
 
-// mostSteps returns how many of one rule's times a part may have.
-func (s *mendSizes) mostSteps(r *recorder) int64 {
+// mostSteps returns how many times a part of some rules may have.
+func (s *mendSizes) mostSteps(rules ...*recorder) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return int64(max(1, min(math.MaxInt32, float64(s.room)/max(1, s.weights[r.id])-seriesTimes)))
+	weight := 1.0
+	for _, r := range rules {
+		weight += s.weights[r.id]
+	}
+	return int64(max(1, min(math.MaxInt32, float64(s.room)/weight-seriesTimes)))
 }
 
 func (s *mendSizes) estimate(tasks []*task) (bytes float64) {

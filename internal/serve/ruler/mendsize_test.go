@@ -22,7 +22,7 @@ func TestAGroupWhoseLookbackFillsAMendsRoomCatchesUp(t *testing.T) {
 	for name, shape := range map[string]struct{ rules, hosts int }{"many rules": {5, 40}, "one rule": {1, 200}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 0, func(w *world) {
-				e := w.startSmall(4 << 20)
+				w.startSmall(4 << 20)
 				w.scrape(shape.hosts, "x", one)
 				texts := []string{sumRule}
 				for i := range shape.rules {
@@ -34,11 +34,7 @@ func TestAGroupWhoseLookbackFillsAMendsRoomCatchesUp(t *testing.T) {
 				time.Sleep(2 * mendEvery)
 				require.Equal(w.t, map[float64]int{float64(shape.hosts + 1): 12}, w.recordedIn("total", from, to))
 				require.Equal(w.t, map[float64]int{1: 12 * (shape.hosts + 1)}, w.recordedIn("copy0", from, to))
-				e.Ruler.mu.Lock()
-				defer e.Ruler.mu.Unlock()
-				for _, m := range e.mends.menders {
-					require.Less(w.t, time.Since(time.UnixMilli(m.through.Load())), 2*time.Minute)
-				}
+				require.Less(w.t, time.Since(w.mendedThrough("0")), 2*time.Minute)
 			})
 		})
 	}

@@ -9,25 +9,90 @@ import (
 )
 
 // The catalog does not say all about the times that a version ran at. Other groups can put it in a cycle, which shifts them
-// by milliseconds, and the engines' default interval can change. The stored points show both.
+// by milliseconds, and the engines' default interval can change. The stored points show both, and each is mended at its own time.
 
-// realigned returns the rule with the shifts that its stored points have. A version that runs keeps its present one
-// unless a later point than the span's has the other, since its next evaluation will use it.
+// realigned returns the rule with each version cut into runs, whose times are those of its stored points.
 func (r *recorder) realigned(own *drafts, span pane.Span) *recorder {
-	shifted := new(*r)
-	shifted.versions = slices.Clone(r.versions)
+	cut := new(*r)
+	cut.versions = nil
 	for i, v := range r.versions {
-		times := v.storedTimes(own)
-		if len(times) == 0 {
+		times, from := v.storedTimes(own), v.spec.times.From
+		if n := r.ofOtherInterval(i, times); n > 0 && !r.ofAlerts {
+			cut.versions = append(cut.versions, v.runsBySpacing(times[:n])...)
+			times, from = times[n:], times[n-1]+1
+		}
+		runs := v.runsByShift(times, from, span)
+		runs[len(runs)-1].spec.end = v.spec.end
+		cut.versions = append(cut.versions, runs...)
+	}
+	return cut
+}
+
+// run returns a part of a version, with other times. It does not end the rule's series.
+func (o output) run(times pane.Span, interval, phase time.Duration) output {
+	part := output{new(*o.group), new(*o.spec)}
+	part.group.interval, part.group.phase = interval, phase
+	part.spec.times, part.spec.end = times.Intersect(o.spec.times), 0
+	return part
+}
+
+// runsByShift covers a version from some time on. One that goes on returns to its present shift after its last point,
+// unless that is later than the span, since its next evaluation will use that shift.
+func (o output) runsByShift(times []int64, from int64, span pane.Span) (runs []output) {
+	d, half := o.group, o.group.interval.Milliseconds()/2
+	var shift time.Duration
+	last := from
+	endRun := func(to int64) {
+		runs = append(runs, o.run(pane.Span{From: from, To: to}, d.interval, d.phase+shift))
+		from = to + 1
+	}
+	isFirst := true
+	for _, at := range times {
+		own, isNear := d.shiftOf(at)
+		if !isNear || !isFirst && at-last < half { // If two engines had different shifts for one time, the later point is withdrawn.
 			continue
 		}
-		newest := times[len(times)-1]
-		if shift, isNear := v.group.shiftOf(newest); isNear && shift != 0 && (v.group.hasEnded() || newest > span.To) {
-			shifted.versions[i].group = new(*v.group)
-			shifted.versions[i].group.phase += shift
+		if !isFirst && own != shift {
+			endRun(at - half)
+		}
+		shift, last, isFirst = own, at, false
+	}
+	if shift != 0 && !d.hasEnded() && last <= span.To {
+		endRun(last + half)
+		shift = 0
+	}
+	endRun(o.spec.times.To)
+	return runs
+}
+
+// runsBySpacing covers just some times, with one run for each stretch of even ones.
+func (o output) runsBySpacing(times []int64) (runs []output) {
+	for len(times) > 0 {
+		n, step := 1, o.group.interval.Milliseconds()
+		if len(times) > 1 {
+			step = times[1] - times[0]
+		}
+		for n < len(times) && times[n]-times[n-1] == step {
+			n++
+		}
+		runs = append(runs, o.run(pane.Span{From: times[0], To: times[n-1]}, time.Duration(step)*time.Millisecond, time.Duration(times[0]%step)*time.Millisecond))
+		times = times[n:]
+	}
+	return runs
+}
+
+// ofOtherInterval returns how many of the stored times of the version with some index are from before a change of the default interval.
+func (r *recorder) ofOtherInterval(version int, times []int64) int {
+	if r.versions[version].group.Interval != 0 {
+		return 0
+	}
+	for i, at := range slices.Backward(times) {
+		// An engine that heard of an edit late has gone on at the times of an earlier version. Those points are withdrawn.
+		if !slices.ContainsFunc(r.versions[:version+1], func(o output) bool { _, isNear := o.group.shiftOf(at); return isNear }) {
+			return i + 1
 		}
 	}
-	return shifted
+	return 0
 }
 
 // storedTimes returns those at which a version is seen to have run. An alerting rule's removal writes markers at a time of its own.
@@ -42,23 +107,4 @@ func (d *definition) shiftOf(t int64) (shift time.Duration, isNear bool) {
 	at := time.UnixMilli(t)
 	shift = at.Sub(d.timeUpTo(at.Add(d.interval / 2)))
 	return shift, !d.follows(at.Add(shift.Abs()), at)
-}
-
-// keptTimes returns the times whose points stay as they are for good.
-func (t *task) keptTimes(own *drafts, span pane.Span, losses Losses) pane.Spans {
-	kept := []pane.Span{{From: span.From, To: t.since() - 1}}
-	for i, v := range t.versions {
-		if v.group.once[t.id] {
-			kept = append(kept, v.spec.times)
-		}
-		for _, at := range v.storedTimes(own) {
-			// An engine that heard of an edit late has gone on at the times of an earlier version. Those points are withdrawn.
-			isOverrun := slices.ContainsFunc(t.versions[:i], func(o output) bool { _, isNear := o.group.shiftOf(at); return isNear })
-			shift, isNear := v.group.shiftOf(at)
-			if isNear && shift != 0 || !isNear && !isOverrun && v.group.Interval == 0 {
-				kept = append(kept, pane.Span{From: v.spec.times.From, To: max(at, at-shift.Milliseconds())})
-			}
-		}
-	}
-	return pane.Set(kept...).Union(t.reaching(losses.Final))
 }

@@ -23,12 +23,14 @@ type StoreHistory interface {
 
 // Losses are the times of the samples that the store may once have had, and lacks.
 type Losses struct {
-	// Final has those that will not return: retention has deleted them, a block was damaged, or they were given up.
+	// Final has those that will not return: retention has deleted them, or a block was damaged.
 	Final pane.Spans
 	// Unmended has those that agents are still to resend.
 	Unmended pane.Spans
 	// Gaps has the events that took any, even if they are all back.
 	Gaps []Gap
+	// finalSince is a moment since which Final has not changed. Later times were evaluated without those samples.
+	finalSince int64
 }
 
 // Gap is an event that may have taken samples and recorded points of some times.
@@ -37,6 +39,10 @@ type Gap struct {
 	pane.Span
 	// Found is when the store learnt of it.
 	Found int64
+	// KeptUntil is a moment before which it took no write, or 0.
+	KeptUntil int64
+	// IsGivenUp is set if it was cleared before all agents had resent their samples.
+	IsGivenUp bool
 }
 
 func (l Losses) equal(other Losses) bool {
@@ -66,6 +72,10 @@ func (r *Ruler) lossesAfter(ctx context.Context, moment time.Time) (Losses, erro
 		losses, err := r.env.History.Losses(ctx)
 		if err != nil {
 			return Losses{}, err
+		}
+		losses.finalSince = known.last.finalSince
+		if known.asked.IsZero() || !slices.Equal(losses.Final, known.last.Final) {
+			losses.finalSince = r.env.Now().UnixMilli()
 		}
 		known.asked, known.last = asked, losses
 	}

@@ -187,11 +187,13 @@ func (l *Log) AllGaps() (all []Gap) {
 	return all
 }
 
+// IsRepair reports whether WriteGap has written it. A gap for lost records ends after it was written.
+func (g Gap) IsRepair() bool { return g.Cause == Damaged && g.To < g.Written+GapAfter.Milliseconds() }
+
 // Repairs returns the gaps that WriteGap has written, cleared or not. No position shows those losses.
 func (l *Log) Repairs() (repairs []Gap) {
 	for _, g := range l.AllGaps() {
-		// A gap for lost records ends after it was written.
-		if g.Cause == Damaged && g.To < g.Written+GapAfter.Milliseconds() {
+		if g.IsRepair() {
 			repairs = append(repairs, g)
 		}
 	}
