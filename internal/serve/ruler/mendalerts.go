@@ -126,7 +126,11 @@ func (m *mend) evaluateAlerts(ctx context.Context, t *task, span pane.Span) {
 		return !kept.Has(at) && (at <= span.To || !has || !point.isValue())
 	}})
 	if m.unwritten.points > before { // The later times were stored by what the engines made of these.
-		t.postponed = t.postponed.Union(pane.Spans{{From: span.To + 1, To: span.To + t.memory()}})
+		lasting := t.memory()
+		if _, hasResult := results[span.To]; !hasResult { // The markers fall to the next time with a result.
+			lasting += t.lookback()
+		}
+		t.postponed = t.postponed.Union(pane.Spans{{From: span.To + 1, To: span.To + lasting}})
 	}
 	m.unfinished = append(m.unfinished, t)
 }
