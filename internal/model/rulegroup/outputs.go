@@ -3,9 +3,7 @@ package rulegroup
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -68,19 +66,7 @@ func (o Output) Overlaps(other Output) bool {
 
 // Selector returns matchers that select every series which a recording rule could write.
 func (o Output) Selector() []*labels.Matcher {
-	p := o.pins()
-	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, o.Name)}
-	for _, name := range slices.Sorted(maps.Keys(p)) {
-		var patterns []string
-		for _, value := range p[name] {
-			patterns = append(patterns, regexp.QuoteMeta(value))
-		}
-		matcher, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(patterns, "|"))
-		if err == nil { // Without it the selector is only wider.
-			selector = append(selector, matcher)
-		}
-	}
-	return selector
+	return append(o.shape().Matchers(), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, o.Name))
 }
 
 // Covers reports whether another rule's Selector selects no more than that of o.

@@ -2,6 +2,7 @@ package rulegroup
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -44,6 +45,21 @@ func (s Shape) Refuses(m *labels.Matcher) bool {
 	return s.pins[m.Name] != nil && !slices.ContainsFunc(s.pins[m.Name], m.Matches)
 }
 
+// Matchers returns some that select every series of the shape.
+func (s Shape) Matchers() (all []*labels.Matcher) {
+	for _, name := range slices.Sorted(maps.Keys(s.pins)) {
+		var patterns []string
+		for _, value := range s.pins[name] {
+			patterns = append(patterns, regexp.QuoteMeta(value))
+		}
+		matcher, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(patterns, "|"))
+		if err == nil { // Without it they only select more.
+			all = append(all, matcher)
+		}
+	}
+	return all
+}
+
 // keeping returns the shape after all other labels are dropped.
 func (s Shape) keeping(kept NameSet) Shape {
 	return Shape{s.setting(kept.complement()).pins, s.absent.union(kept.complement())}
@@ -57,8 +73,8 @@ func (s Shape) setting(set NameSet) Shape {
 	return Shape{pins, s.absent.Intersect(set.complement())}
 }
 
-// or returns the shape of a result that has the series of two others.
-func (s Shape) or(other Shape) Shape {
+// Or returns the shape of a result that has the series of two others.
+func (s Shape) Or(other Shape) Shape {
 	both := Shape{map[string][]string{}, s.absent.Intersect(other.absent)}
 	for name, values := range s.pins {
 		if other.pins[name] != nil {

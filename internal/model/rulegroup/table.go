@@ -176,7 +176,7 @@ func joining(node parser.Expr, operands []Shape) (Shape, []NameSet) {
 	result, carried := left.keeping(matched), []NameSet{matched, matched}
 	switch {
 	case e.Op == parser.LOR: // A series on the left also suppresses those on the right that match it.
-		return left.or(right), []NameSet{one, many}
+		return left.Or(right), []NameSet{one, many}
 	case m.Card == parser.CardManyToMany, m.Card == parser.CardManyToOne:
 		result, carried = left.setting(included), []NameSet{many, one}
 	case m.Card == parser.CardOneToMany:

@@ -13,8 +13,14 @@ func (c *controller) stopIntrudingRules(ctx context.Context) {
 	seen := map[string]uint64{}
 	for await.Sleep(ctx, replanCheckEvery) {
 		state, leads := c.leading()
+		if !leads {
+			continue
+		}
+		if state.LacksTeamMarks() {
+			c.warn(ctx, "Cannot mark the owners that are teams", c.changeAsLeader(ctx, (*rules.Change).MarkTeams))
+		}
 		for _, owner := range state.Catalog().Owners {
-			if !leads || seen[owner.Name] == owner.Install.ID {
+			if seen[owner.Name] == owner.Install.ID {
 				continue
 			}
 			var err error

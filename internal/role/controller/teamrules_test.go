@@ -110,7 +110,17 @@ func TestRulesThatWereAdmittedThroughAHoleAreStopped(t *testing.T) {
 		requireDenied(c, admin.InstallMethod, green, "with a colon")
 		before, _ := rulegroup.Parse(c.state().WantedBy("blue").Groups[0])
 
+		require.NoError(t, c.controllers["c0"].change(c.Context(), func(ch *catalog.Change) error {
+			for i := range ch.Catalog().Owners {
+				ch.Catalog().Owners[i].ByTeam = false
+			}
+			return nil
+		}))
+		require.False(t, c.catalog().Owner("red").ByTeam)
+
 		time.Sleep(10 * time.Second)
+		require.True(t, c.catalog().Owner("red").ByTeam)
+		require.False(t, c.catalog().Owner("admins").ByTeam)
 		require.Equal(t, []string{"s:x:p99", "red:x"}, c.rulesOf("red"))
 		require.Equal(t, []string{"Kept"}, c.rulesOf("blue"))
 		require.Equal(t, []string{"green:x", "green:y"}, c.rulesOf("green"))

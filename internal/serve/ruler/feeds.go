@@ -16,6 +16,7 @@ import (
 )
 
 // feed is a selector by which an alerting rule reads what senders write, by itself or through other rules.
+// Any selector is one, since a sender may write a name that a rule records.
 type feed struct {
 	selector pane.Selector
 	// carried are the labels that reach an alert unchanged, and that no operator mixes on the way.
@@ -23,9 +24,10 @@ type feed struct {
 	carried rulegroup.NameSet
 	// until, unless it is zero, is the last time that reads it. A version of a rule that has ended does.
 	until time.Time
-	// recordedUntil is the last time at which a rule that has been removed wrote some of its series, or zero.
-	// No sender owes the points that such a rule left out.
-	recordedUntil time.Time
+	// reach is how far before its time a rule reads it.
+	reach time.Duration
+	// isRecorded is set if rules write some of its series. Then senders seldom write any.
+	isRecorded bool
 }
 
 // feedsOf follows an alerting rule's selectors through the rules that write them. If a rule or a selector is reached
@@ -48,15 +50,12 @@ func (o outputs) feedsOf(alerting *spec) []feed {
 			for _, w := range writers {
 				visit(w.spec, carried)
 			}
-			sent, isSent := withoutOutputs(selector, writers)
-			if !isSent {
-				continue
-			}
-			text := fmt.Sprint(sent)
+			f := feed{selector: selector, carried: carried, reach: time.Duration(s.Back) * time.Millisecond, isRecorded: len(writers) > 0 && namesMetric(selector)}
+			text := fmt.Sprint(selector)
 			if before, isKnown := feeds[text]; isKnown {
-				carried = carried.Intersect(before.carried)
+				f.carried, f.reach = carried.Intersect(before.carried), max(f.reach, before.reach)
 			}
-			feeds[text] = feed{selector: sent, carried: carried}
+			feeds[text] = f
 		}
 	}
 	visit(alerting, rulegroup.AllBut())
@@ -76,19 +75,6 @@ func endingAt(until time.Time, feeds []feed) []feed {
 	return feeds
 }
 
-// markRecorded returns copies of some feeds, with the last time at which a rule wrote each. It needs the ended versions too.
-func (o outputs) markRecorded(feeds []feed) []feed {
-	feeds = slices.Clone(feeds)
-	for i, f := range feeds {
-		for _, w := range o.writersOf(f.selector) {
-			if w.spec.Record != "" && w.group.hasEnded() {
-				feeds[i].recordedUntil = later(feeds[i].recordedUntil, time.UnixMilli(max(w.spec.times.To, w.spec.end)))
-			}
-		}
-	}
-	return feeds
-}
-
 // keptLabels returns those that the rule's output has as its result had them.
 func (s *spec) keptLabels() rulegroup.NameSet {
 	set := slices.Collect(maps.Keys(s.labels.Map()))
@@ -98,20 +84,8 @@ func (s *spec) keptLabels() rulegroup.NameSet {
 	return rulegroup.AllBut(append(set, model.MetricNameLabel)...)
 }
 
-// withoutOutputs returns a selector less the metrics that some rules write, and reports whether it allows any other.
-func withoutOutputs(selector pane.Selector, writers []output) (_ pane.Selector, allowsOthers bool) {
-	if len(writers) == 0 {
-		return selector, true
-	}
-	namesOne := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual }
-	if slices.ContainsFunc(selector, namesOne) {
-		return nil, false
-	}
-	var written []string
-	for _, w := range writers {
-		written = append(written, w.spec.metrics()...)
-	}
-	return append(slices.Clone(selector), matcherOf(labels.MatchNotRegexp, model.MetricNameLabel, written)), true
+func namesMetric(selector pane.Selector) bool {
+	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual })
 }
 
 // matcherOf returns a matcher for a list of values. They must be valid UTF-8, as those of stored series are.

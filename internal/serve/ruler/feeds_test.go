@@ -30,7 +30,7 @@ func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 		`ALERTS{alertname="Other"}`:                     "c: host job",
 		`cyclic`:                                        "c: job",
 		`vector(1)`:                                     "",
-		`count by (host) ({__name__=~"by_host|sent"}) `: `a: host; by_host|sent less by_host: host`,
+		`count by (host) ({__name__=~"by_host|sent"}) `: `a: host; by_host|sent: host`,
 	} {
 		group := groupOf("g", `{record: by_host, expr: sum by (host) (a)}`, `{record: relabelled, expr: b, labels: {job: j}}`,
 			`{record: cyclic, expr: c or sum by (job) (cyclic)}`, `{alert: Other, expr: c}`, fmt.Sprintf(`{alert: A, expr: %q}`, expr))
@@ -39,12 +39,15 @@ func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 		d := link(defined)[0]
 		var got []string
 		for _, f := range d.feeds[d.specs[4].id] {
+			if f.isRecorded {
+				continue
+			}
 			var values []string
 			for _, m := range f.selector {
 				values = append(values, m.Value)
 			}
 			carried := slices.DeleteFunc([]string{"host", "job"}, func(name string) bool { return !f.carried.Has(name) })
-			got = append(got, strings.TrimSpace(strings.Join(values, " less ")+": "+strings.Join(carried, " ")))
+			got = append(got, strings.TrimSpace(strings.Join(values, " ")+": "+strings.Join(carried, " ")))
 		}
 		require.Equal(t, want, strings.Join(got, "; "), expr)
 	}

@@ -34,11 +34,13 @@ type hole struct {
 	until time.Time
 	// last is the time of the sample before it, and due that of the first which it lacks. next is that of the sample after it, or zero.
 	last, due, next time.Time
+	// isOfAll is set if each series that was read with its own has a hole too.
+	isOfAll bool
 }
 
-// holesOf returns those of a series that are due by some time. It takes the shortest of the nearby steps for the
+// holesOf returns those of a series that are due by some time, and its count of samples. It takes the shortest of the nearby steps for the
 // series' interval, so that a hole does not pass for a slow scrape.
-func holesOf(s storage.Series, dueBy time.Time) (holes []*hole, _ error) {
+func holesOf(s storage.Series, dueBy time.Time) (holes []*hole, count int, _ error) {
 	var times []time.Time
 	var isMarker []bool
 	samples := s.Iterator(nil)
@@ -62,7 +64,7 @@ func holesOf(s storage.Series, dueBy time.Time) (holes []*hole, _ error) {
 			holes = append(holes, new(h))
 		}
 	}
-	return holes, samples.Err()
+	return holes, len(times), samples.Err()
 }
 
 // floatOf returns the value of the sample at which an iterator is, or the sum of a histogram. Either shows a marker.
@@ -79,21 +81,35 @@ func floatOf(samples chunkenc.Iterator, kind chunkenc.ValueType) float64 {
 type feedHoles struct {
 	feed
 	all []*hole
-	// byLabel has them by each label that the feed carries.
+	// byLabel has them by each label that the feed carries. index sets it.
 	byLabel map[labels.Label][]*hole
+	// only, unless it is nil, has the series that count.
+	only seriesSet
+	// seen has the hashes of the series that were read, and sparse those with one sample. hasPunctual is set if any has no hole.
+	seen        map[uint64]bool
+	sparse      seriesSet
+	hasPunctual bool
 }
 
 // read adds the holes of some series that are due by a time, and charges them to the hold of ctx.
 // It fails with errTooManySeries if it reaches the read's limit.
 func (f *feedHoles) read(ctx context.Context, fleet Fleet, read Read, dueBy time.Time) error {
 	count := 0
+	f.seen, f.sparse = map[uint64]bool{}, seriesSet{}
 	return fleet.Read(ctx, read, func(source plan.Source, s storage.Series) error {
 		count++
 		if count == read.Limit {
 			return errTooManySeries
 		}
-		holes, err := holesOf(s, dueBy)
-		holes = slices.DeleteFunc(holes, func(h *hole) bool { return !h.last.After(f.recordedUntil) })
+		if f.only != nil && !f.only.has(s.Labels()) {
+			return nil
+		}
+		holes, samples, err := holesOf(s, dueBy)
+		f.seen[s.Labels().Hash()] = samples > 0
+		f.hasPunctual = f.hasPunctual || samples > 0 && len(holes) == 0
+		if samples == 1 && len(f.sparse) <= mostSparse {
+			f.sparse.add(s.Labels().Copy())
+		}
 		if err != nil || len(holes) == 0 {
 			return err
 		}
@@ -106,13 +122,21 @@ func (f *feedHoles) read(ctx context.Context, fleet Fleet, read Read, dueBy time
 			h.series, h.source, h.until = series, source, f.until
 		}
 		f.all = append(f.all, holes...)
-		series.Range(func(l labels.Label) {
-			if f.carried.Has(l.Name) {
-				f.byLabel[l] = append(f.byLabel[l], holes...)
-			}
-		})
 		return nil
 	})
+}
+
+// index follows the last read. isWhole is set if the reads left out no series.
+func (f *feedHoles) index(isWhole bool) {
+	f.byLabel = map[labels.Label][]*hole{}
+	for _, h := range f.all {
+		h.isOfAll = isWhole && !f.hasPunctual
+		h.series.Range(func(l labels.Label) {
+			if f.carried.Has(l.Name) {
+				f.byLabel[l] = append(f.byLabel[l], h)
+			}
+		})
+	}
 }
 
 // bearingOn returns the holes whose series agree with an alert in the labels that the feed carries.

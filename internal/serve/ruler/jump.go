@@ -6,7 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
 // When the cluster's clock jumps ahead and the senders' do not, their samples go on arriving, each as late as the jump.
@@ -60,6 +64,7 @@ func (r *Ruler) followJump(ctx context.Context) {
 }
 
 // medianSample returns the time of the middle one's last `up` among a sample of the hosts that have any in a span, or else zero.
+// If none has, it goes by their other series.
 func medianSample(ctx context.Context, fleet Fleet, from, to time.Time) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -68,6 +73,10 @@ func medianSample(ctx context.Context, fleet Fleet, from, to time.Time) (time.Ti
 		return time.Time{}, err
 	}
 	pulses, err := readPulses(ctx, fleet, hosts, from, to)
+	if err == nil && len(pulses) == 0 && len(hosts) > 0 {
+		anyMetric := pane.Selector{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}
+		pulses, err = pulsesIn(ctx, fleet, Read{Sources: sourcesOf(hosts), Selector: anyMetric, From: from, To: to, Limit: mostSeries})
+	}
 	var lasts []time.Time
 	for _, p := range pulses {
 		if !p.ended {

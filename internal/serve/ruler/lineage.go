@@ -86,8 +86,6 @@ func trace(current, ended []*definition) (all []*lineage) {
 // formerInputs is what an alerting rule reads through all versions of other rules, for as long as ended ones can matter.
 type formerInputs struct {
 	feeds []feed
-	// present are its feeds through the current versions alone, to which the series of a removed rule look like a sender's.
-	present []feed
 	// until is the last time that reads a point of an ended version.
 	until time.Time
 }
@@ -104,7 +102,7 @@ func (o outputs) watch(d *definition, alerting *spec) {
 		}
 	}
 	if until != 0 {
-		d.formerInputs[alerting.id] = formerInputs{o.feedsOf(alerting), o.markRecorded(d.feeds[alerting.id]), time.UnixMilli(until).Add(dialect.Lookback)}
+		d.formerInputs[alerting.id] = formerInputs{o.feedsOf(alerting), time.UnixMilli(until).Add(dialect.Lookback)}
 	}
 }
 
@@ -112,7 +110,7 @@ func (o outputs) watch(d *definition, alerting *spec) {
 // An edit or a removal does not end the wait for what the earlier version read.
 func (d *definition) inputsOf(alerting *spec, from time.Time) (_ []feed, isIndirect bool) {
 	if former, found := d.formerInputs[alerting.id]; found && !from.After(former.until) {
-		return slices.Concat(former.present, endingAt(former.until, former.feeds)), true
+		return slices.Concat(d.feeds[alerting.id], endingAt(former.until, former.feeds)), true
 	}
 	return d.feeds[alerting.id], len(d.upstream[alerting.id]) > 0
 }
@@ -214,6 +212,13 @@ func (o outputs) recordersOf(reader *spec) (all []*recorder) {
 				all = append(all, w.group.lineage.byID[w.spec.id])
 			}
 		}
+	}
+	return all
+}
+
+func (r *recorder) specs() (all []*spec) {
+	for _, v := range r.versions {
+		all = append(all, v.spec)
 	}
 	return all
 }

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -14,6 +15,10 @@ func (g *group) record(ctx context.Context, r *rule, out *batch) error {
 	if !out.hasOpenSeries {
 		out.hasOpenSeries = true
 		g.findOpenSeries(ctx, out)
+		out.sent, out.sentErr = g.ruler.readSent(ctx, g.owner, g.specs, pane.Span{From: out.at.UnixMilli(), To: out.at.UnixMilli()})
+	}
+	if out.sentErr != nil {
+		return out.sentErr
 	}
 	// Just after an edit, the time may still be an earlier version's.
 	v, isCovered := g.lineage.byID[r.spec.id].versionAt(out.at.UnixMilli())
@@ -26,7 +31,8 @@ func (g *group) record(ctx context.Context, r *rule, out *batch) error {
 	if err != nil {
 		return err
 	}
-	out.add(r, samples, g.ruler.clashOf(g.key, r.spec.id))
+	samples, yielded := out.sent.yield(r, samples, out.at.UnixMilli())
+	out.add(r, samples, cmp.Or(yielded, g.ruler.clashOf(g.key, r.spec.id)))
 	return nil
 }
 

@@ -22,7 +22,7 @@ func SlowedAlerts(groups []plan.RuleGroup, patience time.Duration, sourceLabels 
 			if s.Alert == "" || d.once[s.id] || own == 0 {
 				continue
 			}
-			readsManyHosts := func(f feed) bool { return !f.isOfOneHost(sourceLabels) }
+			readsManyHosts := func(f feed) bool { return !f.isRecorded && !f.isOfOneHost(sourceLabels) }
 			if slices.ContainsFunc(d.feeds[s.id], readsManyHosts) || noticesAbsenceWithin(s.expr, own-time.Duration(s.For)) {
 				names = append(names, s.Alert)
 			}

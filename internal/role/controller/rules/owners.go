@@ -170,7 +170,7 @@ func (c *Change) keepInstall(owner string, install plan.Install, last *Wanted, w
 	if err != nil {
 		return err
 	}
-	err = c.setOwner(plan.Owner{Name: owner, Install: install})
+	err = c.setOwner(plan.Owner{Name: owner, Install: install, ByTeam: w.ByTeam})
 	if err != nil {
 		return err
 	}
