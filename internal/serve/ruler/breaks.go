@@ -20,6 +20,8 @@ const wholeStore, noEngine, clockJump, someLog = -1, -2, -3, -4
 const (
 	// recovery is how long after a break or an outage senders may still be returning, and windows may still lack samples.
 	recovery = 2 * time.Minute
+	// mostFailures is how many short ones in a row do not page.
+	mostFailures = 3
 	// breaksKept covers the oldest time that an alert may have to judge, and the longest wait before it.
 	breaksKept = restoreWithin + rulegroup.MaxPatience
 )
@@ -39,6 +41,23 @@ func (b Breaks) failuresOf(log int) (failures pane.Spans) {
 
 // of returns the breaks in which a log may have taken no writes.
 func (b Breaks) of(log int) pane.Spans { return b.failuresOf(log).Union(b.blind()) }
+
+// pagedFor returns the breaks of a log for which a built-in alert stands: the long failures, many short ones in a row, and jumps.
+func (b Breaks) pagedFor(log int) pane.Spans {
+	paged, failures := b[clockJump], b.failuresOf(log)
+	for first, i := 0, 0; i < len(failures); i++ {
+		if i > 0 && failures[i].From-failures[i-1].To >= recovery.Milliseconds() {
+			first = i
+		}
+		if i-first >= mostFailures {
+			paged = paged.Union(failures[first : i+1])
+		}
+		if failures[i].To-failures[i].From >= (storeDownAfter + storeDownFor).Milliseconds() {
+			paged = paged.Union(failures[i : i+1])
+		}
+	}
+	return paged
+}
 
 // blind returns the breaks in which no engine could tell what the store had.
 func (b Breaks) blind() pane.Spans { return b[noEngine].Union(b[clockJump]) }
@@ -75,7 +94,6 @@ func (b Breaks) areRecent(now time.Time) bool {
 
 // flappingSince returns when the store began to fail again and again before senders could catch up, or else the zero time.
 func (b Breaks) flappingSince(now time.Time) time.Time {
-	const mostFailures = 3
 	began := horizonOf(b[wholeStore], now, recovery).Add(recovery)
 	failures := b[wholeStore].Intersect(pane.Spans{{From: began.UnixMilli(), To: now.UnixMilli()}})
 	if len(failures) <= mostFailures || now.Sub(time.UnixMilli(failures.Hull().To)) >= resendEvery {

@@ -70,8 +70,8 @@ func TestARuleIsMendedForAllThatItReads(t *testing.T) {
 				}
 				w.install(0, f.rules.groups()...)
 				began := time.Now()
-				for i := range time.Duration(25) {
-					send(labels.FromStrings("__name__", "steady", "job", "j"), began.Add(i*time.Minute), 1)
+				for i := range 25 {
+					send(labels.FromStrings("__name__", "steady", "job", "j"), began.Add(time.Duration(i)*time.Minute), 1)
 				}
 				time.Sleep(25 * time.Minute)
 				for _, after := range []time.Duration{2 * time.Minute, 6 * time.Minute} {

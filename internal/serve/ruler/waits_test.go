@@ -47,8 +47,8 @@ func TestAnAlertWaitsForASlowSeries(t *testing.T) {
 		t.Run(every.String(), func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
 				name, due := labels.FromStrings("__name__", "depth", "host", "0"), time.Now().Add(3*time.Minute)
-				for i := range time.Duration(4) {
-					w.put(name, due.Add(-(4-i)*every).UnixMilli(), 1)
+				for at := due.Add(-4 * every); at.Before(due); at = at.Add(every) {
+					w.put(name, at.UnixMilli(), 1)
 				}
 				window := fmt.Sprintf("depth[%v]", every+time.Minute)
 				w.install(time.Until(due)+100*time.Second, groupOf("g", `{alert: Deep, expr: "last_over_time(`+window+`)"}`, `{alert: Silent, expr: "absent_over_time(`+window+`)"}`))
