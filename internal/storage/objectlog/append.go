@@ -23,8 +23,15 @@ const (
 // batch is a segment on its way to the bucket.
 type batch struct {
 	segment
-	bytes int
-	done  chan struct{} // Closed once it is durable and applied.
+	stored storedSegment // Set once its write has returned.
+	bytes  int
+	done   chan struct{} // Closed once it is durable and applied.
+}
+
+// storedSegment says where a segment is.
+type storedSegment struct {
+	name name
+	key  string
 }
 
 // queue is the records that are not yet acknowledged. None is ever dropped while the Log runs, since the caller has
@@ -154,7 +161,7 @@ func (l *Log) writeLoop(previous RecordID) {
 		b.time = began.UnixMilli()
 		object := b.seal()
 		previous = b.last()
-		err := l.writeSegment(&b.segment, object)
+		err := l.writeSegment(b, object)
 		if err != nil {
 			l.stop(err)
 			return
@@ -186,18 +193,18 @@ func (l *Log) nextBatch() *batch {
 
 // writeSegment tries until the segment is stored or the Log stops. Each attempt takes a new key, because a server can
 // keep a key locked for minutes after a failure.
-func (l *Log) writeSegment(s *segment, object []byte) error {
+func (l *Log) writeSegment(b *batch, object []byte) error {
 	ctx := l.ctx
-	if !slices.ContainsFunc(s.entries, func(e entry) bool { return e.kind != gapEntry }) {
+	if !slices.ContainsFunc(b.entries, func(e entry) bool { return e.kind != gapEntry }) {
 		ctx = bucket.WithReserve(ctx)
 	}
-	n := name{Epoch: l.epoch, Number: s.first}
+	n := name{Epoch: l.epoch, Number: b.first}
 	attempt := 0
 	for {
 		err := l.store.paces.writes.retry(ctx, int64(len(object)), func(ctx context.Context) error {
-			key := copyKey(segmentDir, n, attempt)
+			b.stored = storedSegment{n, copyKey(segmentDir, n, attempt)}
 			attempt++
-			return createOnce(ctx, l.objects, key, object)
+			return createOnce(ctx, l.objects, b.stored.key, object)
 		})
 		l.setFull(errors.Is(err, bucket.ErrFull))
 		if err == nil {

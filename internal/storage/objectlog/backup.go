@@ -109,12 +109,12 @@ func checkBackupTarget(ctx context.Context, to bucket.Bucket) error {
 func backUpLog(ctx context.Context, from, to bucket.Bucket, progress Progress) (savedLog, error) {
 	unpin := pin(ctx, from)
 	defer unpin()
-	m, segments, err := listUnderOneManifest(ctx, from)
+	listed, err := listUnderOneManifest(ctx, from)
 	if err != nil {
 		return savedLog{}, err
 	}
-	copier := newCopier(ctx, from, to, progress)
-	head, err := queueLog(copier, m, segments)
+	m, copier := listed.manifest, newCopier(ctx, from, to, progress)
+	head, err := queueLog(copier, listed)
 	err = cmp.Or(copier.wait(), err)
 	if err != nil {
 		return savedLog{}, err
@@ -142,8 +142,9 @@ func checkStillNamed(ctx context.Context, objects bucket.Bucket, keys []string) 
 }
 
 // queueLog gives a copier all the objects of a log, and returns the log's last record.
-func queueLog(c *copier, m *manifest, segments segmentKeys) (RecordID, error) {
-	replayed, err := replay(c.ctx, c.from, m, segments, func(f fetched) error {
+func queueLog(c *copier, listed listedLog) (RecordID, error) {
+	m := listed.manifest
+	replayed, err := replay(c.ctx, c.from, m, listed.segments, func(f fetched) error {
 		if f.key != "" {
 			c.store(f.key, f.object)
 		}
@@ -152,6 +153,7 @@ func queueLog(c *copier, m *manifest, segments segmentKeys) (RecordID, error) {
 	if err != nil {
 		return RecordID{}, err
 	}
+	replayed.checkReaches(listed.acknowledged)
 	if replayed.damage != "" {
 		return RecordID{}, fmt.Errorf("%w: %s; try again once a raw node has run for a few minutes", ErrDamaged, replayed.damage)
 	}
@@ -175,27 +177,39 @@ func queueLog(c *copier, m *manifest, segments segmentKeys) (RecordID, error) {
 	return replayed.last, nil
 }
 
+// listedLog is a log as a backup finds it.
+type listedLog struct {
+	manifest *manifest
+	segments segmentKeys
+	// acknowledged is a Seq that the log had reached before the segments were listed.
+	acknowledged uint64
+}
+
 // listUnderOneManifest returns a manifest, and the segments as they were listed while it was still the newest. So none
 // that it needs had been trimmed, which would have passed for the end of the log.
-func listUnderOneManifest(ctx context.Context, objects bucket.Bucket) (*manifest, segmentKeys, error) {
+func listUnderOneManifest(ctx context.Context, objects bucket.Bucket) (listedLog, error) {
 	for range 20 {
 		m, err := newestManifest(ctx, objects, nil)
 		if err != nil {
-			return nil, nil, err
+			return listedLog{}, err
+		}
+		acknowledged, err := readEndNote(ctx, objects, m.Name.Epoch)
+		if err != nil {
+			return listedLog{}, err
 		}
 		segments, err := listSegments(ctx, objects)
 		if err != nil {
-			return nil, nil, err
+			return listedLog{}, err
 		}
 		newest, err := newestManifestName(ctx, objects)
 		if err != nil {
-			return nil, nil, err
+			return listedLog{}, err
 		}
 		if newest == m.Name {
-			return m, segments, nil
+			return listedLog{m, segments, acknowledged}, nil
 		}
 	}
-	return nil, nil, errors.New("its manifest changes faster than it can be listed")
+	return listedLog{}, errors.New("its manifest changes faster than it can be listed")
 }
 
 // pin keeps a log's owners from deleting anything, until unpin is called or the process dies.

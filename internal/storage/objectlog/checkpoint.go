@@ -35,6 +35,12 @@ func (l *Log) Checkpoint(ctx context.Context, c Checkpoint) error {
 		if err != nil {
 			return err
 		}
+		inForce := l.manifestInForce().Folders
+		added := slices.DeleteFunc(slices.Clone(c.Folders), func(folder string) bool { return inForce[folder] != nil })
+		err = l.checkFilesKept(ctx, next, added)
+		if err != nil {
+			return err
+		}
 		return l.compactHistory(ctx, next)
 	})
 }
@@ -110,8 +116,12 @@ func (l *Log) draftManifest() *manifest {
 // commitManifest puts a manifest in force. Once it has passed the fence, every successor loads it or a later one.
 // It must be called with manifestGate held, unless the Log is not serving yet.
 func (l *Log) commitManifest(ctx context.Context, next *manifest) error {
+	err := l.checkManifestKept(ctx)
+	if err != nil {
+		return l.stopIfGoneBack(err)
+	}
 	l.manifestInDoubt = true
-	err := next.write(ctx, l.objects)
+	err = next.write(ctx, l.objects)
 	if errors.Is(err, bucket.ErrExists) {
 		l.stop(errCloned)
 		return l.Err()
@@ -119,7 +129,7 @@ func (l *Log) commitManifest(ctx context.Context, next *manifest) error {
 	if err != nil {
 		return err
 	}
-	err = l.barrier(ctx)
+	err = l.awaitLook(ctx, func(round *fenceRound) { round.hasManifest = true })
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@
 //     manifest that fixes where the earlier epoch ends, so a segment that arrives late is never part of the log.
 //  4. A manifest counts only once it has passed the fence, as a segment does. An owner deletes only objects of its own
 //     or earlier epochs, and only those that its last manifest, which has passed the fence, does not need.
+//     It acknowledges, commits and deletes nothing once the bucket lacks what it last wrote.
 //  5. A loss is never silent. A log ends before its first missing or damaged segment, with a gap, and so it lacks every
 //     later position. A restore, and a position that the log turns out to lack, make gaps too.
 //

@@ -35,14 +35,21 @@ func (l *Log) endNoteLoop() {
 	}
 }
 
-// checkEnd returns the damage if an epoch's owner has acknowledged records after the last one that was found, or "".
-func checkEnd(ctx context.Context, objects bucket.Bucket, epoch uint64, last RecordID) (damage string, _ error) {
+// readEndNote returns a Seq up to which an epoch's owner has acknowledged records, or 0.
+func readEndNote(ctx context.Context, objects bucket.Bucket, epoch uint64) (uint64, error) {
 	acknowledged, err := load[uint64](ctx, objects, beatMagic, endNoteKey(epoch))
 	if isLost(err) {
-		return "", nil
+		return 0, nil
 	}
-	if err != nil || *acknowledged <= last.Seq {
-		return "", err
+	if err != nil {
+		return 0, err
 	}
-	return fmt.Sprintf("records %d to %d are missing", last.Seq+1, *acknowledged), nil
+	return *acknowledged, nil
+}
+
+// checkReaches notes the damage if the log has ended before a record that was acknowledged.
+func (r *replayer) checkReaches(acknowledged uint64) {
+	if r.damage == "" && r.last.Seq < acknowledged {
+		r.damage = fmt.Sprintf("records %d to %d are missing", r.last.Seq+1, acknowledged)
+	}
 }

@@ -27,7 +27,9 @@ const (
 type fenceRound struct {
 	batches []*batch
 	wanted  bool
-	done    chan struct{} // Closed once the look has passed, and the batches are applied.
+	// hasManifest says that a manifest is to be put in force.
+	hasManifest bool
+	done        chan struct{} // Closed once the look has passed, and the batches are applied.
 }
 
 func newFenceRound() *fenceRound { return &fenceRound{done: make(chan struct{})} }
@@ -58,10 +60,14 @@ func (l *Log) Applied() Head {
 }
 
 // barrier returns once a look at the fence that began after the call has passed.
-func (l *Log) barrier(ctx context.Context) error {
+func (l *Log) barrier(ctx context.Context) error { return l.awaitLook(ctx, func(*fenceRound) {}) }
+
+// awaitLook is barrier for a caller that adds something to the look's round.
+func (l *Log) awaitLook(ctx context.Context, join func(*fenceRound)) error {
 	l.mu.Lock()
 	next := l.round
 	next.wanted = true
+	join(next)
 	l.mu.Unlock()
 	l.fenceWanted.Send()
 	select {
@@ -97,9 +103,9 @@ func (l *Log) fenceLoop(beforeClaim time.Time) {
 		if !current.wanted {
 			continue
 		}
-		err := l.passFence(&last)
+		err := l.passFence(current, &last)
 		if err != nil {
-			l.stop(err)
+			l.stop(l.stopIfGoneBack(err))
 			return
 		}
 		for _, b := range current.batches {
@@ -128,12 +134,14 @@ type lastFenceChecks struct {
 	// any is when the last began, plus its steady delays. withOwnClaim is when the last that read the own claim began.
 	any, withOwnClaim time.Time
 	reads, listings   steadyDelay
+	// segment is the last that was confirmed, or zero.
+	segment storedSegment
 }
 
 // passFence looks until the bucket answers. It returns nil if this node still owns the log.
-func (l *Log) passFence(last *lastFenceChecks) error {
+func (l *Log) passFence(round *fenceRound, last *lastFenceChecks) error {
 	for {
-		err := l.checkFence(last)
+		err := l.checkFence(round, last)
 		if err == nil || errors.Is(err, ErrDeposed) || errors.Is(err, ErrStoreChanged) {
 			return err
 		}
@@ -144,7 +152,7 @@ func (l *Log) passFence(last *lastFenceChecks) error {
 	}
 }
 
-func (l *Log) checkFence(last *lastFenceChecks) error {
+func (l *Log) checkFence(round *fenceRound, last *lastFenceChecks) error {
 	this := *last
 	this.any = time.Now()
 	group, ctx := errgroup.WithContext(l.ctx)
@@ -153,6 +161,15 @@ func (l *Log) checkFence(last *lastFenceChecks) error {
 		group.Go(func() error { return l.checkNoSuccessor(ctx, claimCopyKey(l.epoch+1)) })
 	}
 	group.Go(func() error { return l.store.CheckUnchanged(ctx) })
+	// What was written must lie on top of what came before it.
+	for _, b := range round.batches {
+		previous := this.segment
+		group.Go(func() error { return l.checkSegmentKept(ctx, previous) })
+		this.segment = b.stored
+	}
+	if round.hasManifest {
+		group.Go(func() error { return l.checkManifestKept(ctx) })
+	}
 	if time.Since(last.withOwnClaim) >= ownClaimInterval {
 		this.withOwnClaim = this.any
 		group.Go(func() error { return l.checkOwnClaim(ctx) })
@@ -201,7 +218,7 @@ func (l *Log) checkNoSuccessor(ctx context.Context, claim string) error {
 // checkOwnClaim notices a bucket that has gone back in time under a running owner. A successor there would claim an
 // earlier epoch than the one that this owner watches.
 func (l *Log) checkOwnClaim(ctx context.Context) error {
-	changed := fmt.Errorf("%w: the bucket has lost this node's claim", ErrDeposed)
+	changed := fmt.Errorf("%w: it lacks this node's claim", errGoneBack)
 	return checkContent(ctx, l.objects, claimKey(l.epoch), l.claim, changed)
 }
 

@@ -221,12 +221,17 @@ func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	if found {
 		return pending, nil
 	}
+	return l.enqueueGap(l.gapForLost(l.manifest, lost))
+}
+
+// gapForLost returns the gap for a record that the log lacks.
+func (l *Log) gapForLost(m *manifest, lost RecordID) *storedGap {
 	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
 	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, lost.Time)
 	gap.Nonce = lost.Nonce
 	gap.LostAt = lost.Time
-	gap.WholeAt = l.manifest.wholeAt(l.manifest.sharedUntil(lost))
-	return l.enqueueGap(gap)
+	gap.WholeAt = m.wholeAt(m.sharedUntil(lost))
+	return gap
 }
 
 // wholeAt returns the WholeAt of a loss that began at some moment. The log may have had another that nobody has shown yet:

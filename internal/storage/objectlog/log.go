@@ -180,25 +180,31 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 	}
 	replayed, err := replay(ctx, l.objects, won.manifest, won.segments, func(f fetched) error { return l.apply(f.segment) })
 	if err == nil && replayed.damage == "" {
-		replayed.damage, err = checkEnd(ctx, l.objects, won.manifest.Name.Epoch, replayed.last)
+		var acknowledged uint64
+		acknowledged, err = readEndNote(ctx, l.objects, won.manifest.Name.Epoch)
+		replayed.checkReaches(acknowledged)
 	}
 	if err != nil {
 		return err
-	}
-	var gap *storedGap
-	if replayed.damage != "" {
-		gap = newGap(l.number, Damaged, replayed.damage, replayed.last.Time)
-		gap.WholeAt = won.manifest.wholeAt(replayed.last.Time)
-		gap.Stranded = rangesOf(replayed.stranded)
-	}
-
-	if isPartial {
-		gap = l.gapFor(partial, replayed.last)
 	}
 	l.extendRestoreGap(won.manifest)
 	ended := *won.manifest
 	ended.Head = replayed.last
 	ended.Gaps = l.gaps
+	gap, err := l.findSetback(ctx, &ended)
+	if err != nil {
+		return err
+	}
+	if gap == nil && replayed.damage != "" {
+		gap = newGap(l.number, Damaged, replayed.damage, replayed.last.Time)
+		gap.WholeAt = won.manifest.wholeAt(replayed.last.Time)
+	}
+	if gap != nil {
+		gap.Stranded = rangesOf(replayed.stranded)
+	}
+	if isPartial {
+		gap = l.gapFor(partial, replayed.last)
+	}
 	first := ended.nextEpoch(l.epoch, gap)
 	if isPartial {
 		first.Epochs[len(first.Epochs)-1].DisownsFrom = partial.WholeThrough.Seq + 1

@@ -215,14 +215,23 @@ func readManifestCopy(ctx context.Context, objects bucket.Bucket, n name, index 
 }
 
 func newestManifestName(ctx context.Context, objects bucket.Bucket) (name, error) {
-	keys, err := list(ctx, objects, manifestDir)
+	names, err := manifestNames(ctx, objects)
 	if err != nil {
 		return name{}, err
 	}
-	for _, key := range slices.Backward(keys) {
+	if len(names) == 0 {
+		return name{}, fmt.Errorf("%s: %w", manifestDir, bucket.ErrNotFound)
+	}
+	return names[len(names)-1], nil
+}
+
+// manifestNames returns those of a log's manifests, oldest first.
+func manifestNames(ctx context.Context, objects bucket.Bucket) (names []name, _ error) {
+	keys, err := list(ctx, objects, manifestDir)
+	for _, key := range keys {
 		if _, n, ok := parseKey(key); ok {
-			return n, nil
+			names = append(names, n)
 		}
 	}
-	return name{}, fmt.Errorf("%s: %w", manifestDir, bucket.ErrNotFound)
+	return slices.Compact(names), err
 }

@@ -126,9 +126,14 @@ func (l *Log) Sweep(ctx context.Context) error {
 	return l.deleteKeys(ctx, append(due, expired...))
 }
 
+// deleteKeys deletes nothing once the bucket has gone back, since the keys may then be all that is left of the log.
 func (l *Log) deleteKeys(ctx context.Context, keys []string) error {
 	for some := range slices.Chunk(keys, 256) {
-		err := retry(ctx, func(ctx context.Context) error { return l.objects.Delete(ctx, some...) })
+		err := l.checkManifestKept(ctx)
+		if err != nil {
+			return l.stopIfGoneBack(err)
+		}
+		err = retry(ctx, func(ctx context.Context) error { return l.objects.Delete(ctx, some...) })
 		if err != nil {
 			return err
 		}

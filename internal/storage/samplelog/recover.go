@@ -20,7 +20,7 @@ func (l *Log) recover(ctx context.Context, m *machine) {
 	trailingGaps := m.trailingGaps
 	l.mu.Unlock()
 	for _, gap := range trailingGaps {
-		if gap.Cause != objectlog.Damaged {
+		if gap.Cause != objectlog.Damaged && gap.Cause != objectlog.LostEpoch {
 			continue
 		}
 		err := l.salvage(ctx, gap.ID, before)

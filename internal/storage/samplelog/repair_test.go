@@ -2,7 +2,9 @@ package samplelog
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -90,5 +92,54 @@ func TestAResendRestoresBeatsThatWereLostWithoutTheirSamples(t *testing.T) {
 		require.Zero(w.t, w.Stats().Appended)
 		require.NotEmpty(w.t, w.headersAfter(receipt.Previous)[0].Revised, "or summaries would keep the wrong replica")
 		w.requireStored(withBeats(all...)...)
+	})
+}
+
+// An agent resends once for each gap, as soon as it sees that.
+func TestAResendAtAnyStepOfARepairIsKept(t *testing.T) {
+	t.Run("it ends", func(t *testing.T) { resendDuringARepair(t, false) })
+	t.Run("it crashes", func(t *testing.T) { resendDuringARepair(t, true) })
+}
+
+func resendDuringARepair(t *testing.T, crashes bool) {
+	inWorld(t, manual, func(w *world) {
+		w.config.Resources = NewResources(ResourceConfig{Cache: blocks.NewCache(0, nil)})
+		w.restart()
+		sent, other := floats(`cpu`, 1, now()), floats(`disk{host="h"}`, 1, now())
+		w.put("a", sent)
+		w.must(w.Cut)
+		index := w.memory.Keys("/index")
+		w.put("a", other)
+		w.must(w.Cut)
+		w.put("a", sent) // The appender now knows it for a repeat.
+		w.memory.Lose(index...)
+		id := w.current().Blocks[0].ID
+
+		goOn, repaired := make(chan struct{}), make(chan error, 1)
+		w.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
+			if r.Op == buckettest.Create && strings.Contains(r.Key, "manifest/") && len(w.objects.OpenGaps()) > 0 {
+				<-goOn
+				if crashes {
+					return buckettest.Fault{Err: buckettest.ErrInjected}
+				}
+			}
+			return buckettest.Fault{}
+		})
+		go func() {
+			_, err := w.RepairBlock(w.ctx, id)
+			repaired <- err
+		}()
+		time.Sleep(time.Second)
+		require.Len(w.t, w.objects.OpenGaps(), 1)
+		_, err := w.Write(w.ctx, Write{Writer: agent("a"), Series: []series.Series{sent}, Mending: true, Lost: w.LostTimes()})
+		close(goOn)
+		require.NoError(w.t, err)
+		require.Equal(w.t, crashes, <-repaired != nil)
+		w.path.SetPlan(nil)
+		if crashes {
+			w.restart()
+			must(w.RepairBlock(w.ctx, id))
+		}
+		w.inEveryForm(func() { w.requireStored(sent, other) })
 	})
 }

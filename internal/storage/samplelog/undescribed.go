@@ -12,6 +12,7 @@ import (
 // A log that has lost the headers of its blocks derives them from their indexes. If an index is damaged too, nothing says
 // which sources that block has. It must not be read even once it has been put back, since no cache would hear of its samples.
 // So it is set aside as undescribed. Reads and new samples at its times fail, until an admin's repair imports what is left of it.
+// A repair also sets a damaged block aside, until it has written the gap.
 
 // setAside moves a block to the undescribed ones.
 func (a *archive) setAside(meta blocks.Meta) {
@@ -24,7 +25,8 @@ func (a *archive) checkDescribed(isNeeded func(times pane.Span) bool) error {
 	for _, meta := range a.Undescribed {
 		times := pane.Span{From: max(meta.MinTime, a.Forgotten), To: meta.MaxTime}
 		if !times.Empty() && isNeeded(times) {
-			return fmt.Errorf("%w: block %s: its index was damaged when the log lost its own record of it; put that back if you can, and then repair it",
+			return fmt.Errorf("%w: block %s: its repair has not finished, or its index was damaged when the log lost its own record of it; "+
+				"put that back if you can, and then repair it",
 				blocks.ErrDamaged, meta.ID)
 		}
 	}
@@ -61,9 +63,5 @@ func (l *Log) repairUndescribed(ctx context.Context, meta blocks.Meta) (lost int
 		return 0, err
 	}
 	lost = meta.Samples - result.Added - result.Repeated - result.Conflicts - result.Expired
-	err = l.writeGapOfBlock(ctx, meta, lost)
-	if err != nil {
-		return 0, err
-	}
-	return lost, l.changeArchive(ctx, func(a *archive) { a.Undescribed = without(a.Undescribed, []blocks.Meta{meta}) })
+	return lost, l.giveUp(ctx, meta, lost)
 }
