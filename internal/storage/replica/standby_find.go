@@ -212,16 +212,20 @@ func (in *inquiry) standIns() (chosen []labels.Labels) {
 
 func (in *inquiry) readSchedules(ctx context.Context, q storage.Querier, span pane.Span) (schedules []schedule, _ error) {
 	for _, name := range in.standIns() {
-		copies, err := readCopies(ctx, q, name, span)
+		s := schedule{}
+		isOfName := func(stored labels.Labels) bool { return labels.Equal(Shown(stored), name) }
+		add := func(one series.Series) {
+			w := in.line.witness(replicaOf(one.Labels))
+			if len(w.beats) > 0 && isOfName(one.Labels) {
+				s[w] = append(s[w], one.Samples...)
+			}
+		}
+		err := visitCopies(ctx, q, span, targetSet{"": name}.matchers(), isOfName, add)
 		if err != nil {
 			return nil, err
 		}
-		s := schedule{}
-		for _, one := range slices.Concat(copies, in.copies) {
-			w := in.line.witness(replicaOf(one.Labels))
-			if len(w.beats) > 0 && labels.Equal(Shown(one.Labels), name) {
-				s[w] = append(s[w], one.Samples...)
-			}
+		for _, one := range in.copies {
+			add(one)
 		}
 		for w, own := range s {
 			own = slices.DeleteFunc(own, series.Sample.Stale)
@@ -233,27 +237,27 @@ func (in *inquiry) readSchedules(ctx context.Context, q storage.Querier, span pa
 	return schedules, nil
 }
 
-// readCopies returns the copies of a series in a span, and perhaps those of some with more labels.
-func readCopies(ctx context.Context, q storage.Querier, name labels.Labels, span pane.Span) (copies []series.Series, _ error) {
-	matchers := []*labels.Matcher{onlyCopies}
-	name.Range(func(l labels.Label) {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-	})
-	set := q.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, matchers...)
+// visitCopies decodes, one at a time, the copies in a span that have some labels and pass a test. Those labels may be few,
+// so the test comes first. The samples are valid only during the visit.
+func visitCopies(ctx context.Context, q storage.Querier, span pane.Span, matchers []*labels.Matcher, isWanted func(labels.Labels) bool, visit func(series.Series)) error {
+	set := q.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, and(matchers, onlyCopies)...)
+	var decoded []series.Sample
+	var it chunkenc.Iterator
 	for set.Next() {
-		one := series.Series{Labels: set.At().Labels().Copy()}
-		it := set.At().Iterator(nil)
+		name := set.At().Labels()
+		if !IsCopy(name) || !isWanted(name) {
+			continue
+		}
+		decoded, it = decoded[:0], set.At().Iterator(it)
 		for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
-			one.Samples = append(one.Samples, sampleAt(it, kind))
+			decoded = append(decoded, sampleAt(it, kind))
 		}
 		if it.Err() != nil {
-			return nil, it.Err()
+			return it.Err()
 		}
-		if IsCopy(one.Labels) {
-			copies = append(copies, one)
-		}
+		visit(series.Series{Labels: name.Copy(), Samples: decoded})
 	}
-	return copies, set.Err()
+	return set.Err()
 }
 
 // showIntervals reports whether some replica has two gaps of each schedule before a time. One of them may be an outage.

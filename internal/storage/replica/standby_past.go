@@ -88,16 +88,14 @@ func (p pausing) grade(ctx context.Context, store storage.Queryable) (_ []series
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, q.Close()) }()
+	in := &inquiry{target: p.target, horizon: p.span.To}
+	isOfTarget := func(stored labels.Labels) bool { return !IsBeat(stored) && labels.Equal(TargetOf(stored), p.target) }
 	// The rounds of the target's other groups may come just before the first that a pause follows.
-	copies, err := readCopies(ctx, q, p.target, widen(p.span, longestRound, 0))
+	err = visitCopies(ctx, q, widen(p.span, longestRound, 0), in.matchers(), isOfTarget, func(one series.Series) {
+		in.copies = append(in.copies, series.Series{Labels: one.Labels, Samples: slices.Clone(slowEnd(one.Samples))})
+	})
 	if err != nil {
 		return nil, err
-	}
-	in := &inquiry{target: p.target, horizon: p.span.To}
-	for _, one := range copies {
-		if !IsBeat(one.Labels) && labels.Equal(TargetOf(one.Labels), p.target) {
-			in.copies = append(in.copies, series.Series{Labels: one.Labels, Samples: slowEnd(one.Samples)})
-		}
 	}
 	in.beats = Beats(in.copies)
 	if len(in.beats) == 0 {
