@@ -75,3 +75,27 @@ func TestAnImportNamesAReplicaOnlyForTheTargetsOfPairs(t *testing.T) {
 		), stored())
 	}
 }
+
+func TestAnImportHidesNoSampleOfALoneRulerThatHasAPairsTarget(t *testing.T) {
+	sent := sampledEvery(`ALERTS{host="h"}`, 30_000, 7*hour+3000, 7*hour+5*minute)
+	elsewhere := sampledEvery(`ruled{host="h"}`, 30_000, 7*hour+3000, 8*hour)
+	// Release 0.5.0 named the replica for every series of the target.
+	for _, replicaLabel := range []string{"", replica.Imported} {
+		t.Run("the replica is "+replicaLabel, func(t *testing.T) {
+			store, stored := newStore(t)
+			importInto(t, store, sent, sampledEvery(`up{host="h",__replica__="a"}`, 15_000, 6*hour, 9*hour))
+			named := func(one series.Series) series.Series {
+				one.Labels = labels.NewBuilder(one.Labels).Set("__replica__", replicaLabel).Labels()
+				return one
+			}
+			earlier := series.Series{Labels: sent.Labels, Samples: sent.Samples[:len(sent.Samples)-2]}
+			importInto(t, store, named(earlier), named(elsewhere), named(sampledEvery(`up{host="h"}`, 15_000, 6*hour+5000, 9*hour)))
+			assert.Equal(t, series.Times(sent.Samples), timesShown(t, store, "ALERTS"))
+			assert.Equal(t, series.Times(elsewhere.Samples), timesShown(t, store, "ruled"))
+			assert.InDelta(t, 3*hour/15_000, len(timesShown(t, store, "up")), 1)
+			if replicaLabel == "" {
+				assert.Subset(t, stored(), linesOf(elsewhere), "its rounds would count towards the lead")
+			}
+		})
+	}
+}

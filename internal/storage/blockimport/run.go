@@ -70,7 +70,7 @@ func (p *Plan) Run(ctx context.Context, store Store, report func(Progress)) (Res
 		scheme: replica.Scheme{Replica: p.options.replicaLabels(), Target: p.options.TargetLabels, Source: store.SourceLabels},
 		newest: time.Now().Add(maxAhead).UnixMilli(),
 	}
-	r.paired, err = findPairedTargets(ctx, store)
+	r.paired, err = findPairedSeries(ctx, store)
 	if err != nil {
 		return Result{}, err
 	}
@@ -119,7 +119,7 @@ type run struct {
 	store   Store
 	report  func(Progress)
 	scheme  replica.Scheme
-	paired  pairedTargets
+	paired  pairedSeries
 	newest  int64
 	covered pane.Spans
 

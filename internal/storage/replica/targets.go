@@ -63,3 +63,15 @@ func (s targetSet) matcher(name string) *labels.Matcher {
 	}
 	return m
 }
+
+// CopiesOfTargets returns a selector for all copies of some targets' series, and for few others. It leaves out beats.
+func CopiesOfTargets(targets []labels.Labels) []*labels.Matcher {
+	set := targetSet{}
+	for _, target := range targets {
+		set.add(target)
+	}
+	return copiesOf(set.matchers())
+}
+
+// IsImported reports whether a stored series is of the replica Imported.
+func IsImported(stored labels.Labels) bool { return replicaOf(stored) == Imported }
