@@ -73,7 +73,7 @@ func (c restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the restore failed: %w", err)
 	}
 	fmt.Printf("Restored as store %s: %s.\n", info.Store, describeBackup(info.Backup))
-	fmt.Println("Each log now has a gap for what came later. Before you clear them, repeat any import that was made since the backup.")
+	fmt.Println("Each log now has a gap for what came later. Once you have cleared them, repeat any import that was made since the backup.")
 	if info.Inherited {
 		fmt.Println("The limits are those that were set last. The retention is the longer of the replaced store's and the backup's.")
 	} else {

@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -128,7 +129,7 @@ func TestARestoreWarnsOfAnImportThatItLoses(t *testing.T) {
 	})
 }
 
-func TestAnImportWaitsForALostValue(t *testing.T) {
+func TestAnImportFailsAtOnceWhereAValueMayBeLost(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		at := now() - hour
 		w.put("a", floats(`cpu{host="h"}`, 1, at-1))
@@ -138,10 +139,13 @@ func TestAnImportWaitsForALostValue(t *testing.T) {
 		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true, FindWriters: FindAgents}))
 		w.takeOver()
 
-		resend := time.AfterFunc(20*time.Second, func() {
-			w.send(Write{Writer: agent("a"), Series: []series.Series{floats(`cpu{host="h"}`, 1, at)}, Mending: true})
-		})
-		defer resend.Stop()
+		limited, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		_, err := w.Import(limited, stream(floats(`cpu{host="h"}`, 2, at)))
+		require.ErrorIs(w.t, err, ErrReserved)
+		require.NoError(w.t, limited.Err(), "it must not wait in silence")
+
+		w.send(Write{Writer: agent("a"), Series: []series.Series{floats(`cpu{host="h"}`, 1, at)}, Mending: true})
 		require.Equal(w.t, ImportResult{Conflicts: 1}, must(w.Import(w.ctx, stream(floats(`cpu{host="h"}`, 2, at)))))
 		w.requireStored(floats(`cpu{host="h"}`, 1, at-1, at))
 	})
