@@ -3,11 +3,13 @@ package storeapi
 import (
 	"context"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
-// Recall tells an agent that has lost its disk which sources it had written.
+// Recall tells an agent which sources it has written while its copy was not there.
 var Recall = Method[RecallRequest, RecallReply]{"raw/recall"}
 
 // RecallRequest asks for the sources that an agent last wrote before a time, and would still have samples of.
@@ -15,6 +17,11 @@ type RecallRequest struct {
 	Agent   string
 	Before  int64
 	AtLeast objectlog.Position
+	// During asks also for the sources that the agent may have written at those times.
+	During pane.Spans `cbor:",omitempty"`
+	// After leaves out the sources up to that one.
+	After    plan.Source     `cbor:",omitempty"`
+	Lifetime header.Lifetime `cbor:",omitzero"`
 }
 
 // RecallReply has at most MaxListed sources.
@@ -22,6 +29,10 @@ type RecallReply struct {
 	Sources []plan.Source
 	// IsWhole says that there are no more, and that the log has no gap in which it could have lost some.
 	IsWhole bool
+	// HasMore says that more sources follow these.
+	HasMore bool `cbor:",omitempty"`
+	// IsBelieved says that no gap has taken writes of the agent that its copy may lack. A node that ignores During never sets it.
+	IsBelieved bool `cbor:",omitempty"`
 	// Clock is the owner's, in Unix milliseconds.
 	Clock int64
 }

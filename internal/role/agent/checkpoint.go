@@ -46,7 +46,7 @@ func (a *Agent) load() error {
 	a.mu.Unlock()
 	err = a.openOverflow()
 	if err == nil {
-		err = a.wal.Replay(first, a.replay)
+		err = a.replayWAL(first)
 	}
 	if err == nil {
 		err = a.adoptSourceLabels()
@@ -105,6 +105,20 @@ func (a *Agent) wipeSamples(cause error) (disk.Samples, error) {
 		return nil, err
 	}
 	return a.opts.Disk.OpenSamples(a.layout.SourceLabels)
+}
+
+// replayWAL has the next absence begin where the write-ahead log has lost records, even if later ones are whole.
+func (a *Agent) replayWAL(first uint64) error {
+	wholeUntil := int64(endOfTime)
+	err := a.wal.Replay(first, a.replay, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		wholeUntil = min(wholeUntil, a.holdings.Heard)
+	})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.holdings.Heard = min(a.holdings.Heard, wholeUntil)
+	return err
 }
 
 func (a *Agent) replay(kept []series.Series, receipts []header.Receipt) error {

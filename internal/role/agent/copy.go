@@ -91,6 +91,9 @@ func (a *Agent) applyReceipts(receipts []header.Receipt, partial map[plan.Source
 				a.backfiller.Send()
 			}
 		}
+		if a.holdings.isRecallDue(receipt.Position.Log) {
+			a.backfiller.Send()
+		}
 	}
 }
 

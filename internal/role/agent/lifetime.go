@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -17,18 +18,57 @@ type lifetime struct {
 	// Heard is when the store last answered, and Absences has the latest times from one run's Heard to the next run's first.
 	Heard    int64
 	Absences pane.Spans
+	// Checked has, by log, when the agent learned what it had written during the absences before then.
+	Checked map[int]checks
+	// HasMissed says that one log has shown a write that the copy missed. It lasts until all logs have been asked.
+	HasMissed bool
 
-	// toRecall has the logs that are yet to be asked.
-	toRecall map[int]bool
+	// recallAfter has when each log may next be asked.
+	recallAfter map[int]time.Time
+	// uncheckable has the logs whose recall has found no room in this run.
+	uncheckable map[int]bool
 	// isBack says that the store has answered since the copy was loaded.
 	isBack bool
 }
 
+// checks are the last two times at which a log was asked about absences. A loss is judged by the last one before it.
+type checks struct{ Last, Before int64 }
+
 func (l *lifetime) resume() {
-	l.toRecall = map[int]bool{}
+	l.recallAfter, l.uncheckable = map[int]time.Time{}, map[int]bool{}
 	if l.Recalled == nil {
 		l.Recalled = map[int]int64{}
 	}
+	if l.Checked == nil {
+		l.Checked = map[int]checks{}
+	}
+}
+
+// needsRecall reports whether a log has yet to say what the agent wrote before Began.
+func (l *lifetime) needsRecall(log int) bool { return l.Began != 0 && l.Recalled[log] == 0 }
+
+// unchecked returns the times of the writes that a log has yet to be asked about.
+func (l *lifetime) unchecked(log int) pane.Spans {
+	if l.uncheckable[log] {
+		return nil
+	}
+	isChecked := func(absence pane.Span) bool { return absence.To <= l.Checked[log].Last }
+	return withWritesUnderWay(slices.DeleteFunc(slices.Clone(l.Absences), isChecked))
+}
+
+func (l *lifetime) noteUnrecallable(log int) {
+	l.uncheckable[log] = true
+	if l.needsRecall(log) {
+		l.Recalled[log] = endOfTime
+	}
+}
+
+// withWritesUnderWay moves the start of each absence back, since a write may have been stored before the last answer, and answered after it.
+func withWritesUnderWay(absences pane.Spans) (times pane.Spans) {
+	for _, absence := range absences {
+		times = times.Union(pane.Set(pane.Span{From: absence.From - callTimeout.Milliseconds(), To: absence.To}))
+	}
+	return times
 }
 
 // noteRecord takes in the time of one of the agent's records, which may come from the write-ahead log.
@@ -41,6 +81,9 @@ func (l *lifetime) noteAnswer(t int64) (isNews bool) {
 	if isNews {
 		// The store's clock may have been ahead in the last run.
 		l.Absences, l.Heard, l.isBack = l.absencesUntil(t-1), t, true
+		for log, checked := range l.Checked {
+			l.Checked[log] = checks{min(checked.Last, t-2), min(checked.Before, t-2)} // No recall has seen the absence that ends now.
+		}
 	}
 	l.noteRecord(t)
 	return isNews
@@ -52,12 +95,24 @@ func (l *lifetime) absencesUntil(end int64) pane.Spans {
 		return l.Absences
 	}
 	all := l.Absences.Union(pane.Set(pane.Span{From: l.Heard + 1, To: end}))
-	return slices.Clone(all[max(0, len(all)-header.MaxOwedSpans):])
+	all = slices.DeleteFunc(slices.Clone(all), func(absence pane.Span) bool { return absence.To < l.Heard-resendWindow })
+	for len(all) > header.MaxOwedSpans {
+		all[1].From = all[0].From
+		all = all[1:]
+	}
+	return all
 }
 
 // towards returns what a log is told.
 func (l *lifetime) towards(log int) header.Lifetime {
-	told := header.Lifetime{Began: l.Began, Recalled: l.Recalled[log], Absences: l.Absences}
+	told := header.Lifetime{
+		Began: l.Began, Recalled: l.Recalled[log], Absences: l.Absences,
+		Recalls: true, Checked: l.Checked[log].Last, CheckedBefore: l.Checked[log].Before,
+	}
+	if l.HasMissed {
+		// A log that has gone back may not know the agent, and only this one can then name it.
+		told.Recalled, told.Checked = 0, told.CheckedBefore
+	}
 	if !l.isBack {
 		told.Absences = l.absencesUntil(endOfTime)
 	}
@@ -77,5 +132,6 @@ func (a *Agent) lifetimeForWrite(log int) header.Lifetime {
 func (a *Agent) noteAnswer(t int64) {
 	if a.holdings.noteAnswer(t) {
 		a.checkpointer.Send()
+		a.backfiller.Send()
 	}
 }

@@ -207,7 +207,7 @@ func (a *Agent) rewriteOverflow(broken overflowPart) error {
 		part.Records++
 		_, err := a.overflow.Append(a.withReceipts(kept, receipts), nil)
 		return err
-	})
+	}, func() {})
 	part.End, part.Bytes = a.overflow.Next(), a.overflow.Bytes()
 	a.overflow.Rotate()
 	if err != nil {

@@ -4,63 +4,145 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 )
 
-// An emptied agent learns of a source by writing it, and so would never learn of those that ended before it lost its disk.
-// It "recalls" them by asking the log. Only then can it say what it owes after a loss that reaches back to that disk.
+// An agent cannot tell a restart from a return to an old disk, nor a first start from the loss of its disk. It learns of
+// a source by writing it, and so would never learn of those that ended meanwhile. It "recalls" them by asking each log
+// that it writes, and all logs if one shows such a write. Only then can it say what it owes after a loss
+// that reaches back to those times.
 
-// recallLogs recalls the sources of each log in which the agent has met records from before its copy began.
+// recallRetry is the pause after a recall that has failed.
+const recallRetry = 5 * time.Second
+
+// isRecallDue reports whether a log is to be asked now. The caller holds mu.
+func (l *lifetime) isRecallDue(log int) bool {
+	return l.isBack && l.lacksRecall(log) && !time.Now().Before(l.recallAfter[log])
+}
+
+func (l *lifetime) lacksRecall(log int) bool { return l.needsRecall(log) || len(l.unchecked(log)) > 0 }
+
+// recallLogs recalls each log that is due.
 func (a *Agent) recallLogs(ctx context.Context) {
-	a.mu.Lock()
-	for _, held := range a.holdings.Sources {
-		if held.Emptied && a.holdings.Began != 0 && a.holdings.Recalled[held.log] == 0 {
-			a.holdings.toRecall[held.log] = true
+	hasRecalled := false
+	for logs := a.logsToRecall(); len(logs) > 0 && ctx.Err() == nil; logs = a.logsToRecall() {
+		hasSucceeded := false
+		for _, log := range logs {
+			pause := watchInterval
+			err := a.recall(ctx, log)
+			if err != nil {
+				pause = recallRetry
+			}
+			a.mu.Lock()
+			a.holdings.recallAfter[log] = time.Now().Add(pause)
+			a.mu.Unlock()
+			hasSucceeded = hasSucceeded || err == nil
 		}
+		if !hasSucceeded {
+			break
+		}
+		hasRecalled = true
 	}
-	logs := slices.Sorted(maps.Keys(a.holdings.toRecall))
-	a.mu.Unlock()
-	for _, log := range logs {
-		limited, cancel := a.opts.Store.WithTimeout(ctx, callTimeout)
-		_ = a.recall(limited, log) // The next round of backfills tries again.
-		cancel()
+	if hasRecalled {
+		a.checkpointer.Send()
 	}
 }
 
-// recall makes holdings for the sources that the agent last wrote before its copy began, and reads their headers.
+// logsToRecall returns those that are due of the logs that the agent watches, or of all once it has missed a write.
+// It ends HasMissed if no log is left.
+func (a *Agent) logsToRecall() []int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	h := &a.holdings
+	logs := map[int]bool{}
+	for log := range a.layout.Logs {
+		if h.HasMissed && h.lacksRecall(log) {
+			logs[log] = true
+		}
+	}
+	h.HasMissed = h.HasMissed && (len(logs) > 0 || !h.isBack)
+	for held := range h.all {
+		logs[held.log] = true
+	}
+	if len(logs) == 0 {
+		logs[a.firstProbed()] = true
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(logs)), func(log int) bool { return !h.isRecallDue(log) })
+}
+
+// recall makes holdings for the sources that the agent wrote while its copy was not there, and reads their headers.
+// The holdings then know which samples they lack.
 func (a *Agent) recall(ctx context.Context, log int) error {
 	a.mu.Lock()
-	era, shown := a.holdings.era, a.holdings.newest[log]
-	request := storeapi.RecallRequest{Agent: a.opts.ID, Before: a.holdings.Began, AtLeast: shown}
+	h := &a.holdings
+	era := h.era
+	request := storeapi.RecallRequest{Agent: a.opts.ID, AtLeast: h.newest[log], During: h.unchecked(log), Lifetime: h.towards(log)}
+	if h.needsRecall(log) {
+		request.Before = h.Began
+	}
 	a.mu.Unlock()
-	reply, err := a.opts.Store.Recall(ctx, log, request)
-	if err != nil {
-		return a.handleReadError(log, nil, err)
-	}
-	held := a.holdAll(reply.Sources)
-	for _, source := range held {
-		a.opts.Finder.AddSource(log, source)
-	}
-	for some := range slices.Chunk(held, backfillSources) {
-		err := a.catchUp(ctx, log, some, shown)
+
+	var reply storeapi.RecallReply
+	hasRoom, isWhole := true, true
+	for first := true; first || reply.HasMore; first = false {
+		var held int
+		var err error
+		reply, held, err = a.recallPage(ctx, log, request)
 		if err != nil {
 			return err
+		}
+		hasRoom, isWhole = hasRoom && held == len(reply.Sources), isWhole && (reply.IsBelieved || reply.IsWhole)
+		if len(reply.Sources) > 0 {
+			request.After = reply.Sources[len(reply.Sources)-1]
 		}
 	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.holdings.era != era {
+	if h.era != era {
 		return errChanged
 	}
-	delete(a.holdings.toRecall, log)
-	a.holdings.Recalled[log] = endOfTime
-	if reply.IsWhole && len(held) == len(reply.Sources) {
-		a.holdings.Recalled[log] = reply.Clock
+	switch {
+	case !hasRoom:
+		h.noteUnrecallable(log)
+	case isWhole:
+		if request.Before != 0 {
+			h.Recalled[log] = reply.Clock
+		}
+		if reply.IsBelieved && len(request.During) > 0 {
+			h.Checked[log] = checks{Last: max(reply.Clock, request.During.Hull().To), Before: h.Checked[log].Last}
+		}
 	}
 	return nil
+}
+
+// recallPage also returns how many of the reply's sources have found room.
+func (a *Agent) recallPage(ctx context.Context, log int, request storeapi.RecallRequest) (_ storeapi.RecallReply, held int, _ error) {
+	limited, cancel := a.opts.Store.WithTimeout(ctx, callTimeout)
+	reply, err := a.opts.Store.Recall(limited, log, request)
+	cancel()
+	if err != nil {
+		return reply, 0, a.handleReadError(log, nil, err)
+	}
+	if len(reply.Sources) > 0 {
+		a.pendingWrites.await(ctx, ownWriteWait) // They would pass for lost.
+	}
+	sources := a.holdAll(reply.Sources)
+	for _, source := range sources {
+		a.opts.Finder.AddSource(log, source)
+	}
+	for some := range slices.Chunk(sources, backfillSources) {
+		limited, cancel := a.opts.Store.WithTimeout(ctx, callTimeout)
+		err := a.catchUp(limited, log, some, request.AtLeast)
+		cancel()
+		if err != nil {
+			return reply, 0, err
+		}
+	}
+	return reply, len(sources), nil
 }
 
 // holdAll makes holdings for some sources, and returns those that have found room.

@@ -39,6 +39,7 @@ type retention struct {
 	Pins map[int64]pane.Span
 	// Witnessed is a time that is known to have passed, because the raw store accepted a sample with it.
 	Witnessed int64
+	Running   runningTime
 
 	// witnessedAt is a reading of the monotonic clock by which Witnessed had passed.
 	witnessedAt time.Time
@@ -103,7 +104,7 @@ func (h *holdings) expire(wall int64) expiry {
 	r := &h.Retention
 	// Deleting cannot be undone, so the wall clock's word is not enough.
 	witnessed := r.observeSampleTime(0)
-	now := min(wall, witnessed+retentionMargin/2)
+	now := min(wall, witnessed+retentionMargin/2, r.Running.limit(h.Heard)+retentionMargin/2)
 	whole := min(now-resendWindow, max(now-r.Keep.All-readMargin, r.diskBudgetFrom))
 	from := min(whole, max(now-r.Keep.Longest-readMargin, r.diskBudgetFrom))
 	thinned := int64(0)

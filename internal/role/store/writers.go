@@ -2,8 +2,11 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -33,9 +36,15 @@ func recall(ctx context.Context, log *samplelog.Log, request storeapi.RecallRequ
 	if err != nil {
 		return reply, err
 	}
-	sources := snapshot.LastWrittenBy(request.Agent, request.Before)
+	if max(len(request.During), len(request.Lifetime.Absences)) > header.MaxOwedSpans {
+		return reply, wire.Errorf(wire.Invalid, "a recall may have at most %d spans", header.MaxOwedSpans)
+	}
+	sources := snapshot.WrittenBy(request.Agent, request.Before, pane.Set(request.During...))
+	sources = slices.DeleteFunc(sources, func(source plan.Source) bool { return request.After != "" && source <= request.After })
 	reply.Sources = sources[:min(len(sources), storeapi.MaxListed)]
-	reply.IsWhole = len(reply.Sources) == len(sources) && len(log.Objects().OpenGaps()) == 0
+	reply.HasMore = len(reply.Sources) < len(sources)
+	reply.IsWhole = !reply.HasMore && len(log.Objects().OpenGaps()) == 0
+	reply.IsBelieved = log.Believes(request.Agent, request.Lifetime)
 	reply.Clock = time.Now().UnixMilli()
 	return reply, chargeReply(ctx, rowBytes*len(reply.Sources))
 }

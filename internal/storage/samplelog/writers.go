@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -64,11 +65,12 @@ func (s *Snapshot) Writers(within time.Duration) map[int]header.ShardWriters {
 	return shards
 }
 
-// LastWrittenBy returns the sorted sources that an agent last wrote before some time, and may have owed samples of then.
-func (s *Snapshot) LastWrittenBy(agent string, before int64) (names []plan.Source) {
+// WrittenBy returns the sorted sources that an agent last wrote before some time, and may have owed samples of then,
+// together with those that it may have written during some times.
+func (s *Snapshot) WrittenBy(agent string, before int64, during pane.Spans) (names []plan.Source) {
 	note := func(src *source) {
 		for _, w := range src.writers {
-			if w.ID == agent && w.wrote < before && mayOwe(w.Writer, w.wrote, before) {
+			if w.ID == agent && (w.wrote < before && mayOwe(w.Writer, w.wrote, before) || src.mayHaveRecordOf(w, during)) {
 				names = append(names, src.name)
 			}
 		}
@@ -83,4 +85,15 @@ func (s *Snapshot) LastWrittenBy(agent string, before int64) (names []plan.Sourc
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// mayHaveRecordOf reports whether a writer may have added samples to the source at some times.
+func (s *source) mayHaveRecordOf(w *writerRow, times pane.Spans) bool {
+	if len(times) == 0 || w.wrote < times[0].From {
+		return false
+	}
+	return slices.ContainsFunc(s.history, func(e entry) bool {
+		isOwn := e.writer.Value().ID == w.ID || s.mayHideWriter(e, w.ID)
+		return isOwn && len(e.written) > 0 && len(times.Intersect(pane.Set(pane.Span{From: e.began, To: e.last.Time}))) > 0
+	})
 }

@@ -151,8 +151,8 @@ func (w *WAL) numbers() (numbers []uint64, _ error) {
 }
 
 // Replay visits the whole records of the files from a number on, oldest first. Later appends go to a new file.
-// A record that is lost breaks the chain of its sources' receipts, so its samples are fetched.
-func (w *WAL) Replay(from uint64, visit func([]series.Series, []header.Receipt) error) error {
+// It calls torn after each file that may have lost records.
+func (w *WAL) Replay(from uint64, visit func([]series.Series, []header.Receipt) error, torn func()) error {
 	numbers, err := w.numbers()
 	if err != nil {
 		return err
@@ -164,9 +164,12 @@ func (w *WAL) Replay(from uint64, visit func([]series.Series, []header.Receipt) 
 		if number < from {
 			continue
 		}
-		err := w.VisitFile(number, visit)
+		isWhole, err := w.visitFile(number, visit)
 		if err != nil {
 			return err
+		}
+		if !isWhole {
+			torn()
 		}
 	}
 	return nil
@@ -174,23 +177,29 @@ func (w *WAL) Replay(from uint64, visit func([]series.Series, []header.Receipt) 
 
 // VisitFile visits the whole records of one file. It needs no lock.
 func (w *WAL) VisitFile(number uint64, visit func([]series.Series, []header.Receipt) error) error {
+	_, err := w.visitFile(number, visit)
+	return err
+}
+
+func (w *WAL) visitFile(number uint64, visit func([]series.Series, []header.Receipt) error) (isWhole bool, _ error) {
 	file, err := w.read(number)
 	if err != nil {
-		return err
+		return false, err
 	}
-	records, _ := readFrames[walRecord](file)
+	records, damage := readFrames[walRecord](file)
 	var numbered walSeries
 	for _, record := range records {
 		kept, err := numbered.decode(record)
 		if err != nil {
-			break // It counts as torn.
+			damage = err
+			break
 		}
 		err = visit(kept, record.Receipts)
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return damage == nil, nil
 }
 
 // SyncFiles makes durable the files with the numbers from first to before end.

@@ -47,6 +47,12 @@ type Lifetime struct {
 	// Absences has at most MaxOwedSpans in which the agent seems to have been down.
 	// If it wrote at such a time, its disk has gone back, or it ended during that write.
 	Absences pane.Spans `cbor:"3,keyasint,omitempty"`
+	// Recalls says that the agent asks each log that it writes about those times, and about all before Began.
+	Recalls bool `cbor:"4,keyasint,omitempty"`
+	// Checked is when the log told it of all that it had written in the absences before then, or 0.
+	// CheckedBefore is its value before that.
+	Checked       int64 `cbor:"5,keyasint,omitempty"`
+	CheckedBefore int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Author is an aggregator's word that an agent has written a source.
