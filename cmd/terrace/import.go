@@ -30,6 +30,7 @@ type importCommand struct {
 	From          time.Time         `placeholder:"TIME" help:"Leave out samples before this time, such as 2026-01-31T00:00:00Z."`
 	Until         time.Time         `placeholder:"TIME" help:"Leave out samples from this time on."`
 	Merge         bool              `help:"Folders or tenants with the same external labels are copies or parts of the same data."`
+	AllowDoubles  bool              `help:"Import samples even if the store has them under other labels."`
 	Salvage       bool              `help:"Take the whole records of a write-ahead log that has lost others."`
 	Scratch       string            `type:"existingdir" placeholder:"DIR" help:"Folder for temporary files (default the system's)."`
 }
@@ -63,7 +64,7 @@ func (c importCommand) Run(ctx context.Context) error {
 func (c importCommand) prepare(ctx context.Context) (*blockimport.Plan, error) {
 	found, err := blockimport.Prepare(ctx, c.Paths, blockimport.Options{
 		Labels: c.Label, Clash: blockimport.Clash(c.LabelClash), ReplicaLabels: c.ReplicaLabels, TargetLabels: c.TargetLabels,
-		From: c.From, Until: c.Until, Merge: c.Merge, Salvage: c.Salvage, Scratch: c.Scratch,
+		From: c.From, Until: c.Until, Merge: c.Merge, AllowDoubles: c.AllowDoubles, Salvage: c.Salvage, Scratch: c.Scratch,
 		Reading: func(dir string) { progress("Reading the logs of %s.", dir) },
 	})
 	if errors.Is(err, blockimport.ErrDamagedLog) {

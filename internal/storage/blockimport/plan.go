@@ -45,6 +45,8 @@ type Options struct {
 	AsShown bool
 	// Merge lets blocks of different folders or tenants have the same external labels at the same time.
 	Merge bool
+	// AllowDoubles imports samples that the store has under other labels.
+	AllowDoubles bool
 	// Salvage takes the whole records of a damaged write-ahead log, where otherwise nothing would be imported.
 	Salvage bool
 	// Scratch is a folder for temporary files. Empty means the system's.

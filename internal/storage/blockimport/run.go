@@ -74,6 +74,10 @@ func (p *Plan) Run(ctx context.Context, store Store, report func(Progress)) (Res
 	if err != nil {
 		return Result{}, err
 	}
+	err = r.checkDoubles(ctx)
+	if err != nil {
+		return Result{}, err
+	}
 	err = r.checkRoom(ctx)
 	if err != nil {
 		return Result{}, err
