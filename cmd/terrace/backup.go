@@ -78,7 +78,7 @@ func (c restoreCommand) Run(ctx context.Context) error {
 		fmt.Println("The limits are those that were set last. The retention is the longer of the replaced store's and the backup's.")
 	} else {
 		fmt.Println("The retention and the limits may be the backup's. If you have changed them since, repeat terrace store retention and")
-		fmt.Println("terrace store limits now. Nothing is deleted for its age until the gaps are cleared.")
+		fmt.Println("terrace store limits now. Nothing is deleted for its age until the gaps are cleared. If anything would be then, clear-gap asks for the retention.")
 	}
 	for _, prefix := range info.Unused {
 		fmt.Printf("%s holds a former store, or an unfinished restore. Delete it once you no longer need it.\n", prefix)

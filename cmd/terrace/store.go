@@ -154,6 +154,10 @@ func (c storeClearGapCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		err = c.checkRetention(limited, client, gaps)
+		if err != nil {
+			return err
+		}
 		return c.awaitAgents(ctx, client, gaps)
 	})
 	if err != nil {
@@ -164,6 +168,27 @@ func (c storeClearGapCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	return c.use(ctx, func(_ context.Context, client *storeapi.Client) error { return c.clear(ctx, client, gaps) })
+}
+
+func (c storeClearGapCommand) checkRetention(ctx context.Context, client *storeapi.Client, gaps []objectlog.Gap) error {
+	logs, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.checkRetentionOf(logs, gaps)
+}
+
+// checkRetentionOf fails if clearing some gaps would let a retention delete samples, though an admin may have lengthened it since.
+func (c storeClearGapCommand) checkRetentionOf(logs []storeapi.LogStatus, gaps []objectlog.Gap) error {
+	for _, l := range logs {
+		isDoubted := slices.ContainsFunc(gaps, func(gap objectlog.Gap) bool { return slices.Contains(l.GapsDoubtingRetention, gap.ID) })
+		if isDoubted && !c.DryRun {
+			return fmt.Errorf("no gap was cleared: the store has gone back to a retention of %v, and would then delete its oldest samples; "+
+				"first set the retention that you want, even if it is the same: terrace store retention %[1]v",
+				model.Duration(time.Duration(l.RetentionSeconds)*time.Second))
+		}
+	}
+	return nil
 }
 
 // awaitAgents returns once every agent that is not given up has mended some gaps.
@@ -192,6 +217,10 @@ func (c storeClearGapCommand) clear(ctx context.Context, client *storeapi.Client
 	limited, cancel := client.WithTimeout(ctx, storeTimeout)
 	logs, err := client.Status(limited)
 	cancel()
+	if err != nil {
+		return err
+	}
+	err = c.checkRetentionOf(logs, gaps) // Resends may have filled the store meanwhile.
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/support/storetest"
 )
@@ -75,4 +76,47 @@ func TestManyGapsAreClearedHoweverLongThatTakes(t *testing.T) {
 
 func TestAGapIsClearedThoughItsSourcesDoNotFitInOneReply(t *testing.T) {
 	requireCleared(t, 1, 200, narrowLink{maxBytes: 20 << 10})
+}
+
+func TestAGapIsNotClearedWhileABackupsRetentionWouldDeleteSamples(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, story := range map[string]struct {
+		backUp    func(*storetest.Store) func()
+		history   time.Duration
+		isRefused bool
+	}{
+		"the replaced store is gone":     {(*storetest.Store).Backup, 5 * day, true},
+		"the replaced store can be read": {(*storetest.Store).BackupToReplace, 5 * day, false},
+		"nothing would be deleted":       {(*storetest.Store).Backup, day, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				raw := storetest.Start(t, store.Config{Retention: 3 * day})
+				one := series.Series{Labels: labels.FromStrings("__name__", "m", "host", "h")}
+				for age := story.history; age > 0; age -= time.Hour {
+					one.Samples = append(one.Samples, series.Sample{T: time.Now().Add(-age).UnixMilli()})
+				}
+				var batch samplelog.Batch
+				require.Equal(t, len(one.Samples), batch.Add(one))
+				_, err := raw.Admin().Import(t.Context(), 0, batch.Encode())
+				require.NoError(t, err)
+				restore := story.backUp(raw)
+				require.NoError(t, raw.Admin().SetRetention(t.Context(), 30*day))
+				restore()
+
+				flags := storeFlags{URL: []string{storetest.URL}, http: raw.Net.Client(wire.Identity{Role: wire.Admin, ID: "admin"})}
+				command := storeClearGapCommand{storeFlags: flags, All: true, NoWait: true}
+				if story.isRefused {
+					require.ErrorContains(t, command.Run(t.Context()), "terrace store retention 3d")
+					require.NotEmpty(t, raw.Gaps())
+					require.NoError(t, raw.Admin().SetRetention(t.Context(), 30*day))
+					raw.Down()
+					raw.Up()
+				}
+				require.NoError(t, command.Run(t.Context()))
+				require.Empty(t, raw.Gaps())
+				time.Sleep(time.Minute) // A search for a log's owner outlasts the call that began it.
+			})
+		})
+	}
 }

@@ -282,6 +282,7 @@ func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeap
 	if log.samples != nil {
 		status.RetentionSeconds = int64(log.samples.Retention().Seconds())
 		status.Mending, status.HoldsBacklogs = log.samples.Mending(), log.samples.HoldsBacklogs()
+		status.GapsDoubtingRetention = log.samples.GapsDoubtingRetention()
 		status.ImportRoomBytes = n.resources.ImportRoom()
 		status.Offenders = log.samples.Offenders()
 		status.Splits = log.samples.Splits()

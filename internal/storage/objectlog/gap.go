@@ -50,6 +50,8 @@ type Gap struct {
 	WholeAt int64 `cbor:",omitempty"`
 	// BackedUp is when the backup began, if the cause is Restored.
 	BackedUp int64 `cbor:",omitempty"`
+	// IsDrill says that the restore was only to try the backup.
+	IsDrill bool `cbor:",omitempty" json:",omitempty"`
 	// LostAt is the time of the record that a node has shown, if the cause is LostEpoch.
 	LostAt int64 `cbor:",omitempty"`
 	// SharedAt is the LostAt of the other log's gap, if this one was written for that.

@@ -83,7 +83,7 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 	if err != nil {
 		return RestoreInfo{}, err
 	}
-	err = store.beginRestoredLogs(ctx, mark, mark.writersOf(ctx, replaced, options))
+	err = store.beginRestoredLogs(ctx, mark, mark.writersOf(ctx, replaced, options), options)
 	if err != nil {
 		return RestoreInfo{}, err
 	}
@@ -241,12 +241,12 @@ func (s *Store) copyFrom(ctx context.Context, backup bucket.Bucket, mark *backup
 }
 
 // beginRestoredLogs gives each log a gap, which waits for some writers besides those that the backup knows.
-func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark, found map[int]testimony) error {
+func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark, found map[int]testimony, options RestoreOptions) error {
 	detail := "restored from the backup of " + time.UnixMilli(mark.Began).UTC().Format(time.RFC3339)
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.Head.Time)
-		gap.BackedUp = mark.Began
+		gap.BackedUp, gap.IsDrill = mark.Began, options.Drill
 		gap.Roster = found[log].writers.asRoster(gap.Written)
 		gap.Roster.HasReplaced = found[log].isWhole
 		gap.WholeAt = m.wholeAt(min(mark.Began, m.Head.Time))

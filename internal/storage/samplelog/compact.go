@@ -19,7 +19,11 @@ func (l *Log) SetRetention(ctx context.Context, retention time.Duration) error {
 	if retention < 0 {
 		return fmt.Errorf("%w: the retention %v is negative", ErrInvalid, retention)
 	}
-	err := l.changeArchive(ctx, func(a *archive) { a.Retention = retention.Milliseconds() })
+	var gaps []string
+	for _, gap := range l.objects.OpenGaps() {
+		gaps = append(gaps, gap.ID)
+	}
+	err := l.changeArchive(ctx, func(a *archive) { a.Retention, a.RetentionSetDuring = retention.Milliseconds(), gaps })
 	if err != nil {
 		return err
 	}

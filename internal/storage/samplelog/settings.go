@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -75,6 +76,22 @@ func (a *archive) coveredTime() (covered int64) {
 // hasGoneBack reports whether an open gap says that the log went back to an earlier state.
 func (l *Log) hasGoneBack() bool {
 	return slices.ContainsFunc(l.objects.OpenGaps(), objectlog.Gap.PausesRetention)
+}
+
+// GapsDoubtingRetention returns the ids of the open gaps that have taken the retention back to one which would delete samples,
+// and which an admin may have lengthened since.
+func (l *Log) GapsDoubtingRetention() (ids []string) {
+	a := l.current().archive
+	if a.horizon(time.Now().UnixMilli()) == math.MinInt64 {
+		return nil
+	}
+	for _, gap := range l.objects.OpenGaps() {
+		isKnown := l.objects.Roster(gap.ID).HasReplaced || slices.Contains(a.RetentionSetDuring, gap.ID)
+		if gap.PausesRetention() && !gap.IsDrill && !isKnown {
+			ids = append(ids, gap.ID)
+		}
+	}
+	return ids
 }
 
 // KeepSettings is the objectlog.RestoreOptions.Inherit of a log of samples. The limits are those that were set last.

@@ -40,6 +40,8 @@ type archive struct {
 	// Retention is in milliseconds, or 0 to keep everything. It has deleted the samples before Forgotten.
 	Retention int64 `cbor:"retention"`
 	Forgotten int64 `cbor:"forgotten"`
+	// RetentionSetDuring has the ids of the gaps that were open when an admin last set the retention.
+	RetentionSetDuring []string `cbor:"retention_set_during,omitempty"`
 	// RetentionOffered is the last retention that OfferRetention took note of.
 	RetentionOffered int64 `cbor:"retention_offered,omitzero"`
 	// RetentionCarried says that an upgrade has set the retention, and that no raw node has served the log since.
