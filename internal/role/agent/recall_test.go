@@ -124,6 +124,7 @@ func TestAnAgentRecallsMoreSourcesThanOneReplyHolds(t *testing.T) {
 			all = append(all, point("c", strconv.Itoa(i), now(), 1))
 		}
 		m.write(all...)
+		pass(time.Second)
 		m.reboot(memdisk.New())
 		m.steady("lasting", time.Minute)
 		restore()
