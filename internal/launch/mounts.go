@@ -19,7 +19,8 @@ func checkMounted(dir, wantedFile, presentFile string) error {
 	}
 	dir = withoutLinks(dir)
 	for _, point := range mountPoints(wantedFile) {
-		if point = withoutLinks(point); slices.Contains(present, point) || !strings.HasPrefix(dir+"/", point+"/") {
+		point = withoutLinks(point)
+		if slices.Contains(present, point) || !strings.HasPrefix(dir+"/", point+"/") {
 			continue
 		}
 		// A container may have the table of the machine that its image was made of, and files of its own at those places.

@@ -12,7 +12,7 @@ var logBugs = []bug{
 	{"two segments are written at once", inLog("append.go",
 		"		previous = b.last()\n", `		previous = b.last()
 		l.workers.Go(func() {
-			if l.writeSegment(&b.segment, object) == nil { l.confirmLater(b) }
+			if l.writeSegment(b, object) == nil { l.confirmLater(b) }
 		})
 		continue
 `)},
@@ -30,11 +30,12 @@ var logBugs = []bug{
 		inLog("claim.go", "won.epoch++", "won.epoch++; listed, failure := listSegments(ctx, objects); if failure != nil { return nil, failure }; won.segments = listed")...)},
 	{"a segment that lands after a takeover counts", inLog("manifest.go",
 		"n.Number < m.Epochs[index+1].ID.Seq", "true")},
-	{"a manifest counts before it has passed the fence", inLog("checkpoint.go", "err = l.barrier(ctx)", "")},
+	{"a manifest counts before it has passed the fence", inLog("checkpoint.go",
+		"err = l.awaitLook(ctx, func(round *fenceRound) { round.hasManifest = true })", "")},
 	{"an owner deletes its successor's objects", inLog("sweep.go", "!ok || n.Epoch > l.epoch", "!ok")},
 	{"an owner deletes a folder that is being filled", inLog("sweep.go", "current.open[folder] = true", "_ = folder")},
 	{"a checkpoint within a segment frees all of it", inLog("history.go", "m.Resume = holder.first", "")},
-	{"a lost segment passes for the end of the log", inLog("log.go", `if replayed.damage != "" {`, "if false {")},
+	{"a lost segment passes for the end of the log", inLog("log.go", `if gap == nil && replayed.damage != "" {`, "if false {")},
 	{"a replay skips a lost segment", inLog("replay.go",
 		"		r.damage = r.checkFollows(next)\n", "		if next.err != nil { r.damage = r.checkFollows(next) }\n")},
 	{"a position is judged by its number", inLog("history.go",
