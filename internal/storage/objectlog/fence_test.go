@@ -178,15 +178,22 @@ func TestAnOwnerStopsIfTheBucketGoesBackToBeforeItsClaim(t *testing.T) {
 }
 
 func TestAPausedOwnerIsFencedThoughItsSuccessorsClaimIsLost(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		former := w.take()
-		w.take().write(t, "a")
-		w.Lose(w.Keys("/0/claim/")[0])
-		w.Lose(w.Keys("/0/claim-copy/")...)
-		time.Sleep(10 * time.Second)
-		_, err := former.tryWrite(t.Context(), "stale")
-		assert.ErrorIs(t, err, objectlog.ErrDeposed)
-	})
+	for _, isRead := range []bool{false, true} {
+		inWorld(t, func(t *testing.T, w *world) {
+			former := w.take()
+			w.take().write(t, "a")
+			w.Lose(w.Keys("/0/claim/")[0])
+			w.Lose(w.Keys("/0/claim-copy/")...)
+			time.Sleep(10 * time.Second)
+			var err error
+			if isRead {
+				_, err = former.Head(t.Context())
+			} else {
+				_, err = former.tryWrite(t.Context(), "stale")
+			}
+			assert.ErrorIs(t, err, objectlog.ErrDeposed)
+		})
+	}
 }
 
 func TestAnOwnerIsFencedThoughItsSuccessorsClaimIsLostAtOnce(t *testing.T) {
