@@ -81,8 +81,8 @@ func TestPrometheus(t *testing.T) {
 
 	// As a pair, of which each replica lacks some hours.
 	at := func(age time.Duration) string { return now.Add(-age).Format(time.RFC3339) }
-	s.mustImport(t, "--label", "zone=pair", "--label", "prometheus_replica=0", "--until", at(5*time.Hour), data)
-	s.mustImport(t, "--label", "zone=pair", "--label", "prometheus_replica=1", "--from", at(10*time.Hour), data)
+	s.mustImport(t, "--allow-doubles", "--label", "zone=pair", "--label", "prometheus_replica=0", "--until", at(5*time.Hour), data)
+	s.mustImport(t, "--allow-doubles", "--label", "zone=pair", "--label", "prometheus_replica=1", "--from", at(10*time.Hour), data)
 	q, err := replica.View(s.client(t)).Querier(0, now.UnixMilli())
 	require.NoError(t, err)
 	defer q.Close()
