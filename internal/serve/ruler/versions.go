@@ -28,6 +28,8 @@ type tenure struct {
 	endDue time.Time
 	// successor is the version that takes its place, if there is one.
 	successor *output
+	// former is the id of the removed alerting rule whose place it takes, if there is one.
+	former string
 }
 
 // date sets the tenures in all versions of an owner's groups.
@@ -108,6 +110,7 @@ func (t *timeline) install(at time.Time, ended, begun []*definition) {
 		}
 	}
 	findSuccessors(ended, begun, before)
+	findFormerSelves(ended, begun, before)
 }
 
 // findSuccessors gives each recording rule that an install ends the one that is most like it among those that begin.

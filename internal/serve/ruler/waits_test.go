@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 func TestAnAlertWaitsForASenderOfANameThatARuleRecords(t *testing.T) {
@@ -120,4 +122,22 @@ func TestATeamsRuleYieldsASeriesWhileASenderWritesIt(t *testing.T) {
 		require.Regexp(t, `^(.* 99\n){4}$`, w.pointsBetween(ended.Add(time.Second), ended.Add(time.Minute), of("0")))
 		require.Empty(t, w.status("g").Rules[0].LastError)
 	})
+}
+
+func TestAWaitingPageSurvivesARename(t *testing.T) {
+	for _, renamed := range []plan.RuleGroup{groupOf("new", errorsAlert), groupOf("old", `{alert: Faults, expr: errors > 0}`)} {
+		for _, isLate := range []bool{false, true} {
+			inWorld(t, 2, func(w *world) {
+				w.incident(70*time.Second, 100*time.Second)
+				w.install(time.Minute+time.Second, groupOf("old", errorsAlert))
+				w.set(faults{stalled: isLate})
+				time.Sleep(70 * time.Second)
+				w.install(20*time.Second, renamed)
+				w.install(0, renamed, groupOf("other"))
+				w.set(faults{})
+				time.Sleep(6 * time.Minute)
+				w.requirePages("Errors 0 resolved")
+			})
+		}
+	}
 }
