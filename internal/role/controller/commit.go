@@ -2,8 +2,11 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
@@ -16,12 +19,24 @@ const snapshotRecords, snapshotBytes = 512, 16 << 20
 // change commits an edit, and returns once the copy shows it. The edit may run several times, each time on a newer
 // state, and its last run counts. After an error that it did not return, it may or may not be committed.
 func (c *controller) change(ctx context.Context, edit func(*rules.Change) error) error {
-	return c.commit(ctx, func(s *rules.State) ([]byte, error) {
-		return s.Propose(now(), c.self.Run, func(ch *rules.Change) error {
-			ch.EnginesAhead = c.reports.enginesAhead().Milliseconds()
-			return edit(ch)
+	// A new leader's own clock may be wrong, and would backdate an edit of rules. An engine that is up reports within recent.
+	began := time.Now()
+	for {
+		err := c.commit(ctx, func(s *rules.State) ([]byte, error) {
+			return s.Propose(now(), c.self.Run, func(ch *rules.Change) error {
+				isUp := func(n plan.Node) bool { return n.Tier == plan.Engine && !n.Down }
+				ch.AwaitsEngines = !c.reports.hasEngine() && time.Since(began) < recent && slices.ContainsFunc(s.Catalog().Nodes, isUp)
+				ch.EnginesAhead = c.reports.enginesAhead().Milliseconds()
+				return edit(ch)
+			})
 		})
-	})
+		if !errors.Is(err, rules.ErrUndated) {
+			return err
+		}
+		if !await.Sleep(ctx, 250*time.Millisecond) {
+			return wire.Errorf(wire.NotReady, "%v; try again", err)
+		}
+	}
 }
 
 // changeAsLeader is change for a duty. It commits nothing once another controller leads, whatever this one has heard.

@@ -40,6 +40,16 @@ func (r *reports) add(report *controlapi.NodeReport) {
 	r.last[report.Node.ID] = receivedReport{report, time.Now()}
 }
 
+// hasEngine reports whether any engine's report is fresh.
+func (r *reports) hasEngine() bool {
+	for _, report := range r.within(rules.DownAfter) {
+		if report.Node.Tier == plan.Engine {
+			return true
+		}
+	}
+	return false
+}
+
 // enginesAhead returns how far the engines' time is ahead of this controller's clock, or 0 if the delay of reports could explain that.
 func (r *reports) enginesAhead() time.Duration {
 	r.mu.Lock()

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -108,6 +109,27 @@ func (g *group) storeHistories(ctx context.Context, at time.Time) {
 			return
 		}
 	}
+}
+
+// storeHistoriesReadBy comes before an alerting rule judges its open times, at which it must see the late changes of earlier rules' alerts.
+// Their own points for the newest time have been stored.
+func (g *group) storeHistoriesReadBy(ctx context.Context, reader *rule, at time.Time) error {
+	for _, r := range g.rules[:slices.Index(g.rules, reader)] {
+		if r.alerting == nil || !reader.spec.mayRead(r.spec) {
+			continue
+		}
+		for _, moves := range r.alerting.history.moves {
+			if !moves[0].at.Before(at) {
+				continue
+			}
+			err := g.storeHistory(ctx, r)
+			if err != nil {
+				return fmt.Errorf("it reads the alerts of earlier rules: %w", err)
+			}
+			break
+		}
+	}
+	return nil
 }
 
 func (g *group) storeHistory(ctx context.Context, r *rule) error {

@@ -155,11 +155,8 @@ func (r *Ruler) clashOf(key, id string) error {
 // Half way between two, it takes one for the urgent times that late samples have changed.
 func (m *mender) run(ctx context.Context) {
 	offset := time.Duration(xxhash.Sum64String(m.lineage.Load().key) % uint64(mendEvery))
-	next := func(every time.Duration) time.Time {
-		return time.Now().Add(-offset).Truncate(every).Add(offset + every)
-	}
 	for isWhole := true; ctx.Err() == nil; {
-		l, whole, half, began := m.lineage.Load(), next(mendEvery), next(mendEvery/2), m.ruler.env.Now()
+		l, whole, half, began := m.lineage.Load(), nextTurn(mendEvery, offset), nextTurn(mendEvery/2, offset), m.ruler.env.Now()
 		err := guard.Run(func() error { return m.turn(ctx, l, isWhole, half) })
 		if isWhole && ctx.Err() == nil {
 			m.report(l, err)
@@ -173,6 +170,12 @@ func (m *mender) run(ctx context.Context) {
 		await.SleepUnless(ctx, time.Until(earlier(whole, half)), m.edited)
 		isWhole = !time.Now().Before(whole) || m.lineage.Load() != l && time.Now().Before(half)
 	}
+}
+
+// nextTurn returns the next time that is some offset past a multiple of every. It has a monotonic reading, which Truncate drops.
+func nextTurn(every, offset time.Duration) time.Time {
+	now := time.Now()
+	return now.Add(now.Add(-offset).Truncate(every).Add(offset + every).Sub(now))
 }
 
 func (m *mender) report(l *lineage, err error) {

@@ -48,7 +48,7 @@ func date(versions []*definition, now time.Time) {
 	t := timeline{groupsUntil: map[string]int64{}, namesUntil: map[string]time.Time{}}
 	for _, install := range slices.Compact(installs) {
 		at := time.UnixMilli(install)
-		if at.Sub(now) > goneAfter { // The clock that dated it was ahead.
+		if isAhead(install, now) { // The clock that dated it was ahead.
 			at = now
 			for _, d := range ended[install] {
 				d.isMisdated = true

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
 // This file has what an engine must know to mend recorded points, when it has no position to go by.
 
 // ChangedWithin returns all that the records of the last while may have changed in a read.
+// It allows for an owner whose clock was behind. One that is further behind than objectlog.GapAfter takes no fresh samples.
 func (s *Snapshot) ChangedWithin(age time.Duration) (changed pane.Changes) {
-	since := time.Now().Add(-age).UnixMilli()
+	since := time.Now().Add(-age - objectlog.GapAfter).UnixMilli()
 	for src := range s.sourcesAfter(0, anyShard) {
 		isRecent := false
 		for _, e := range src.history {

@@ -24,6 +24,16 @@ func TestTheChangesOfTheLastWhileOutlastTheOwner(t *testing.T) {
 	})
 }
 
+// To an owner whose clock has just been set right, a record of a moment ago looks as old as the clock was behind.
+func TestTheChangesOfTheLastWhileAllowForAClockThatWasBehind(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at := now()
+		w.put("a", floats(`late{host="h"}`, 1, at-hour))
+		time.Sleep(9 * time.Minute)
+		require.True(w.t, w.look().ChangedWithin(time.Second).Of(pane.MetricsOf("late")).Has(at-hour))
+	})
+}
+
 func TestABlockThatWasGivenUpStaysAFinalLoss(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		at := now()

@@ -145,6 +145,9 @@ func (s *State) unreached(owner plan.Owner) []uint64 {
 
 // record makes w an owner's last install.
 func (c *Change) record(name string, id uint64, w Wanted) error {
+	if c.AwaitsEngines && len(w.Groups)+len(c.rightfulVersions(name)) > 0 {
+		return ErrUndated
+	}
 	last := c.Catalog().Owner(name).Install
 	c.head.Catalog.Installs++
 	install := plan.Install{Number: c.Catalog().Installs, ID: id, Time: max(c.now, last.Time+1)}
