@@ -22,10 +22,11 @@ func (g Gap) isPassed(mended int64) bool {
 	return mended > g.Found+(goneAfter+clocksWithin).Milliseconds()
 }
 
-// gapsAfter returns the gaps that the mends up to some moment have not dealt with, and that the group is old enough for.
+// gapsAfter returns the gaps that may have taken points of the group, and that the mends up to some moment have not dealt with.
 func (l *lineage) gapsAfter(mended int64, losses Losses, now time.Time) []Gap {
 	return slices.DeleteFunc(slices.Clone(losses.Gaps), func(gap Gap) bool {
-		return gap.isPassed(mended) || gap.Found < max(l.versions[0].installed.Since, now.Add(-rulegroup.MendedFor).UnixMilli())
+		isSpared := gap.Found < l.versions[0].installed.Since || l.newest().hasEnded() && l.newest().installed.Until+l.lookback() < l.takenBy(gap).From
+		return isSpared || gap.isPassed(mended) || now.Sub(time.UnixMilli(gap.Found)) > rulegroup.MendedFor
 	})
 }
 
