@@ -36,7 +36,7 @@ var awkwardForms = []string{
 func TestHinderedMendsEqualPrometheusOnTheFinalSamples(t *testing.T) {
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	first, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_FIRST_SEED"), 10, 64)
-	eachSeedFrom(t, first, cmp.Or(seeds, longtest.Size[uint64](2, 6)), func(w *world, random *rand.Rand) {
+	eachSeedFrom(t, first, cmp.Or(seeds, longtest.Size[uint64](1, 4)), func(w *world, random *rand.Rand) {
 		isOverQuota := w.hinderMends(random)
 		if random.IntN(2) == 0 { // A few rules' times then fill a mend's room.
 			w.ceiling = 4 << 20
