@@ -92,7 +92,7 @@ func (a *Agent) applyReceipts(receipts []header.Receipt, partial map[plan.Source
 			}
 		}
 		if a.holdings.isRecallDue(receipt.Position.Log) {
-			a.backfiller.Send()
+			a.recaller.Send()
 		}
 	}
 }

@@ -132,6 +132,6 @@ func (a *Agent) lifetimeForWrite(log int) header.Lifetime {
 func (a *Agent) noteAnswer(t int64) {
 	if a.holdings.noteAnswer(t) {
 		a.checkpointer.Send()
-		a.backfiller.Send()
+		a.recaller.Send()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 )
 
@@ -24,6 +25,14 @@ func (l *lifetime) isRecallDue(log int) bool {
 }
 
 func (l *lifetime) lacksRecall(log int) bool { return l.needsRecall(log) || len(l.unchecked(log)) > 0 }
+
+// runRecalls runs beside the backfills, so that a log which is down holds up no fetch from the others.
+func (a *Agent) runRecalls(ctx context.Context) {
+	for ctx.Err() == nil {
+		a.recallLogs(ctx)
+		await.SleepUnless(ctx, watchInterval, a.recaller)
+	}
+}
 
 // recallLogs recalls each log that is due.
 func (a *Agent) recallLogs(ctx context.Context) {

@@ -207,3 +207,21 @@ func TestAJumpOfAllClocksAgesNothingOutUntilTheAgentHasRunForTwoDays(t *testing.
 		}
 	})
 }
+
+func TestARecallThatHangsHoldsUpNoRefill(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.machine("a")
+		m.write(run("one", ago(20*time.Hour), ago(time.Minute)))
+		pass(time.Second)
+		m.setIntercept(func(method string, call func() error) error {
+			if method == storeapi.Recall.Name {
+				time.Sleep(10 * time.Second)
+			}
+			return call()
+		})
+		m.reboot(memdisk.New())
+		m.write(point("c", "one", now(), 1))
+		pass(time.Second)
+		require.Equal(t, w.stored("one"), m.dump(m.agent, "one", 0))
+	})
+}
