@@ -272,6 +272,7 @@ func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim object
 		}
 		return &ownedLog{objects: catalog.objects, catalog: catalog, releasing: await.NewGate(1)}, nil
 	}
+	claim.Server = objectlog.Server{ID: n.env.Self.ID, Bytes: n.budget}
 	samples, err := samplelog.Open(ctx, store, claim, samplelog.Config{
 		Resources:   n.resources,
 		MinShards:   n.config.minShards,

@@ -14,7 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
-// Room is what the raw nodes of a running store have left for imported sources.
+// Room is what the raw nodes of a store have left for imported sources.
 type Room struct {
 	// Owners has the node of each log, and Bytes what each node has left for all its logs.
 	Owners map[int]string
@@ -46,7 +46,7 @@ func (r *run) checkRoom(ctx context.Context) error {
 	}
 	for _, node := range slices.Sorted(maps.Keys(needed)) {
 		if needed[node] > room.Bytes[node] {
-			return fmt.Errorf("the import's new sources need %s on the raw node %s, which has %s left for them; import less history with --from, or raise its --max-memory",
+			return fmt.Errorf("the import's new sources need %s on the raw node %s, which has %s left for them; import less history with --from, or start it with a larger --max-memory",
 				humanize.IBytes(uint64(needed[node])), node, humanize.IBytes(uint64(room.Bytes[node])))
 		}
 	}

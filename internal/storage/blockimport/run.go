@@ -34,7 +34,7 @@ type Store struct {
 	SourceLabels plan.SourceLabels
 	// Retention is 0 if the store keeps everything.
 	Retention time.Duration
-	// Room is nil if it is not known, as for a stopped store.
+	// Room is nil if it is not known.
 	Room *Room
 	// Samples has the stored series, in any number of parts.
 	Samples []storage.Queryable

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
@@ -20,6 +23,10 @@ var StoppedOwner = objectlog.Owner{ID: "@import"}
 type Stopped struct {
 	Store *objectlog.Store
 	Logs  []*samplelog.Log
+
+	// servers has the node that last served each log, and resources what the logs of each node take here.
+	servers   []objectlog.Server
+	resources map[string]*samplelog.Resources
 }
 
 // TakeStopped takes the logs of a store that exists. The caller must release them.
@@ -28,10 +35,9 @@ func TakeStopped(ctx context.Context, b bucket.Bucket, scratch string) (*Stopped
 	if err != nil {
 		return nil, err
 	}
-	s := &Stopped{Store: store}
-	config := samplelog.Config{Resources: samplelog.NewResources(samplelog.ResourceConfig{Scratch: scratch})}
+	s := &Stopped{Store: store, resources: map[string]*samplelog.Resources{}}
 	for range store.Settings().Logs {
-		err := s.takeNext(ctx, bucket.IsExclusive(b), config)
+		err := s.takeNext(ctx, bucket.IsExclusive(b), scratch)
 		if err != nil {
 			return nil, errors.Join(err, s.Release(ctx))
 		}
@@ -39,7 +45,7 @@ func TakeStopped(ctx context.Context, b bucket.Bucket, scratch string) (*Stopped
 	return s, nil
 }
 
-func (s *Stopped) takeNext(ctx context.Context, locked bool, config samplelog.Config) error {
+func (s *Stopped) takeNext(ctx context.Context, locked bool, scratch string) error {
 	number := len(s.Logs)
 	status, err := s.Store.Peek(ctx, number)
 	if err != nil {
@@ -49,11 +55,15 @@ func (s *Stopped) takeNext(ctx context.Context, locked bool, config samplelog.Co
 	if !locked && !status.Released && status.Owner != StoppedOwner {
 		return fmt.Errorf("%s has not given up log %d; stop the store's nodes cleanly, or import through the running store", status.Owner.ID, number)
 	}
+	if s.resources[status.Server.ID] == nil {
+		s.resources[status.Server.ID] = samplelog.NewResources(samplelog.ResourceConfig{Scratch: scratch})
+	}
+	config := samplelog.Config{Resources: s.resources[status.Server.ID]}
 	log, err := samplelog.Open(ctx, s.Store, objectlog.Claim{Log: number, After: status.Epoch, Owner: StoppedOwner}, config)
 	if err != nil {
 		return err
 	}
-	s.Logs = append(s.Logs, log)
+	s.Logs, s.servers = append(s.Logs, log), append(s.servers, status.Server)
 	return nil
 }
 
@@ -68,6 +78,29 @@ func (s *Stopped) Target(ctx context.Context) Store {
 			return s.Logs[log].ImportBatch(ctx, batch)
 		},
 	}
+}
+
+// room returns what the nodes that last served the logs would have left. A log with no record of its node has no bound.
+func (s *Stopped) room() *Room {
+	room := &Room{Owners: map[int]string{}, Bytes: map[string]int64{"": math.MaxInt64}, Known: s.knownSources}
+	for log, server := range s.servers {
+		room.Owners[log] = server.ID
+		if server.ID != "" {
+			room.Bytes[server.ID] = max(room.Bytes[server.ID], s.resources[server.ID].ImportRoomWithin(server.Bytes))
+		}
+	}
+	return room
+}
+
+func (s *Stopped) knownSources(ctx context.Context, log int, sources []plan.Source) ([]plan.Source, error) {
+	snapshot, err := s.Logs[log].Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(sources), func(name plan.Source) bool {
+		_, isKnown := snapshot.Source(name)
+		return !isKnown
+	}), nil
 }
 
 func samplesOf(ctx context.Context, logs []*samplelog.Log) (parts []storage.Queryable) {
@@ -100,6 +133,8 @@ func (p *Plan) RunStopped(ctx context.Context, b bucket.Bucket, report func(Prog
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := p.Run(ctx, stopped.Target(ctx), report)
+	target := stopped.Target(ctx)
+	target.Room = stopped.room()
+	result, err := p.Run(ctx, target, report)
 	return result, errors.Join(err, stopped.Release(ctx))
 }

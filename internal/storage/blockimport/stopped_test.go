@@ -145,3 +145,35 @@ func TestAnImportCanBeKilledAtAnyWriteAndRunAgain(t *testing.T) {
 		assert.GreaterOrEqual(t, len(slices.Compact(sizes)), 3, "kills must fall before, between and after the days")
 	})
 }
+
+func TestAStoppedStoreTakesNoMoreSourcesThanItsNodeHadRoomFor(t *testing.T) {
+	b := buckettest.NewMemory()
+	serve := func(bytes int64) {
+		store, err := objectlog.OpenOrCreate(t.Context(), b, objectlog.Settings{Logs: 1, SourceLabels: plan.DefaultSourceLabels()})
+		require.NoError(t, err)
+		status, err := store.Peek(t.Context(), 0)
+		require.NoError(t, err)
+		claim := objectlog.Claim{After: status.Epoch, Owner: objectlog.Owner{ID: "raw-0"}, Server: objectlog.Server{ID: "raw-0", Bytes: bytes}}
+		log, err := samplelog.Open(t.Context(), store, claim, samplelog.Config{})
+		require.NoError(t, err)
+		defer log.Close()
+		require.NoError(t, log.Objects().Release(t.Context(), objectlog.Owner{}))
+	}
+	importHosts := func(count int) error {
+		var all []series.Series
+		for i := range count {
+			all = append(all, floats(fmt.Sprintf(`m{host="%d"}`, i), 10, 1))
+		}
+		p, err := Prepare(t.Context(), []string{makeBlock(t, t.TempDir(), "", all...)}, Options{})
+		require.NoError(t, err)
+		defer p.Close()
+		_, err = p.RunStopped(t.Context(), b, nil)
+		return err
+	}
+
+	serve(20 << 10)
+	require.NoError(t, importHosts(2))
+	require.ErrorContains(t, importHosts(500), "on the raw node raw-0", "the first import's claim has kept the fact")
+	serve(20 << 20)
+	require.NoError(t, importHosts(500))
+}

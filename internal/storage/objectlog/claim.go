@@ -1,6 +1,7 @@
 package objectlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,15 @@ type Claim struct {
 	// the caller has not watched.
 	After uint64
 	Owner Owner
+	// Server is set by a node that serves the log. A claim with none keeps the last.
+	Server Server
+}
+
+// Server is the last node that served a log, for a command that takes the log while that node is stopped.
+type Server struct {
+	ID string
+	// Bytes is the memory that it had for all its logs.
+	Bytes int64
 }
 
 // Status is what a node can see of a log without owning it. An owner is silent while Epoch and Beat stay the same.
@@ -38,6 +48,8 @@ type Status struct {
 	Successor Owner
 	// Former is the last owner of a log that was released to nobody, if that is known.
 	Former Owner
+	// Server is zero if it is not known.
+	Server Server
 	// Takeovers counts the owners that were deposed lately, each soon after the one before.
 	Takeovers int
 	Beat      uint64
@@ -51,6 +63,7 @@ type claimObject struct {
 	Successor Owner  `cbor:"4,keyasint"`
 	Time      int64  `cbor:"5,keyasint"`
 	Takeovers int    `cbor:"6,keyasint"`
+	Server    Server `cbor:"7,keyasint,omitzero"`
 }
 
 func (c *claimObject) recentTakeovers() int {
@@ -138,6 +151,7 @@ func statusOf(ctx context.Context, objects bucket.Bucket, epoch uint64) (Status,
 		Owner:     claim.Owner,
 		Released:  claim.Released,
 		Successor: claim.Successor,
+		Server:    claim.Server,
 		Takeovers: claim.recentTakeovers(),
 	}
 	if claim.Released && claim.Successor == (Owner{}) {
@@ -160,6 +174,7 @@ func statusOf(ctx context.Context, objects bucket.Bucket, epoch uint64) (Status,
 type claimed struct {
 	epoch    uint64
 	object   []byte
+	server   Server
 	manifest *manifest
 	segments segmentKeys
 	beats    uint64 // How many the node has written.
@@ -185,13 +200,14 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 		Owner:     c.Owner,
 		Time:      time.Now().UnixMilli(),
 		Takeovers: previous.recentTakeovers(),
+		Server:    cmp.Or(c.Server, previous.Server),
 	}
 	restarted := previous.Owner == c.Owner
 	if !previous.Released && !restarted {
 		content.Takeovers++
 	}
 
-	won := &claimed{epoch: c.After, object: encode(claimMagic, content), manifest: known}
+	won := &claimed{epoch: c.After, object: encode(claimMagic, content), server: content.Server, manifest: known}
 	for {
 		won.epoch++
 		err := create(bucket.WithReserve(ctx), objects, claimKey(won.epoch), won.object)

@@ -67,6 +67,7 @@ type Log struct {
 	options Options
 	epoch   uint64
 	claim   []byte // The object that won the epoch.
+	server  Server
 
 	ctx     context.Context // Ends when the Log stops. Its cause is Err.
 	cancel  context.CancelCauseFunc
@@ -135,6 +136,7 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 		options:       options.withDefaults(s.root),
 		epoch:         won.epoch,
 		claim:         won.object,
+		server:        won.server,
 		writeWanted:   await.NewSignal(),
 		fenceWanted:   await.NewSignal(),
 		sweepWanted:   await.NewSignal(),
@@ -257,7 +259,7 @@ func (l *Log) Release(ctx context.Context, successor Owner) error {
 		return err
 	}
 	l.Close()
-	released := claimObject{Nonce: randomUint64(), Released: true, Successor: successor, Time: time.Now().UnixMilli()}
+	released := claimObject{Nonce: randomUint64(), Released: true, Successor: successor, Time: time.Now().UnixMilli(), Server: l.server}
 	err = create(bucket.WithReserve(ctx), l.objects, claimKey(l.epoch+1), encode(claimMagic, released))
 	if errors.Is(err, bucket.ErrExists) {
 		return ErrDeposed

@@ -111,7 +111,12 @@ func (r *Resources) idleOverflow() int64 { return min(r.idle.Load(), r.packed.Lo
 func (r *Resources) packedBytes() int64 { return min(r.packed.Load(), r.percent(packedPercent)) }
 
 // ImportRoom returns the bytes that are left for sources that only imports have written.
-func (r *Resources) ImportRoom() int64 { return r.percent(packedPercent) - r.packedBytes() }
+func (r *Resources) ImportRoom() int64 { return r.ImportRoomWithin(r.config.Bytes) }
+
+// ImportRoomWithin is ImportRoom for a process that had the same logs, and so many bytes for them.
+func (r *Resources) ImportRoomWithin(bytes int64) int64 {
+	return max(0, bytes/100*packedPercent-r.packed.Load())
+}
 
 // Series returns about how many series have a sample in the last hour. Those with long labels count several times.
 func (r *Resources) Series() int64 { return r.series.Load() }
