@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 const minute, hour = int64(60_000), int64(3_600_000)
@@ -98,4 +99,13 @@ func TestAnImportHidesNoSampleOfALoneRulerThatHasAPairsTarget(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnImportBeforeASlowPairHasWrittenCountsEachRoundOnce(t *testing.T) {
+	xfail.Always(t, "31.14: an import with no replica label counts beside a slow pair that later sends the same hours")
+	const interval = 30 * minute
+	store, _ := newStore(t)
+	importInto(t, store, sampledEvery(`m{host="h"}`, interval, interval*9/10, 12*hour))
+	importInto(t, store, sampledEvery(`m{host="h",__replica__="a"}`, interval, 6*hour, 18*hour))
+	assert.InDelta(t, 18*hour/interval, len(timesShown(t, store, "m")), 1)
 }

@@ -1,0 +1,31 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
+)
+
+func TestTheValueOfAnUnknownAgentKeepsItsPlaceAfterASnapshot(t *testing.T) {
+	xfail.Always(t, "31.11: after a snapshot, a second value replaces that of an agent that is down and that no witness knows")
+	simulate(t, func(t *testing.T, w *world) {
+		live, at := w.machine("live"), ago(time.Hour)
+		live.write(point("c", "one", at-1, 1))
+		goBack := w.store.Snapshot()
+		live.write(point("c", "one", now(), 1))
+		down := w.machine("down")
+		down.write(point("c", "one", at, 1))
+		want := w.stored("one")
+		down.stop()
+		goBack()
+		pass(5 * time.Minute)
+		_, _ = live.agent.Write(t.Context(), []series.Series{point("c", "one", at, 2)}) // It may be held.
+		down.boot()
+		pass(idleCall)
+		require.Equal(t, want, w.stored("one"))
+	})
+}
