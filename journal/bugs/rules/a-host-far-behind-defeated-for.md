@@ -1,0 +1,18 @@
+# A host that was far behind defeated `for` (32.21)
+
+**Found by** a model testing rules beside a real Prometheus.
+
+**How it showed.** A host was always 3 minutes behind. One bad sample paged an alert with `for: 90s` after 5 s.
+
+**Cause.** By the lookback, its newest sample showed at all 2 minutes of open times. Its next was overdue by more than the patience, so each of those counted.
+
+**Fix.** While a series is that far behind, a change at a time that was judged before and had none counts only once that time closes. Each time then sees one sample, as in Prometheus.
+
+**Set aside.** To make every change wait until its time closes would put off a dead host's page by up to 2 more minutes.
+
+**Test.** `TestAHostThatIsFarBehindDoesNotDefeatFor`.
+
+**Cost.** For some minutes after a host has died, an alert over it that only late samples show waits for the whole patience.
+
+**What is left,** by reading. An alert on a recorded series keeps more times open, and those past the patience count at once. So a host that is behind by more than the patience and the `for` together
+can still defeat it. So can one whose bad sample arrives just as the group moves.
