@@ -70,11 +70,13 @@ func TestATeamCannotSkipItsShareByAnInvalidCopy(t *testing.T) {
 	serving(t, func(c *cluster) {
 		c.script(func() { c.groups["big"] = 2000 })
 		ask(c, admin.SetShareMethod, admin.ShareRequest{Share: c.partTakenBy("big") / 2})
-		r := byTeam("red", "big")
-		r.Queries[0].CopyOf = 7
-		outcome, err := controlapi.Ask(c.Context(), c.client, admin.InstallMethod, r)
-		require.False(t, outcome.Fits, err)
-		require.Zero(t, c.catalog().Owner("red").Install)
+		for _, isTeam := range []bool{true, false} {
+			r := byTeam("red", "big")
+			r.ByTeam, r.Queries[0].CopyOf = isTeam, 7
+			outcome := ask(c, admin.InstallMethod, r)
+			require.Contains(t, outcome.Reason, "is marked as a copy")
+			require.Zero(t, c.catalog().Owner("red").Install)
+		}
 	})
 }
 

@@ -71,6 +71,9 @@ func (a *attempt) renaming() (*rules.Installed, error) {
 	if !a.after.MayReplace(a.Owner) {
 		candidates = candidates[:1]
 	}
+	if planner.Validate(a.Queries) != nil { // Planning refuses them, and says why.
+		return nil, nil
+	}
 	intent := a.after.Intent()
 	i := slices.IndexFunc(candidates, func(g *rules.Installed) bool { return g.Serves(intent.Queries) })
 	if i < 0 {

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Prints the processor time that 500 recording and 500 alerting rules take. All read 400 hosts, of which 4 are always 30 to 120 s late.
-Ten alerts keep changing. It also times the page of an alert on the whole fleet, with and without `for`. Takes 7 minutes."""
+Ten alerts keep changing. It also times the page of an alert on the whole fleet, with and without `for`. Takes 8 minutes."""
 from paging import *
 
 
@@ -32,6 +32,7 @@ def story(rig):
     rig.say([l for l in call(rig.url('engine1') + '/metrics')[1].splitlines() if l.startswith('terrace_rule_')])
     rig.say(points(rig, 'r:g0:m0{zone="z0"}', time.time()))
     rig.say(str(rig.api('engine1', '/api/v1/status/tsdb', limit=14)['data'])[:900])
+    rig.wait(lambda: rig.paged('FleetFor'), 120)
     return False, f'pages {pages(rig, breaks)}'
 
 
