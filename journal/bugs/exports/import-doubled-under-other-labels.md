@@ -10,6 +10,6 @@ at the same times and with the same values, under other labels. `--allow-doubles
 **Options.** Recording each import's labels would miss a live sender's, and cannot tell a wrong label from a second tenant's. The samples can.
 
 **What is left.** Blocks whose tried series are all constant pass. So does an import from Mimir before the pair has written, since the store then has nothing to show.
-It counts twice only where the pair later sends the same times, at an interval of over 12 minutes. Answers are still partial while an import runs.
+It counts twice only where the pair later sends the same times, at an interval of over 12 minutes: `TestAnImportBeforeASlowPairHasWrittenCountsEachRoundOnce` is marked for that. Answers are still partial while an import runs.
 
 **Test.** `TestAnImportIsRefusedIfTheStoreHasItsSamplesUnderOtherLabels`. **Cost.** Up to 128 small reads for each set of external labels.

@@ -25,6 +25,7 @@
 - A first version recalled only the logs that the agent writes, as the study says. An existing test then failed: a log that has gone back may not know the agent, and it had been named by another log by luck. Hence the recall of all logs.
 - It also kept one time of checking. A recall just after the loss then beat the aggregator's word, and washed the absence clean. The agent now sends the last two.
 - A recall was never whole while a gap was open, so a restart during one would have cost a sound agent its word at the next. It is now whole unless that gap doubts the agent.
+- Recalls first ran in the loop of backfills, where one log that was down held up the fetches from all others.
 - Letting the copy's clock catch up with the samples' at a bounded rate would never expire a copy whose first clock was years behind.
 
 **What is left.** Only the backup, the replaced store or an aggregator shows that an agent wrote a log. After a snapshot nothing shows that a recall came before the loss unless a later record was lost too, so an emptied agent may be named though all came back.

@@ -1,4 +1,4 @@
-# An owner deleted the snapshot that its bucket had gone back to (31.1)
+# An owner deleted the snapshot that its bucket had gone back to (31.1, 31.22)
 
 **Found by** a model that tested the store on a bucket. The bucket went back under running raw nodes. The owner had merged 12 blocks since the snapshot,
 so the merged block was gone, and five minutes later it deleted the 12 as well. It also deleted the snapshot's only manifest, and the log never opened again.
