@@ -54,6 +54,18 @@ ordinary use, and would have waited for an operator. The lone step gives nothing
 - The ledger had drafts that were only read, to count late mends. After a change to a receiver that takes drafts, owed points passed for sent.
 - One sample of each series in every request would make all repeats harmless. It also repeats the labels for each sample, and so slows a backlog to the speed of live samples. It was not built.
 
+## What a tester then found
+
+A model that had not written it had 40 minutes with real receivers.
+
+| Find | Cause | Mend |
+|---|---|---|
+| At Cortex's limit of series, 67 new series a second starved the sound ones that shared their requests. 0.5.0 had kept up. | Telling them apart costs two refusals for each new series, which spent the budget. | A set of bits has the series that were lately taken. The others go in requests of their own, and are searched last. |
+| One host with 120,000 refused series stopped all hosts for good. | The book was full, so nothing was sent, so no take could witness the refusals. | Series that were never taken make room at once, and others as soon as there is a witness. A full book lets sources go on one at a time. |
+| After an upgrade, a backlog of a pair's survivor was lost again. | No 200 had been seen, so each 202 counted as a take. | An empty request tells what a 202 means. Until one has, it is no take. |
+| A second kill repeated 45,800 paid samples. | The journal took nothing between its replay and the next save. | The ledger is saved at the start. |
+| [Samples that only the other replica has are dropped](../bugs/exports/export-drops-what-only-the-follower-has.md). | Debts of replicas are settled by source. | Open |
+
 ## What it costs
 
 - A backlog that the receiver finds too old waits for the operator. The scout used to find the way in one to five minutes.

@@ -26,6 +26,8 @@ type book struct {
 	accounts map[plan.Source]*account
 	// series counts the debts of series.
 	series atomic.Int64
+	// fullSince is zero while there is room. letOneAt is when a source was last sent without any.
+	fullSince, letOneAt time.Time
 
 	unsaved atomic.Bool
 	// saved is what the file says of the receiver. hasNotice and hasHeld tell what heldFile has, if it exists.
@@ -85,7 +87,7 @@ func (a *account) oweSeries(one series.Series) {
 func (a *account) debtOf(name labels.Labels) *seriesDebt {
 	hash := labels.StableHash(name)
 	if a.series[hash] == nil {
-		a.series[hash] = &seriesDebt{labels: name.Copy(), taken: never, stepped: never, stride: 1}
+		a.series[hash] = &seriesDebt{labels: name.Copy(), hash: hash, taken: never, stepped: never, stride: 1}
 		a.book.series.Add(1)
 	}
 	return a.series[hash]
@@ -147,12 +149,8 @@ func (b *book) tidy() {
 
 func (b *book) full() bool { return b.series.Load() >= b.maxSeries }
 
-// holdsBack reports whether samples of some time must wait for debts. It makes room first, if the book is full.
+// holdsBack reports whether samples of some time must wait for debts.
 func (b *book) holdsBack(t int64, spent bool) bool {
-	b.makeRoom(spent)
-	if b.full() {
-		return true
-	}
 	for _, a := range b.accounts {
 		for _, d := range a.series {
 			if d.wouldHarm(d.unstepped(b.to), t) && !d.mayBePassed(b.to, spent) {
@@ -169,13 +167,29 @@ func (b *book) holdsBack(t int64, spent bool) bool {
 }
 
 // makeRoom turns debts of series into unread times of their sources, until a tenth of a full book is free.
-// It takes those that lie behind first, and then those that may be passed.
-func (b *book) makeRoom(spent bool) {
-	if !b.full() {
-		return
+// That costs a series its place in the order, so it spares those that the receiver has taken before and may yet take.
+func (b *book) makeRoom(proven *provenSeries, spent bool) {
+	if b.full() {
+		b.merge(func(d *seriesDebt) bool { return !d.waits(b.to) })
+		b.merge(func(d *seriesDebt) bool { return !proven.has(d.hash) })
+		b.merge(func(d *seriesDebt) bool { return d.isSingledOut(b.to, spent) })
 	}
-	b.merge(func(d *seriesDebt) bool { return !d.waits(b.to) })
-	b.merge(func(d *seriesDebt) bool { return d.mayBePassed(b.to, spent) })
+	if !b.full() {
+		b.fullSince = time.Time{}
+	}
+}
+
+// letsOneMore reports whether a full book takes one more source's debts. Only a take can show that the receiver is not down,
+// so sources go on one at a time, ever more rarely.
+func (b *book) letsOneMore() bool {
+	if b.fullSince.IsZero() {
+		b.fullSince = time.Now()
+	}
+	if time.Since(b.letOneAt) < max(pause, time.Since(b.fullSince)/4) {
+		return false
+	}
+	b.letOneAt = time.Now()
+	return true
 }
 
 func (b *book) merge(may func(*seriesDebt) bool) {

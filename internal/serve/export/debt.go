@@ -52,6 +52,7 @@ type debt struct {
 type seriesDebt struct {
 	debt
 	labels labels.Labels
+	hash   seriesHash
 	// taken is the time of the series' newest sample that the receiver is known to have.
 	taken int64
 	// stepped is the time up to which the samples that wait were each refused alone, and hold nothing up.
@@ -106,9 +107,14 @@ func (d *debt) isDue(to *receiver, holdsUp bool) bool {
 	return !time.Now().Before(d.nextTry) || holdsUp && !d.isFresh() && to.tookSince(d.tried)
 }
 
-// mayBePassed reports whether the export may go on, however far. With the budget spent, that needs no new try.
+// isSingledOut reports whether the receiver refuses these samples while it takes others. With the budget spent, that needs no new try.
+func (d *debt) isSingledOut(to *receiver, spent bool) bool {
+	return d.Witnessed != 0 && (spent || !d.isFresh() && !to.tookSince(d.tried))
+}
+
+// mayBePassed reports whether the export may go on, however far.
 func (d *debt) mayBePassed(to *receiver, spent bool) bool {
-	return d.isRipe() && (spent || !d.isFresh() && !to.tookSince(d.tried))
+	return d.isRipe() && d.isSingledOut(to, spent)
 }
 
 // wouldHarm reports whether samples of some time lie too far ahead of those that wait.

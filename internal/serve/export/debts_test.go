@@ -652,6 +652,43 @@ func TestABacklogWaitsForTheSurvivorsElection(t *testing.T) {
 	})
 }
 
+func TestA202IsNoDeliveryThoughItIsTheFirstAnswer(t *testing.T) {
+	inWorlds(t, 1, 360, func(w *world) {
+		w.to.change(func(h *habits) { h.elects = true })
+		w.names = nil
+		w.addPair()
+		w.names = w.names[1:]
+		w.stop()
+		w.idle(20 * time.Minute)
+		w.to.isElected(labels.FromStrings("cluster", "c", replica.ShownLabel, "a"))
+		w.start()
+		time.Sleep(2 * time.Minute)
+		w.requireAllArrived(nil)
+	})
+}
+
+func TestASecondKillRepeatsNoDebtThatWasPaid(t *testing.T) {
+	inWorlds(t, 1, 361, func(w *world) {
+		w.scrapeFor(time.Minute)
+		w.to.change(func(h *habits) { h.refusesShare = 1 })
+		w.backlog(2 * time.Hour)
+		time.Sleep(time.Minute)
+		w.life.kill()
+		w.stop()
+		w.to.change(func(h *habits) { h.refusesShare = 0 })
+		w.start()
+		time.Sleep(35 * time.Millisecond)
+		w.life.kill()
+		w.stop()
+		w.start()
+		time.Sleep(time.Minute)
+		w.requireAllArrived(nil)
+		for key, count := range w.to.stored {
+			require.False(w, count > 1 && key.t < w.began.Add(2*time.Minute).UnixMilli(), "%v was repeated", key)
+		}
+	})
+}
+
 func TestAStopThatTheLogsHaveForgottenLosesNothing(t *testing.T) {
 	longtest.Skip(t)
 	inWorlds(t, 1, 357, func(w *world) {

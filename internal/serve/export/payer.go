@@ -81,10 +81,16 @@ func (p *payer) payWaiting(ctx context.Context, next int64, deadline time.Time) 
 		return d.waits(p.to) && d.isDue(p.to, p.owed.full() || d.wouldHarm(d.unstepped(p.to), next))
 	}
 	for again := true; again; p.settle() {
-		// The fresh ones are likeliest to be sound.
-		again = s.visitAll(ctx, s.visitsWaiting(func(d *seriesDebt) bool { return d.isFresh() && isDue(d) }))
-		again = s.visitAll(ctx, s.visitsOfReplicas(next)) || again
-		again = s.visitAll(ctx, s.visitsWaiting(func(d *seriesDebt) bool { return !d.isFresh() && isDue(d) })) || again
+		again = s.visitAll(ctx, s.visitsOfReplicas(next))
+		// The likeliest to be sound go first.
+		for _, isProven := range []bool{true, false} {
+			for _, isFresh := range []bool{true, false} {
+				isChosen := func(d *seriesDebt) bool {
+					return p.sent.proven.has(d.hash) == isProven && d.isFresh() == isFresh && isDue(d)
+				}
+				again = s.visitAll(ctx, s.visitsWaiting(isChosen)) || again
+			}
+		}
 		s.loneStepper = nil
 	}
 	p.wasSpent = s.spent.Load()

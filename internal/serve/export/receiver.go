@@ -68,6 +68,8 @@ type receiver struct {
 	key string
 	// offersDrafts is what the latest answer that could tell has said, or nil.
 	offersDrafts atomic.Pointer[bool]
+	// acceptsPlain says that a request of no replica got a 202.
+	acceptsPlain atomic.Bool
 
 	mu    sync.Mutex
 	known receiverFacts
@@ -87,19 +89,38 @@ func (r *receiver) offer(ctx context.Context, all []series.Series, deadline time
 	if err != nil || last.status/100 != 2 {
 		return refused, last, err
 	}
-	if len(all) == 0 {
-		return taken, last, nil
+	if last.status == http.StatusAccepted && originOf(all[0].Labels) != (origin{}) {
+		elects, err := r.mayElect(ctx, deadline)
+		if err != nil || elects {
+			return notElected, last, err
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.known.Confirms = r.known.Confirms || last.status != http.StatusAccepted
-	if last.status == http.StatusAccepted && r.known.Confirms && originOf(all[0].Labels) != (origin{}) {
-		return notElected, last, nil
-	}
 	r.known.Newest = max(r.known.Newest, series.Hull(all).To)
 	r.lastTaken = max(r.lastTaken, began)
 	r.takenAt = time.Now()
 	return taken, last, nil
+}
+
+// mayElect reports whether a 202 may mean that nothing was stored. It asks with an empty request if no answer has told yet.
+func (r *receiver) mayElect(ctx context.Context, deadline time.Time) (bool, error) {
+	if !r.facts().Confirms && !r.acceptsPlain.Load() {
+		_, err := r.send(ctx, nil, deadline)
+		if err != nil {
+			return false, err
+		}
+	}
+	return r.facts().Confirms || !r.acceptsPlain.Load(), nil
+}
+
+// noteSuccess learns from a 2xx what the receiver's 202 means.
+func (r *receiver) noteSuccess(status int, all []series.Series) {
+	if status != http.StatusAccepted {
+		r.recall(receiverFacts{Newest: never, Confirms: true})
+	} else if len(all) == 0 || originOf(all[0].Labels) == (origin{}) {
+		r.acceptsPlain.Store(true)
+	}
 }
 
 func (r *receiver) facts() receiverFacts {
@@ -108,11 +129,11 @@ func (r *receiver) facts() receiverFacts {
 	return r.known
 }
 
-// recall adds what an earlier run knew.
-func (r *receiver) recall(earlier receiverFacts) {
+// recall adds to what is known.
+func (r *receiver) recall(more receiverFacts) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.known = receiverFacts{Newest: max(r.known.Newest, earlier.Newest), Confirms: r.known.Confirms || earlier.Confirms}
+	r.known = receiverFacts{Newest: max(r.known.Newest, more.Newest), Confirms: r.known.Confirms || more.Confirms}
 }
 
 func (r *receiver) newest() int64 { return r.facts().Newest }
@@ -167,6 +188,9 @@ func (r *receiver) send(ctx context.Context, all []series.Series, deadline time.
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, pause) {
 		isLast := time.Now().After(deadline)
 		last, err := r.post(ctx, body, hasDrafts)
+		if last.status/100 == 2 {
+			r.noteSuccess(last.status, all)
+		}
 		if err == nil || isLast {
 			return last, err
 		}

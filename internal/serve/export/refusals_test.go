@@ -346,6 +346,68 @@ func TestAFullBookLosesNothing(t *testing.T) {
 	})
 }
 
+func TestSeriesThatChurnAndAreRefusedHoldUpNoOther(t *testing.T) {
+	inScene(t, func(s *scene) {
+		r := &moody{bad: hasLabel("bad")}
+		s.sendTo(r)
+		s.start()
+		for turn := range 4 {
+			sound := many(20, time.Millisecond, 0, "host", "h")
+			s.raw.Write(append(many(1500*min(turn, 1), time.Millisecond, 0, "host", "h", "bad", fmt.Sprint(turn)), sound...)...)
+			time.Sleep(2 * pause)
+			r.requireArrived(s, sound)
+		}
+	})
+}
+
+func TestAFullBookHoldsUpNoOtherHostForLong(t *testing.T) {
+	for _, wereTaken := range []bool{false, true} {
+		inScene(t, func(s *scene) {
+			turns := time.Now().Add(time.Minute).UnixMilli()
+			r := &moody{bad: func(name labels.Labels, t int64) bool { return name.Has("bad") && t >= turns }}
+			s.sendTo(r)
+			s.export.maxSeries = 20
+			s.start()
+			if wereTaken {
+				s.raw.Write(many(100, time.Millisecond, 0, "host", "h", "bad", "1")...)
+			}
+			time.Sleep(2 * time.Minute)
+			for range 5 {
+				s.raw.Write(many(100, time.Millisecond, 0, "host", "h", "bad", "1")...)
+				time.Sleep(2 * pause)
+				sound := many(1, time.Millisecond, 0, "host", "other")
+				s.raw.Write(sound...)
+				time.Sleep(time.Minute)
+				r.requireArrived(s, sound)
+			}
+		})
+	}
+}
+
+func TestAReceiverThatAnswers202ForAllGetsEachReplicaOnce(t *testing.T) {
+	inScene(t, func(s *scene) {
+		s.stop()
+		s.export.HTTP = &http.Client{Transport: accepting{s.to}}
+		one := samplesOf(3, 0, "host", "h", replica.ShownLabel, "b")
+		s.want[one.Labels.String()] = 3
+		one.Labels = replica.Scheme{Replica: []string{replica.ShownLabel}}.Stored(one.Labels)
+		s.raw.Write(one)
+		s.start()
+		s.check()
+	})
+}
+
+// accepting turns each 200 into a 202.
+type accepting struct{ http.RoundTripper }
+
+func (a accepting) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := a.RoundTripper.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK {
+		response.StatusCode = http.StatusAccepted
+	}
+	return response, err
+}
+
 func TestTheSamplesThatTheLastReleaseHeldAreSent(t *testing.T) {
 	inScene(t, func(s *scene) {
 		// The ledger and the cursors pass the samples, as that release's do.

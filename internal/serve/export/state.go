@@ -56,6 +56,11 @@ func (r *run) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The journal takes no additions until what it had is saved.
+	err = r.persist(ctx, r.sent.sync)
+	if err != nil {
+		return err
+	}
 	r.to.recall(receiverFacts{Newest: r.sent.newest()})
 	r.dropUnselectedDebts()
 	return nil

@@ -123,7 +123,14 @@ func (p *Plan) isBlock(path string) bool {
 	}
 	name, _, _ := strings.Cut(filepath.Base(path), ".")
 	_, err := ulid.ParseStrict(name)
-	return err == nil || p.files.Exists(path, "meta.json") && p.files.Exists(path, "index")
+	if err == nil {
+		return true
+	}
+	// A server names its blocks by their ids. Another folder in its own, such as lost+found, may be closed to us.
+	if _, err := os.Stat(filepath.Join(path, "meta.json")); errors.Is(err, fs.ErrPermission) {
+		return false
+	}
+	return p.files.Exists(path, "meta.json") && p.files.Exists(path, "index")
 }
 
 func (p *Plan) skip(block Block, reason Reason) {

@@ -12,6 +12,8 @@ Returning an error from each of about 30 conditions would have hidden what they 
 
 `terrace up` looks for earlier releases' folders at each start. It still passes over a stray link, and a folder that it may not enter, so that those do not keep a cluster down.
 
+The first form of this fix refused a Prometheus whose volume had `lost+found`, unless the import ran as root. A model that tested it found that.
+
 **Cost.** An import or an upgrade now refuses a folder with any dangling link, and names it.
 
 **Tests.** `TestWhatCannotBeLookedAtStopsTheImport` and `TestAFolderThatCannotBeLookedAtIsNotPassedOver`.
