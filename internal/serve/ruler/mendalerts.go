@@ -2,11 +2,15 @@ package ruler
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // Once a time is closed to an alerting rule's evaluations, its points of alertsMetric are mended like recorded ones, by hindsight.
@@ -33,6 +37,15 @@ func (t *tracker) leave(previous time.Time, doubted pane.Spans) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = first.Add(-time.Millisecond)
+}
+
+// lastStored returns the time of the evaluation before this one. A time at which the rule fails as in Prometheus has nothing to store,
+// and must not hold up the mends of its group.
+func (t *trial) lastStored() time.Time {
+	if query.IsUndefined(t.newestErr) {
+		return later(t.rule.alerting.tracked, t.at.Add(-t.group.interval))
+	}
+	return t.rule.alerting.tracked
 }
 
 func (t *tracker) doubt(times pane.Spans) {
@@ -115,24 +128,42 @@ func (m *mend) evaluateAlerts(ctx context.Context, t *task, span pane.Span) {
 		}
 		t.hasDecided = t.hasDecided || len(states) > 0
 	}
-	// The next time may still be open. It only gets the markers of the series that it lacks, so that no query shows them as active.
-	edge := span
-	if next := t.timesIn(pane.Span{From: span.To + 1, To: span.To + t.lookback()}); len(next) > 0 {
-		edge.To, results[next[0]] = next[0], nil
-	}
 	before := m.unwritten.points
-	m.unwritten.revise(own, revision{id: t.id, span: edge, results: results, inScope: func(key string, at int64) bool {
-		point, has := own.at[at][key]
-		return !kept.Has(at) && (at <= span.To || !has || !point.isValue())
-	}})
+	m.unwritten.revise(own, revision{id: t.id, span: span, results: results, inScope: func(_ string, at int64) bool { return !kept.Has(at) }})
+	if !m.endAtNextTime(ctx, t, span, kept) {
+		t.postponed = t.postponed.Union(pane.Spans{{From: span.To + 1, To: span.To + t.lookback()}})
+	}
 	if m.unwritten.points > before { // The later times were stored by what the engines made of these.
-		lasting := t.memory()
-		if _, hasResult := results[span.To]; !hasResult { // The markers fall to the next time with a result.
-			lasting += t.lookback()
-		}
-		t.postponed = t.postponed.Union(pane.Spans{{From: span.To + 1, To: span.To + lasting}})
+		t.postponed = t.postponed.Union(pane.Spans{{From: span.To + 1, To: span.To + t.memory()}})
 	}
 	m.unfinished = append(m.unfinished, t)
+}
+
+// endAtNextTime deals with the time after a span, which may still be open. That only gets the markers of the series that it lacks,
+// so that no query shows them as active. It returns false if the rule fails there, so that they fall to a later time.
+func (m *mend) endAtNextTime(ctx context.Context, t *task, span pane.Span, kept pane.Spans) bool {
+	times := t.timesIn(pane.Span{From: span.To + 1, To: span.To + t.lookback()})
+	if len(times) == 0 || kept.Has(times[0]) {
+		return true
+	}
+	own, next := m.stored.of(t.id), times[0]
+	lacks := func(key string) bool {
+		point, has := own.at[next][key]
+		return !has || replica.IsWithdrawn(point.Sample)
+	}
+	if v, isCovered := t.versionAt(next); isCovered && slices.ContainsFunc(slices.Collect(maps.Keys(own.openBefore(next))), lacks) {
+		if m.ruler.outcomesAt(ctx, v, []time.Time{time.UnixMilli(next)}, m.read)[0].hasFailed() {
+			return false
+		}
+	}
+	m.unwritten.revise(own, revision{
+		id: t.id, span: pane.Span{From: span.To + 1, To: next}, results: map[int64]promql.Vector{next: nil},
+		inScope: func(key string, at int64) bool {
+			point, has := own.at[at][key]
+			return !has || !point.isValue()
+		},
+	})
+	return true
 }
 
 // unrepeatable returns the times at which evaluating the rule again may not give its true result.

@@ -41,6 +41,8 @@ type ruleBacklog struct {
 	settledAt time.Time
 	// hindered has the stale times whose last mend learnt nothing. They go after all others, so that they hold up none.
 	hindered pane.Spans
+	// wasPassedOver is set if a turn has ended before its task began. It then goes before the other rules.
+	wasPassedOver bool
 	// exactFrom is the first time from which its points are exact or stale, or 0 before the first collection.
 	exactFrom int64
 }
@@ -142,7 +144,8 @@ func (b *mendBacklog) agendaFor(rules []*recorder, within pane.Span, losses Loss
 	return agenda
 }
 
-// nextTasks takes the newest times off an agenda, as many as one read can have of any one rule. They come in the order of the group's rules.
+// nextTasks takes the newest times off an agenda, as many as one read can have of any one rule. They come in the order of the group's rules,
+// unless some have been passed over.
 func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda, sizes *mendSizes) (tasks []*task) {
 	var all pane.Spans
 	steps := int64(mendSteps)
@@ -175,7 +178,8 @@ func (b *mendBacklog) nextTasks(l *lineage, agenda mendAgenda, sizes *mendSizes)
 			written = append(written, pane.Change{Spans: pane.Spans{span}, Metrics: pane.MetricsOf(r.metric)})
 		}
 	}
-	return tasks
+	waiting := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return !b.of(t.recorder).wasPassedOver })
+	return append(waiting, slices.DeleteFunc(tasks, func(t *task) bool { return b.of(t.recorder).wasPassedOver })...)
 }
 
 // complete takes in a task that has succeeded, and the drafts that it has left.

@@ -388,6 +388,7 @@ func (t turn) mendOnce(ctx context.Context, part mendPart) error {
 	t.evaluate(schedule.With(ctx, schedule.Live), m, &r.mends.urgent, urgent)
 	t.evaluate(schedule.With(ctx, schedule.Background), m, &r.mends.ordinary, ordinary)
 	for _, one := range part.tasks {
+		t.backlog.of(one.recorder).wasPassedOver = errors.Is(one.err, errOutOfTime)
 		if one.err != nil {
 			continue
 		}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -53,13 +55,18 @@ func TestHinderedMendsEqualPrometheusOnTheFinalSamples(t *testing.T) {
 			f.disturb(random, false)
 		}
 		end := time.Now()
-		time.Sleep(20 * mendEvery)
+		time.Sleep(10 * mendEvery)
+		w.interceptQueries(w.answerWithSketches)
+		time.Sleep(10 * mendEvery)
 
 		theirs, _ := f.prometheus()
 		isCompared := func(name string) bool {
 			return strings.Contains(name, `"r:`) && !isOverQuota(name) || strings.Contains(name, `"ALERTS"`) && !f.rules.wasRenamed(name)
 		}
-		require.Equal(w.t, visible(theirs.pointsBetween(time.Time{}, end, isCompared)), visible(w.pointsBetween(time.Time{}, end, isCompared)))
+		pointsOf := func(w *world) string {
+			return f.rules.withoutMarkersOfRenamed(visible(w.pointsBetween(time.Time{}, end, isCompared)))
+		}
+		require.Equal(w.t, pointsOf(theirs), pointsOf(w))
 	})
 }
 
@@ -80,6 +87,18 @@ func visible(points string) string {
 		}
 	}
 	return strings.Join(kept, "")
+}
+
+// withoutMarkersOfRenamed leaves out those of a group that has been renamed. That ends its series even if their rule then fails,
+// which Prometheus's groups do not here.
+func (files ruleFiles) withoutMarkersOfRenamed(points string) string {
+	lines := slices.Collect(strings.Lines(points))
+	for _, file := range files {
+		lines = slices.DeleteFunc(lines, func(line string) bool {
+			return file.renames > 0 && strings.Contains(line, fmt.Sprintf(`"r:%d_`, file.place)) && strings.HasSuffix(line, " stale\n")
+		})
+	}
+	return strings.Join(lines, "")
 }
 
 // awkwardRules returns three groups. No rule reads the last recording rule.
@@ -185,5 +204,34 @@ func TestAMendGivesEachTimeTheValueOfItsInstantQuery(t *testing.T) {
 		w.sendBacklog("late", from, from.Add(5*time.Minute))
 		time.Sleep(2 * mendEvery)
 		require.Equal(w.t, map[float64]int{1: 20, 2: 20}, w.recordedIn("total", w.installed, w.installed.Add(10*time.Minute)))
+	})
+}
+
+func TestAnAlertThatKeepsFailingHoldsUpNoOthersMends(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "x", one)
+		w.scrape(1, "k", oneFor(time.Minute, math.NaN()))
+		w.install(20*time.Minute, groupOf("g", `{alert: Failing, expr: "topk(scalar(k), x > 9)"}`, `{alert: Two, expr: sum(x) == 2}`))
+		from := w.installed.Add(10 * time.Minute)
+		w.sendBacklog("late", from, from.Add(2*time.Minute))
+		time.Sleep(3 * mendEvery)
+		require.Equal(w.t, map[float64]int{1: 8, -1: 1}, w.recordedIn(alertsMetric, w.installed, time.Now()))
+	})
+}
+
+func TestARuleWhoseMendsOutlastEachTurnHoldsUpNoOther(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "x", one)
+		w.interceptQueries(func(ctx context.Context, request query.Request) (*query.Answer, error) {
+			if isMend(ctx) && strings.HasPrefix(request.Query, "max") {
+				await.Sleep(ctx, 40*time.Second)
+			}
+			return w.answer(ctx, request)
+		})
+		w.install(10*time.Minute, groupOf("g", `{record: slow, expr: max(x)}`, sumRule))
+		from := w.installed.Add(5 * time.Minute)
+		w.sendBacklog("late", from, from.Add(2*time.Minute))
+		time.Sleep(4 * mendEvery)
+		require.Equal(w.t, map[float64]int{2: 8}, w.recordedIn("total", from, from.Add(2*time.Minute)))
 	})
 }
