@@ -11,7 +11,7 @@ The engine then looked for gaps on the context that had just expired, which fail
 - Only a pull that gets no answer in time is shortened, or one whose shard has stalled.
 - Repairs take places, three to a shard and plan. Those of over 15 minutes, as after a restore, have three of their own.
 - Finished panes wait for the store's heads, for up to 3 more minutes.
-- A live lane that stays slow takes up to 90 s of panes at once, and those of long windows begin with that of the short ones.
+- A live lane that stays slow takes all that it lacks at once, and those of long windows begin with that of the short ones.
 
 **Tests.** In `TestRepairsThatOutlastTheirPullsCallEachAgentOnce`, 24 repairs of 80 slow agents take the least possible 1,920 calls. Before, none ended in 21 minutes.
 `TestPanesThatHaveComeWaitForTheStoreAndAreNotPulledAgain` and `TestALaneThatStaysSlowLeavesNoHolesForRepairs` also fail without the fix.

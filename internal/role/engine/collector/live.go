@@ -89,14 +89,12 @@ func (l *liveLane) pick() []bundleFetch {
 	if len(all) == 0 {
 		return nil
 	}
-	window := all.Hull()
-	if l.isOverloaded() {
-		// A pull costs mostly by its calls. If it took only the newest panes it would do so for ever, and leave the rest to dearer repairs.
-		window.From = max(window.From, window.To-2*catchUpBatch+1)
-	} else {
+	// A pull costs mostly by its calls. An overloaded lane that took only the newest panes would do so for ever.
+	// The rest would age into repairs a few at a time, and each of those calls every agent for every strand.
+	if !l.isOverloaded() {
 		l.newestFirst(needs)
 	}
-	return l.beginBatch(bundles, needs, window, math.MaxInt64)
+	return l.beginBatch(bundles, needs, all.Hull(), math.MaxInt64)
 }
 
 func (l *liveLane) isOverloaded() bool { return l.overlong >= overloadedAfter }
