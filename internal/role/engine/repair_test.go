@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -130,5 +132,40 @@ func TestALaneThatStaysSlowLeavesNoHolesForRepairs(t *testing.T) {
 		repairs.Store(0)
 		time.Sleep(10 * time.Minute)
 		require.Zero(t, repairs.Load())
+	})
+}
+
+func TestOverloadedLanesAskForTheSameTimesAndShortWindowsNeverWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		p := r.state.Plans[1]
+		long := *p.Summaries[0]
+		long.Input, long.Reach = "sum_over_time(x[1h])", time.Hour.Milliseconds()
+		p.Summaries = append(p.Summaries, &long)
+		p.SetGeneration(1)
+		var mu sync.Mutex
+		var began [2][]time.Time
+		takes, slowFrom := [...]time.Duration{40 * time.Second, 27 * time.Second}, time.Now().Add(time.Minute)
+		r.onPull = func(request pull.ShardPanesRequest) {
+			summary := request.Wants[0].Key.Summary
+			if request.Asker == "" || time.Now().Before(slowFrom) {
+				return
+			}
+			mu.Lock()
+			began[summary] = append(began[summary], time.Now())
+			mu.Unlock()
+			time.Sleep(takes[summary])
+		}
+		r.start("a", t.TempDir())
+		time.Sleep(10 * time.Minute)
+		mu.Lock()
+		defer mu.Unlock()
+		for i, at := range began[0][1:] {
+			require.WithinDuration(t, began[0][i].Add(takes[0]), at, time.Second)
+		}
+		require.Greater(t, len(began[1]), 10)
+		for _, at := range began[1][3:] {
+			require.True(t, slices.ContainsFunc(began[0], func(short time.Time) bool { return short.Sub(at).Abs() <= time.Second }), "at %v", at)
+		}
 	})
 }
