@@ -40,6 +40,18 @@ So a pull cost by its calls, and asking for the newest pane alone gained nothing
 The three classes' lanes had also drifted apart, and asked for three different times. An agent evaluates all its light summaries at its first call for a time, so it did that three times for each useful pane.
 Stand-ins won about two races in three. The cluster recovered after six minutes, just after the lanes had by chance asked for the same pane.
 
-An overloaded lane therefore takes the last 90 s, and the lanes of long windows begin together with that of the short ones. The short ones never wait.
+An overloaded lane therefore takes all that it lacks, and the lanes of long windows begin together with that of the short ones. The short ones never wait.
+
+| Build | Newest pane under 60 s behind | The repair of the 15 minutes | Graph at 540 s |
+|---|---|---|---|
+| No deadline discards work | After 420 s | Not ended at 450 s, when the run was stopped | |
+| And lanes begin together, with the last 90 s | After 240 s | Ended by 335 s, with no merge begun twice | 36 s behind, partly from raw |
+| And with all that they lack | Never: other work left the agents 0.25 to 0.4 of a core | | 563 s behind |
+
+Each is one run, on a machine that lost up to 45% of its time to other work. None passes the script, which wants the graph whole from summaries.
+With no late samples at all, the agents used all of their half core, and panes were up to 57 s behind of the 60 allowed.
+
+In the second run, a minute that the lanes had skipped aged into repairs 5 to 15 s at a time. Those took most of the 15,000 calls for repairs, so the limit of 90 s went.
+In the third, pulls of 180 s of panes took 80 to 103 s in 14 merges of 16, and those of 15 s took 114 to 134. So the longer ones cost no more, but that run could not show a gain.
 
 **Wrong guess.** Memos that a lost race throws away looked like the cause. Making them was 7% of a profile of the agents.

@@ -21,4 +21,4 @@ The pause after a throttle went by Amazon's codes, and MinIO says 429. Each leve
 
 **Wrong guess.** The first probe was a `HeadBucket`. The proxy that showed the bug answered that itself, so no probe ever failed, and the owner was still deposed.
 
-**Not covered.** An outage that swallows writes while reads are answered still waits out the time limits.
+**Not covered.** An outage that swallows writes while reads are answered still waits out the time limits: `TestAnOutageThatSwallowsOnlyWritesDoesNotOutlastItself` is marked.

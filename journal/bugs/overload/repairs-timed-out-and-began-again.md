@@ -14,7 +14,10 @@ The engine then looked for gaps on the context that had just expired, which fail
 - A live lane that stays slow takes all that it lacks at once, and those of long windows begin with that of the short ones.
 
 **Tests.** In `TestRepairsThatOutlastTheirPullsCallEachAgentOnce`, 24 repairs of 80 slow agents take the least possible 1,920 calls. Before, none ended in 21 minutes.
-`TestPanesThatHaveComeWaitForTheStoreAndAreNotPulledAgain` and `TestALaneThatStaysSlowLeavesNoHolesForRepairs` also fail without the fix.
+`TestPanesThatHaveComeWaitForTheStoreAndAreNotPulledAgain`, `TestALaneThatStaysSlowLeavesNoHolesForRepairs` and `TestOverloadedLanesAskForTheSameTimesAndShortWindowsNeverWait` also fail without the fix.
 `TestACallerIsToldInTimeToAskAgainAndLosesNoWork`, `TestASharedFetchEndsForLackOfProgressAndNotForAge` and `TestOneSlowAgentDoesNotHoldUpARowOfRepairs` guard its parts.
+
+**Still open.** The script that showed the bug has not passed. It logs no timeout now, but its agents have almost no time to spare, and the decision has the runs.
+Panes that a live lane has skipped still become repairs a few at a time, each of which calls every agent.
 
 **Cost.** A shard may finish a fetch that nobody comes back for, within 10 minutes. While live lanes are overloaded, long windows wait for the short ones.

@@ -29,7 +29,7 @@ type liveLane struct {
 	confirmedThrough int64
 	// slowest is how long the lane's slow pulls have lately taken.
 	slowest time.Duration
-	// overlong counts the last pulls that succeeded, but took overlongPull.
+	// overlong counts the last of its successful pulls that took overlongPull. One that fails says nothing, since that may be an outage.
 	overlong int
 }
 
@@ -137,7 +137,6 @@ func (l *liveLane) pull(ctx context.Context, batch []bundleFetch, priority sched
 	l.mu.Lock()
 	l.noteBegun(time.Time{})
 	l.mu.Unlock()
-	l.overlong = 0
 	l.land(batch, reflected.Positions(), func(f *paneFetch) bool {
 		l.overlong = overlong
 		l.confirmSoon(f)
