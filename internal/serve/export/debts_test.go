@@ -670,21 +670,25 @@ func TestA202IsNoDeliveryThoughItIsTheFirstAnswer(t *testing.T) {
 func TestASecondKillRepeatsNoDebtThatWasPaid(t *testing.T) {
 	inWorlds(t, 1, 361, func(w *world) {
 		w.scrapeFor(time.Minute)
+		time.Sleep(2 * pause)
 		w.to.change(func(h *habits) { h.refusesShare = 1 })
-		w.backlog(2 * time.Hour)
-		time.Sleep(time.Minute)
+		w.scrapeFor(4 * time.Minute)
+		time.Sleep(2 * pause)
 		w.life.kill()
 		w.stop()
+		// The next start must pay the debts before it sends anything else.
+		w.next += time.Hour.Milliseconds()
+		w.idle(time.Hour + time.Minute)
 		w.to.change(func(h *habits) { h.refusesShare = 0 })
 		w.start()
-		time.Sleep(35 * time.Millisecond)
+		time.Sleep(25 * time.Millisecond)
 		w.life.kill()
 		w.stop()
 		w.start()
 		time.Sleep(time.Minute)
 		w.requireAllArrived(nil)
 		for key, count := range w.to.stored {
-			require.False(w, count > 1 && key.t < w.began.Add(2*time.Minute).UnixMilli(), "%v was repeated", key)
+			require.False(w, count > 1 && key.t <= w.began.Add(90*time.Second).UnixMilli(), "%v was repeated", key)
 		}
 	})
 }
