@@ -140,7 +140,7 @@ func (m *mend) evaluateAlerts(ctx context.Context, t *task, span pane.Span) {
 }
 
 // endAtNextTime deals with the time after a span, which may still be open. That only gets the markers of the series that it lacks,
-// so that no query shows them as active. It returns false if the rule fails there, so that they fall to a later time.
+// so that no query shows them as active. It returns false if the rule has no result there, and leaves them to a later mend.
 func (m *mend) endAtNextTime(ctx context.Context, t *task, span pane.Span, kept pane.Spans) bool {
 	times := t.timesIn(pane.Span{From: span.To + 1, To: span.To + t.lookback()})
 	if len(times) == 0 || kept.Has(times[0]) {
@@ -152,7 +152,7 @@ func (m *mend) endAtNextTime(ctx context.Context, t *task, span pane.Span, kept 
 		return !has || replica.IsWithdrawn(point.Sample)
 	}
 	if v, isCovered := t.versionAt(next); isCovered && slices.ContainsFunc(slices.Collect(maps.Keys(own.openBefore(next))), lacks) {
-		if m.ruler.outcomesAt(ctx, v, []time.Time{time.UnixMilli(next)}, m.read)[0].hasFailed() {
+		if m.ruler.outcomesAt(ctx, v, []time.Time{time.UnixMilli(next)}, m.read)[0].err != nil {
 			return false
 		}
 	}

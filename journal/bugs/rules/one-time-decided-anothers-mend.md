@@ -14,6 +14,10 @@ A task succeeded or failed whole, and a rule left the turn at its first failure.
 **The same mistake elsewhere.** An instant query from summaries evaluates the last pane before its time, and returned that pane's failure as its own. It now goes on to raw.
 A query that failed in an unmended gap was not checked for the gap, and the Prometheus engine drops its warnings when it fails. A ruler's is now refused for the gap.
 
+**What fresh seeds found afterwards.** 8 of 45 failed. An alerting rule that kept failing closed no times, and so held back its whole group's `ALERTS` for an hour.
+A rule whose mends filled each turn starved the later rules of its group, which now go first in the next. A mend of `ALERTS` put markers at the next time, though the rule failed there.
+Two causes were the test's. Its failing queries never stopped, and its Prometheus does not end the series of a renamed group.
+
 **Tests.** `TestHinderedMendsEqualPrometheusOnTheFinalSamples` draws awkward expressions, slow ranges, a limit on steps, failing queries and a quota. It failed 10 of 10 seeds before the fix.
 `outcomes_test.go` has a story for each case, and `undefined_test.go` in `internal/execution/query` has the typed error.
 
