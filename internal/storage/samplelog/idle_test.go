@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // scrapeOf returns a sample for each of some sources.
@@ -79,6 +80,7 @@ func TestABacklogOfEndedPodsKeepsNoPodOut(t *testing.T) {
 }
 
 func TestTheHeadersOfALongLagTakeNoMoreThanOneForEachSource(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, manual, func(w *world) {
 		const pods = 1800
 		var sent []series.Series
