@@ -427,6 +427,7 @@ func (w *world) drawHabits(h *habits) {
 }
 
 func TestNoSampleIsForgottenWhateverTheReceiverDoes(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(6, 60), 35, func(w *world) {
 		if w.random.IntN(2) == 0 {
 			w.to.change(func(h *habits) { h.elects = w.random.IntN(3) > 0 })
@@ -471,6 +472,7 @@ func (w *world) beStrict() {
 }
 
 func TestARefusalOfUnderFiveMinutesCostsAnOrderedReceiverNothing(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(4, 40), 351, func(w *world) {
 		w.beStrict()
 		w.scrapeFor(w.someTime(2))
@@ -497,6 +499,7 @@ func TestARefusalOfUnderFiveMinutesCostsAnOrderedReceiverNothing(t *testing.T) {
 
 // The refusal ends between two tries. TestALoneStepRisksOneStretchOfOneSeries has it end within one.
 func TestARefusalOfEverythingCostsAnOrderedReceiverNothing(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(2, 20), 352, func(w *world) {
 		w.beStrict()
 		w.scrapeFor(w.someTime(2))
@@ -521,6 +524,7 @@ func (r *fickle) countRefusals() int {
 }
 
 func TestALoneStepRisksOneStretchOfOneSeries(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(3, 20), 353, func(w *world) {
 		w.beStrict()
 		w.stop()
@@ -550,6 +554,7 @@ func TestALoneStepRisksOneStretchOfOneSeries(t *testing.T) {
 }
 
 func TestBadSamplesCostNoOtherAndDelayOnlyTheirSeries(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(4, 40), 354, func(w *world) {
 		w.beStrict()
 		w.scrapeFor(time.Minute)
@@ -579,6 +584,7 @@ func TestBadSamplesCostNoOtherAndDelayOnlyTheirSeries(t *testing.T) {
 }
 
 func TestAKillRepeatsOnlyTheRequestsUnderWay(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(4, 40), 355, func(w *world) {
 		w.scrapeFor(w.someTime(4))
 		w.stop()
@@ -608,6 +614,7 @@ func TestAKillRepeatsOnlyTheRequestsUnderWay(t *testing.T) {
 
 // While the export is down, the log merges headers from both sides of its cursor.
 func TestAKillJustAfterABacklogRepeatsNothing(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, 1, 359, func(w *world) {
 		w.write(eachMinute(4*time.Hour, 0, "host", "0"))
 		time.Sleep(4 * pause)
@@ -624,6 +631,7 @@ func TestAKillJustAfterABacklogRepeatsNothing(t *testing.T) {
 }
 
 func TestAHostsBacklogOfHoursStaysInOrderBesideLiveSamples(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, 1, 358, func(w *world) {
 		w.to.change(func(h *habits) { h.ordered = true })
 		w.scrapeFor(time.Minute)
@@ -635,6 +643,7 @@ func TestAHostsBacklogOfHoursStaysInOrderBesideLiveSamples(t *testing.T) {
 }
 
 func TestABacklogWaitsForTheSurvivorsElection(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, longtest.Size(4, 20), 356, func(w *world) {
 		w.beStrict()
 		w.to.change(func(h *habits) { h.elects = true })
@@ -653,6 +662,7 @@ func TestABacklogWaitsForTheSurvivorsElection(t *testing.T) {
 }
 
 func TestA202IsNoDeliveryThoughItIsTheFirstAnswer(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, 1, 360, func(w *world) {
 		w.to.change(func(h *habits) { h.elects = true })
 		w.names = nil
@@ -668,6 +678,7 @@ func TestA202IsNoDeliveryThoughItIsTheFirstAnswer(t *testing.T) {
 }
 
 func TestASecondKillRepeatsNoDebtThatWasPaid(t *testing.T) {
+	t.Parallel()
 	inWorlds(t, 1, 361, func(w *world) {
 		w.scrapeFor(time.Minute)
 		time.Sleep(2 * pause)
@@ -694,6 +705,7 @@ func TestASecondKillRepeatsNoDebtThatWasPaid(t *testing.T) {
 }
 
 func TestAStopThatTheLogsHaveForgottenLosesNothing(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	inWorlds(t, 1, 357, func(w *world) {
 		w.beStrict()

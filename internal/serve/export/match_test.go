@@ -25,6 +25,7 @@ func selecting(t *testing.T, e Export, selectors ...string) Export {
 }
 
 func TestBothStoresHaveTheSameSelectedSamplesThroughCrashes(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		selectors []string
 		// prefixes begin the lines of the selected series.
@@ -59,6 +60,7 @@ func TestBothStoresHaveTheSameSelectedSamplesThroughCrashes(t *testing.T) {
 }
 
 func TestOnlyTheSourcesOfSelectedSeriesAreRead(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{Logs: 2}), &counter{}
 		launch(t, selecting(t, newExport(raw, to), `{tier="gold",__replica__!="y"}`))
@@ -81,6 +83,7 @@ func TestOnlyTheSourcesOfSelectedSeriesAreRead(t *testing.T) {
 }
 
 func TestWhatIsNoSelectorIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, text := range []string{"", "{}", `{job=~".*"}`, `{__replica__="a"}`, "rate(m[5m])", `{job=~"("}`} {
 		_, err := ParseSelection([]string{"m", text})
 		require.ErrorContains(t, err, "is no selector of series", text)

@@ -181,6 +181,7 @@ func (d forgetful) Open(name string) (durable.File, error) {
 }
 
 func TestAReceiverGetsEachRecordedPointOnceAsItWasMended(t *testing.T) {
+	t.Parallel()
 	for seed, away := range []time.Duration{time.Minute, 10 * time.Minute, 2 * time.Hour} {
 		t.Run(fmt.Sprint("away for ", away), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -202,6 +203,7 @@ func TestAReceiverGetsEachRecordedPointOnceAsItWasMended(t *testing.T) {
 }
 
 func TestWithheldPointsOutliveACrashAndBringNoRepeats(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{Logs: 2}), new(strictReceiver)
 		e := newExport(raw, to.transport())
@@ -216,6 +218,7 @@ func TestWithheldPointsOutliveACrashAndBringNoRepeats(t *testing.T) {
 }
 
 func TestTheTimesOfAnOutageWaitForTheirMendsToo(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{}), new(strictReceiver)
 		launch(t, newExport(raw, to.transport()))
@@ -235,6 +238,7 @@ func TestTheTimesOfAnOutageWaitForTheirMendsToo(t *testing.T) {
 }
 
 func TestAnOutageDoesNotCountAsWaitingForMends(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		raw, to := storetest.Start(t, store.Config{}), new(strictReceiver)
 		launch(t, newExport(raw, to.transport()))
@@ -251,6 +255,7 @@ func TestAnOutageDoesNotCountAsWaitingForMends(t *testing.T) {
 }
 
 func TestPointsThatChangeAfterTheyWereSentAreCounted(t *testing.T) {
+	t.Parallel()
 	for hold, want := range map[time.Duration]string{DefaultHoldRecorded: "points=2 since_start=2\n", 10 * time.Minute: ""} {
 		synctest.Test(t, func(t *testing.T) {
 			raw, to := storetest.Start(t, store.Config{}), new(strictReceiver)
@@ -271,6 +276,7 @@ func TestPointsThatChangeAfterTheyWereSentAreCounted(t *testing.T) {
 
 // The second store exports back to the first, which must not take its own drafts for new ones.
 func TestAnotherTerraceFollowsEveryMend(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		raw, other := storetest.Start(t, store.Config{Logs: 2}), storetest.Start(t, store.Config{})
 		e, rules := newExport(raw, agentOf(other)), newRecorder(raw, 0)

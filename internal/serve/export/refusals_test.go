@@ -172,6 +172,7 @@ func many(count int, from, to time.Duration, more ...string) (all []series.Serie
 }
 
 func TestAReceiverThatRefusesEverythingLosesNoBacklog(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		takesEmpty bool
 		series     int
@@ -190,6 +191,7 @@ func TestAReceiverThatRefusesEverythingLosesNoBacklog(t *testing.T) {
 }
 
 func TestASearchHoldsUpNoOtherSeries(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		r := &moody{bad: hasLabel("bad")}
 		s.sendTo(r)
@@ -202,6 +204,7 @@ func TestASearchHoldsUpNoOtherSeries(t *testing.T) {
 }
 
 func TestASearchGetsAheadWithASlowReceiver(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		s.to.delay.Store(int64(3 * time.Second))
 		s.stop()
@@ -214,6 +217,7 @@ func TestASearchGetsAheadWithASlowReceiver(t *testing.T) {
 }
 
 func TestALastingRefusalCostsFewRequestsAndEndsWhenTheReceiverRelents(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	inScene(t, func(s *scene) {
 		relents := time.Now().Add(20 * time.Minute).UnixMilli()
@@ -244,6 +248,7 @@ func TestALastingRefusalCostsFewRequestsAndEndsWhenTheReceiverRelents(t *testing
 
 // Others have fed the receiver meanwhile, so it takes nothing for hours of the backlog. That looks like an outage.
 func TestABacklogThatIsTooOldWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		oldest := time.Now().Add(-time.Hour)
 		r := &moody{ordered: true, bad: func(_ labels.Labels, t int64) bool { return t < oldest.UnixMilli() }}
@@ -276,6 +281,7 @@ func TestABacklogThatIsTooOldWaitsForTheOperator(t *testing.T) {
 }
 
 func TestAWaiverWithASelectorLeavesOtherDebts(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		r := &moody{bad: hasLabel("bad")}
 		s.sendTo(r)
@@ -298,6 +304,7 @@ func TestAWaiverWithASelectorLeavesOtherDebts(t *testing.T) {
 }
 
 func TestWhatIsNoWaiverIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, text := range []string{"", "1h", "2001-01-01", "2999-01-01T00:00:00Z", "2001-01-01T00:00:00Z {}", `{job="a"}`} {
 		_, err := ParseWaiver(text)
 		require.Error(t, err, text)
@@ -305,6 +312,7 @@ func TestWhatIsNoWaiverIsRefused(t *testing.T) {
 }
 
 func TestOldSamplesGoBehindLiveOnesAndArriveOnceTheyAreTaken(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		r := &moody{ordered: true, bad: hasLabel("bad"), delay: 100 * time.Millisecond}
 		s.sendTo(r)
@@ -326,6 +334,7 @@ func TestOldSamplesGoBehindLiveOnesAndArriveOnceTheyAreTaken(t *testing.T) {
 }
 
 func TestAFullBookLosesNothing(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		relents := time.Now().Add(20 * time.Minute)
 		r := &moody{bad: func(name labels.Labels, _ int64) bool { return name.Has("bad") && time.Now().Before(relents) }}
@@ -347,6 +356,7 @@ func TestAFullBookLosesNothing(t *testing.T) {
 }
 
 func TestSeriesThatChurnAndAreRefusedHoldUpNoOther(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		r := &moody{bad: hasLabel("bad")}
 		s.sendTo(r)
@@ -361,6 +371,7 @@ func TestSeriesThatChurnAndAreRefusedHoldUpNoOther(t *testing.T) {
 }
 
 func TestAFullBookHoldsUpNoOtherHostForLong(t *testing.T) {
+	t.Parallel()
 	for _, wereTaken := range []bool{false, true} {
 		inScene(t, func(s *scene) {
 			turns := time.Now().Add(time.Minute).UnixMilli()
@@ -385,6 +396,7 @@ func TestAFullBookHoldsUpNoOtherHostForLong(t *testing.T) {
 }
 
 func TestAReceiverThatAnswers202ForAllGetsEachReplicaOnce(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		s.stop()
 		s.export.HTTP = &http.Client{Transport: accepting{s.to}}
@@ -409,6 +421,7 @@ func (a accepting) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestTheSamplesThatTheLastReleaseHeldAreSent(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		// The ledger and the cursors pass the samples, as that release's do.
 		written := many(3, 10*time.Minute, 0, "host", "h")
@@ -434,6 +447,7 @@ func TestTheSamplesThatTheLastReleaseHeldAreSent(t *testing.T) {
 }
 
 func TestPointsAreSentAsDraftsIfTheReceiverTurnsOutToTakeThem(t *testing.T) {
+	t.Parallel()
 	inScene(t, func(s *scene) {
 		s.stop()
 		s.export.HTTP = &http.Client{Transport: &counter{status: http.StatusBadRequest}}
