@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 const (
@@ -54,6 +55,7 @@ func TestOnlyARuleThatNoOtherReadsIsRecordedFromSketches(t *testing.T) {
 }
 
 func TestANewRuleReadsNoApproximatePointFromBeforeItsInstall(t *testing.T) {
+	longtest.Skip(t)
 	for _, isTakenOver := range []bool{false, true} {
 		inWorld(t, 1, func(w *world) {
 			w.interceptQueries(w.answerWithSketches)

@@ -55,7 +55,7 @@ func (l *lineage) noteID() string { return fmt.Sprintf("%016x", xxhash.Sum64Stri
 
 // saveMark stores a mark, unless the last one is nearly as good.
 func (m *mender) saveMark(ctx context.Context, l *lineage, mark mendMark, losses Losses) error {
-	passesGap := slices.ContainsFunc(losses.Gaps, func(gap Gap) bool { return gap.isPassed(mark.through) && !gap.isPassed(m.saved.through) })
+	passesGap := slices.ContainsFunc(losses.Gaps, func(gap Gap) bool { return l.hasPassed(gap, mark.through) && !l.hasPassed(gap, m.saved.through) })
 	if mark.through-m.saved.through < markEvery.Milliseconds() && mark.installed == m.saved.installed && !passesGap {
 		return nil
 	}

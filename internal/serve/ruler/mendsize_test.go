@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // startSmall starts an engine with some ceiling, and rounds of 10 s.
@@ -19,6 +20,7 @@ func (w *world) startSmall(ceiling int64) *engine {
 }
 
 func TestAGroupWhoseLookbackFillsAMendsRoomCatchesUp(t *testing.T) {
+	longtest.Skip(t)
 	for name, shape := range map[string]struct{ rules, hosts int }{"many rules": {5, 40}, "one rule": {1, 200}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 0, func(w *world) {
@@ -59,6 +61,7 @@ func TestTheResultsOfAMendKeepToTheirRoom(t *testing.T) {
 }
 
 func TestOpenSeriesKeepToTheirRoomAndAreEndedAllTheSame(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, 0, func(w *world) {
 		const hosts, copies = 100, 20
 		e := w.startSmall(8 << 20)

@@ -36,9 +36,10 @@ var awkwardForms = []string{
 // This is TestRulesEqualPrometheusOnTheFinalSamples for what hinders a mend: awkward expressions, slow queries, sketches,
 // a limit on steps, queries that fail now and then, a quota, and little memory.
 func TestHinderedMendsEqualPrometheusOnTheFinalSamples(t *testing.T) {
+	longtest.Skip(t)
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	first, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_FIRST_SEED"), 10, 64)
-	eachSeedFrom(t, first, cmp.Or(seeds, longtest.Size[uint64](1, 4)), func(w *world, random *rand.Rand) {
+	eachSeedFrom(t, first, cmp.Or(seeds, 4), func(w *world, random *rand.Rand) {
 		isOverQuota := w.hinderMends(random)
 		if random.IntN(2) == 0 { // A few rules' times then fill a mend's room.
 			w.ceiling = 4 << 20
@@ -158,6 +159,7 @@ func TestASlowMendWithdrawsOnlyTheTimeThatFails(t *testing.T) {
 }
 
 func TestTimesThatCannotBeEvaluatedKeepTheirPointsAndHoldUpNoOthers(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(40*time.Minute, groupOf("g", sumRule, `{alert: Two, expr: sum(x) == 2}`))
@@ -208,6 +210,7 @@ func TestAMendGivesEachTimeTheValueOfItsInstantQuery(t *testing.T) {
 }
 
 func TestAnAlertThatKeepsFailingHoldsUpNoOthersMends(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.scrape(1, "k", oneFor(time.Minute, math.NaN()))

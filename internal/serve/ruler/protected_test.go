@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // requireEach checks that a metric has one point for each 15 s from one time until another, and the value of all.
@@ -85,6 +86,7 @@ func TestAWindowThatIsLongerThanTheRetentionIsMendedSinceTheLastDeletion(t *test
 }
 
 func TestThePointsThatAnEarlierReleaseHasMendedAreEvaluatedOnceMore(t *testing.T) {
+	longtest.Skip(t)
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		time.Sleep(7 * time.Second)

@@ -22,11 +22,16 @@ func (g Gap) isPassed(mended int64) bool {
 	return mended > g.Found+(goneAfter+clocksWithin).Milliseconds()
 }
 
+// hasPassed reports whether the group's mark has passed a gap. The mark trails the present by the group's offset.
+func (l *lineage) hasPassed(gap Gap, mended int64) bool {
+	return gap.isPassed(mended + l.newest().settle.Milliseconds())
+}
+
 // gapsAfter returns the gaps that may have taken points of the group, and that the mends up to some moment have not dealt with.
 func (l *lineage) gapsAfter(mended int64, losses Losses, now time.Time) []Gap {
 	return slices.DeleteFunc(slices.Clone(losses.Gaps), func(gap Gap) bool {
 		isSpared := gap.Found < l.versions[0].installed.Since || l.newest().hasEnded() && l.newest().installed.Until+l.lookback() < l.takenBy(gap).From
-		return isSpared || gap.isPassed(mended) || now.Sub(time.UnixMilli(gap.Found)) > rulegroup.MendedFor
+		return isSpared || l.hasPassed(gap, mended) || now.Sub(time.UnixMilli(gap.Found)) > rulegroup.MendedFor
 	})
 }
 

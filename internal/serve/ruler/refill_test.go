@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // restoreRecorded takes all that was written since some time, and returns once agents have resent a host's samples.
@@ -27,7 +28,7 @@ func (w *world) restoreRecorded(backup time.Time) {
 }
 
 func TestEveryEngineKnowsOfTheHolesThatARestoreLeavesUntilTheyAreFilled(t *testing.T) {
-	eachSeed(t, 4, func(w *world, random *rand.Rand) {
+	eachSeed(t, longtest.Size[uint64](1, 4), func(w *world, random *rand.Rand) {
 		w.scrape(1, "x", one)
 		w.install(15*time.Minute, groupOf("a", `{record: r0, expr: max(x)}`), groupOf("b", `{record: r1, expr: r0}`), groupOf("c", `{record: r2, expr: r1}`))
 		from, to := w.installed.Add(5*time.Minute), w.installed.Add(14*time.Minute)
@@ -74,5 +75,18 @@ func TestNoWaitLastsForTheHolesOfARuleThatCannotBeEvaluated(t *testing.T) {
 		time.Sleep(4 * mendEvery)
 		require.Empty(w.t, w.engines["0"].Refilling(w.t.Context()))
 		require.Len(w.t, w.engines["0"].Holes(), 1)
+	})
+}
+
+func TestNoWaitLastsForTheQueryOffsetOfAGroup(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.scrape(1, "x", one)
+		w.install(10*time.Minute, groupOf("a, query_offset: 15m", `{record: constant, expr: "1"}`))
+		w.restoreRecorded(w.installed.Add(time.Minute))
+		require.NotEmpty(w.t, w.engines["0"].Holes())
+		time.Sleep(2 * mendEvery)
+		require.Empty(w.t, w.engines["0"].Refilling(w.t.Context()))
+		require.Empty(w.t, w.engines["0"].Holes())
+		w.requireEach("constant", w.installed.Add(-14*time.Minute), w.installed.Add(-5*time.Minute), 1)
 	})
 }

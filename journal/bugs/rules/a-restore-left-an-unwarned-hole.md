@@ -10,6 +10,8 @@
 Every engine asks the others for their marks while any is behind a gap. An answer that reads a metric of such a group warns, and `terrace wait` waits.
 It does not wait for times whose queries keep failing. Their warning stays.
 
+**A bug of the fix.** Another model found that a group with `query_offset: 15m` held up every wait for 15 minutes, since its mark trails by that much. The comparison now allows for the offset.
+
 **Tests.** `refill_test.go`, with a chain of three groups and a restart, and `TestAnAnswerWarnsOfTheRecordedPointsThatItMayLack`.
 
 **Cost.** The wait is about a minute longer for each group of a chain. An engine with rules asks the store for its losses once a minute.
