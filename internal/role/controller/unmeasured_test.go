@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 func TestAnInstallIsRefusedWhileNothingCanBeMeasured(t *testing.T) {
@@ -50,6 +51,7 @@ func TestAPartOfTheFleetStandsForTheWhole(t *testing.T) {
 
 // The build has too few panes to fill the disk.
 func TestAYoungMetricThatWillNotFitIsRejectedOnceItIsMeasured(t *testing.T) {
+	longtest.Skip(t)
 	servingOnDisks(t, 1<<30, func(c *cluster) {
 		c.holdBack(plan.Large, plan.Small)
 		c.script(func() { c.leftOut = 1 })
