@@ -40,8 +40,6 @@ type Owner struct {
 	Reached uint64 `json:"reached,string,omitempty"`
 	// Unfit is set if the small plan could not take its new queries, or they were set aside because a build there is slow. They then wait for a fold.
 	Unfit bool `json:"unfit,omitempty"`
-	// ByTeam is set if its own certificate made Install. A controller of 0.5.0 drops it, and the leader then sets it again.
-	ByTeam bool `json:"by_team,omitempty"`
 	// Rejected says why the controller took back the install before Install, which was admitted on guessed sizes.
 	Rejected string `json:"rejected,omitempty"`
 	// Lost is a later one that the catalog had lost and an engine has handed back, unless the owner has installed any since.

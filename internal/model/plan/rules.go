@@ -30,4 +30,6 @@ type RuleVersion struct {
 	Since, Until int64
 	// Undrafted is set if a release up to 0.4 installed it, and so may have recorded points that are not drafts.
 	Undrafted bool `cbor:",omitempty"`
+	// Yields has the metrics of which its rules leave out the series that senders write: those that a team has begun to record by itself.
+	Yields []string `cbor:",omitempty"`
 }

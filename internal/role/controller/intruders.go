@@ -16,9 +16,6 @@ func (c *controller) stopIntrudingRules(ctx context.Context) {
 		if !leads {
 			continue
 		}
-		if state.LacksTeamMarks() {
-			c.warn(ctx, "Cannot mark the owners that are teams", c.changeAsLeader(ctx, (*rules.Change).MarkTeams))
-		}
 		for _, owner := range state.Catalog().Owners {
 			if seen[owner.Name] == owner.Install.ID {
 				continue

@@ -80,6 +80,24 @@ func TestATeamCannotSkipItsShareByAnInvalidCopy(t *testing.T) {
 	})
 }
 
+func TestOnlyWhatATeamRecordsByItselfYieldsToSenders(t *testing.T) {
+	const handed, own = `{record: "handed:x", expr: x}`, `{record: "own:x", expr: x}`
+	serving(t, func(c *cluster) {
+		yields := func() []string { return rulegroup.Current(c.state().WantedBy("red").RuleVersions)[0].Yields }
+		admins := withRules(byTeam("red", "r"), handed)
+		admins.ByTeam = false
+		c.admitted(admins)
+		require.Empty(t, yields())
+		for _, metric := range []string{"r", "s"} {
+			c.admitted(withRules(byTeam("red", metric), handed, own))
+			require.Equal(t, []string{"own:x"}, yields())
+		}
+		admins = withRules(admins, handed, own)
+		c.admitted(admins)
+		require.Empty(t, yields())
+	})
+}
+
 // installUnchecked records a team's install as release 0.5.0 did.
 func (c *cluster) installUnchecked(r admin.PlanRequest) {
 	time.Sleep(time.Millisecond)
@@ -112,17 +130,7 @@ func TestRulesThatWereAdmittedThroughAHoleAreStopped(t *testing.T) {
 		requireDenied(c, admin.InstallMethod, green, "with a colon")
 		before, _ := rulegroup.Parse(c.state().WantedBy("blue").Groups[0])
 
-		require.NoError(t, c.controllers["c0"].change(c.Context(), func(ch *catalog.Change) error {
-			for i := range ch.Catalog().Owners {
-				ch.Catalog().Owners[i].ByTeam = false
-			}
-			return nil
-		}))
-		require.False(t, c.catalog().Owner("red").ByTeam)
-
 		time.Sleep(10 * time.Second)
-		require.True(t, c.catalog().Owner("red").ByTeam)
-		require.False(t, c.catalog().Owner("admins").ByTeam)
 		require.Equal(t, []string{"s:x:p99", "red:x"}, c.rulesOf("red"))
 		require.Equal(t, []string{"Kept"}, c.rulesOf("blue"))
 		require.Equal(t, []string{"green:x", "green:y"}, c.rulesOf("green"))

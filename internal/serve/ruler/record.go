@@ -15,7 +15,7 @@ func (g *group) record(ctx context.Context, r *rule, out *batch) error {
 	if !out.hasOpenSeries {
 		out.hasOpenSeries = true
 		g.findOpenSeries(ctx, out)
-		out.sent, out.sentErr = g.ruler.readSent(ctx, g.owner, g.specs, pane.Span{From: out.at.UnixMilli(), To: out.at.UnixMilli()})
+		out.sent, out.sentErr = g.ruler.readSent(ctx, g.definition, g.specs, pane.Span{From: out.at.UnixMilli(), To: out.at.UnixMilli()})
 	}
 	if out.sentErr != nil {
 		return out.sentErr

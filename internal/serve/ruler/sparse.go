@@ -20,8 +20,8 @@ import (
 const (
 	// mostSparse bounds those series. Past it, each is taken to have assumedInterval.
 	mostSparse = 1000
-	// slowestRead is how much further back they are read at most.
-	slowestRead = time.Hour
+	// slowestSeries is the longest interval that is looked for.
+	slowestSeries = time.Hour
 )
 
 // readSparse follows the first read of a feed, and corrects the holes of its slow series.
@@ -30,7 +30,7 @@ func (f *feedHoles) readSparse(ctx context.Context, fleet Fleet, first Read, sou
 	if err != nil || len(f.sparse) == 0 || len(f.sparse) > mostSparse {
 		return err
 	}
-	from := first.From.Add(-min(slowestRead, 2*f.reach))
+	from := first.From.Add(-2 * min(slowestSeries, f.reach))
 	again := feed{selector: f.selector, carried: rulegroup.AllBut()}.readFor(slices.Collect(maps.Values(f.sparse)), sourceLabels, from, first.To)
 	found := &feedHoles{feed: f.feed, only: f.sparse}
 	err = found.read(ctx, fleet, again, dueBy)
@@ -47,7 +47,7 @@ func (f *feedHoles) listUnseen(ctx context.Context, fleet Fleet, first Read) err
 		return nil
 	}
 	before := first
-	before.From, before.To, before.LabelsOnly = first.From.Add(-min(slowestRead, f.reach)), first.From, true
+	before.From, before.To, before.LabelsOnly = first.From.Add(-min(slowestSeries, f.reach)), first.From, true
 	unseen := seriesSet{}
 	err := fleet.Read(ctx, before, func(_ plan.Source, s storage.Series) error {
 		if !f.seen[s.Labels().Hash()] {

@@ -81,3 +81,15 @@ func TestALostRegionPagesForNoHostByAnotherSourceLabel(t *testing.T) {
 		w.requirePages(dataMissingAlert)
 	})
 }
+
+func TestASeriesThatHasEndedDoesNotDelayItsHostsPage(t *testing.T) {
+	for ago, delay := range map[time.Duration]time.Duration{10 * time.Minute: scrapeInterval, 3 * time.Minute: 3 * scrapeInterval} {
+		inWorld(t, 1, func(w *world) {
+			began := time.Now().Add(15 * time.Minute)
+			w.scrape(1, "errors", silentFor(time.Until(began)-ago, time.Hour, func(int) float64 { return 0 }), "pod", "old")
+			w.sendLate(25*time.Second, during(began, time.Hour), "__name__", "errors", "host", "0", "pod", "new")
+			w.install(20*time.Minute, groupOf("g", `{alert: Errors, expr: "sum by (host) (max_over_time(errors[30m])) > 0"}`))
+			w.requirePagedAfter("Errors", 0, delay+prompt+2*retryEvery)
+		})
+	}
+}

@@ -45,7 +45,7 @@ func TestAnAlertWaitsForTheInputsOfAnyFunction(t *testing.T) {
 }
 
 func TestAnAlertWaitsForASlowSeries(t *testing.T) {
-	for _, every := range []time.Duration{4 * time.Minute, 5 * time.Minute, 20 * time.Minute} {
+	for _, every := range []time.Duration{4 * time.Minute, 5 * time.Minute, time.Hour} {
 		t.Run(every.String(), func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
 				name, due := labels.FromStrings("__name__", "depth", "host", "0"), time.Now().Add(3*time.Minute)
@@ -101,9 +101,11 @@ func TestAQuickRestoreDoesNotPageThatHostsHaveStopped(t *testing.T) {
 
 func TestATeamsRuleYieldsASeriesWhileASenderWritesIt(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		w.isTeam.Store(true)
 		w.scrape(2, "work", one)
-		w.install(time.Minute+7*time.Second, groupOf("g", `{record: "job:work", expr: work * 99}`))
+		w.revise([]plan.RuleGroup{groupOf("g", `{record: "job:work", expr: work * 99}`)})
+		w.groups[0].Yields = []string{"job:work"}
+		w.announce()
+		time.Sleep(time.Minute + 7*time.Second)
 		began, name := time.Now(), labels.FromStrings("__name__", "job:work", "host", "0")
 		for range 20 {
 			w.put(name, time.Now().UnixMilli(), 5)

@@ -23,11 +23,11 @@ import (
 // sentTimes has when senders have each of some series, by the bytes of its labels.
 type sentTimes map[string]pane.Spans
 
-// readSent returns the series that some rules of an owner must yield in a span, and charges them to the hold of ctx.
-func (r *Ruler) readSent(ctx context.Context, owner string, rules []*spec, span pane.Span) (sentTimes, error) {
-	rules = slices.DeleteFunc(slices.Clone(rules), func(s *spec) bool { return s.Record == "" })
+// readSent returns the series that some rules of a group must yield in a span, and charges them to the hold of ctx.
+func (r *Ruler) readSent(ctx context.Context, d *definition, rules []*spec, span pane.Span) (sentTimes, error) {
+	rules = slices.DeleteFunc(slices.Clone(rules), func(s *spec) bool { return !slices.Contains(d.installed.Yields, s.Record) })
 	sent := sentTimes{}
-	if len(rules) == 0 || !r.env.IsTeam(owner) {
+	if len(rules) == 0 {
 		return sent, nil
 	}
 	gives, metrics := rules[0].gives, []string{}

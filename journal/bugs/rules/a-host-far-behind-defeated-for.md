@@ -10,9 +10,12 @@
 
 **Set aside.** To make every change wait until its time closes would put off a dead host's page by up to 2 more minutes.
 
-**Test.** `TestAHostThatIsFarBehindDoesNotDefeatFor`.
+**A wrong guess.** At first any series that was that far overdue counted. A new tester found that a pod which had ended 10 minutes before put its host's page off from 22 s to 126.
+Now the lookback must still reach the series, and it must be seen to advance within its interval.
 
-**Cost.** For some minutes after a host has died, an alert over it that only late samples show waits for the whole patience.
+**Tests.** `TestAHostThatIsFarBehindDoesNotDefeatFor`, `TestASeriesThatHasEndedDoesNotDelayItsHostsPage`.
+
+**Cost.** For 5 minutes after a series has stopped with no marker, an alert over it that only late samples show waits for one more scrape.
 
 **What is left,** by reading. An alert on a recorded series keeps more times open, and those past the patience count at once. So a host that is behind by more than the patience and the `for` together
 can still defeat it. So can one whose bad sample arrives just as the group moves.

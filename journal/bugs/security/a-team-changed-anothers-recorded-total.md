@@ -12,3 +12,6 @@ Rules that select their own series by a label, as Sloth's do, still share names.
 **Test.** `TestATeamCannotAddToWhatAnotherReadsAsItsOwn`.
 
 **Cost.** A team that records a name and reads all of it keeps later teams from that name, until an admin installs theirs once. Rules that run already are left alone.
+
+**What is left.** A new tester showed that the total still changes if its owner does not record the metric, but sums what a sender or a third owner writes.
+To refuse that too would let any reader of a shared name keep all other teams from it.

@@ -23,18 +23,6 @@ type intruder struct {
 // HasIntruders reports whether StopIntruders would change an owner's install.
 func (s *State) HasIntruders(owner string) bool { return len(s.intrudersOf(owner)) > 0 }
 
-// LacksTeamMarks reports whether MarkTeams would change an owner.
-func (s *State) LacksTeamMarks() bool {
-	return slices.ContainsFunc(s.Catalog().Owners, func(o plan.Owner) bool { return o.ByTeam != s.Wanted(o.Install.ID).ByTeam })
-}
-
-// MarkTeams tells engines which owners are teams, which a controller of 0.5.0 does not.
-func (c *Change) MarkTeams() {
-	for i, o := range c.head.Catalog.Owners {
-		c.head.Catalog.Owners[i].ByTeam = c.Wanted(o.Install.ID).ByTeam
-	}
-}
-
 func (s *State) intrudersOf(team string) (found []intruder) {
 	owner := s.Catalog().Owner(team)
 	if w := s.Wanted(owner.Install.ID); !w.ByTeam || w.RulesChecked || owner.Lost.ID != 0 {

@@ -160,6 +160,7 @@ func (c *Change) record(name string, id uint64, w Wanted) error {
 		w.Needs[i].Since = cmp.Or(since[w.Needs[i].Digest], install.Number)
 	}
 	w.RuleVersions = rulegroup.Revise(c.rightfulVersions(name), w.Groups, c.now+c.EnginesAhead)
+	markYields(w.RuleVersions, c.rightfulVersions(name), w.ByTeam)
 	err := c.keepInstall(name, install, c.Wanted(last.ID), w)
 	if wire.Is(err, wire.TooLarge) { // Earlier versions must not keep an install out. Their points then stay as they are.
 		w.RuleVersions = rulegroup.Current(w.RuleVersions)
@@ -173,7 +174,7 @@ func (c *Change) keepInstall(owner string, install plan.Install, last *Wanted, w
 	if err != nil {
 		return err
 	}
-	err = c.setOwner(plan.Owner{Name: owner, Install: install, ByTeam: w.ByTeam})
+	err = c.setOwner(plan.Owner{Name: owner, Install: install})
 	if err != nil {
 		return err
 	}

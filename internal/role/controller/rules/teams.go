@@ -228,3 +228,26 @@ func plannedName(owner, query string) string {
 	}
 	return owner + ": " + query
 }
+
+// markYields says, in the running versions of an install, which metrics must yield to senders. It takes the versions before.
+// A metric that an admin has installed for the team need not, since a Prometheus may record it too during a move.
+// Nor need one from release 0.5.0, which kept no record of who installed it.
+func markYields(versions, before []plan.RuleVersion, byTeam bool) {
+	isHanded := map[string]bool{}
+	for _, version := range rulegroup.Current(before) {
+		for _, o := range rulegroup.Outputs(version.RuleGroup) {
+			isHanded[o.Name] = isHanded[o.Name] || !o.IsAlert && !slices.Contains(version.Yields, o.Name)
+		}
+	}
+	for i, version := range versions {
+		if version.Until != 0 {
+			continue
+		}
+		versions[i].Yields = nil
+		for _, o := range rulegroup.Outputs(version.RuleGroup) {
+			if byTeam && !o.IsAlert && !isHanded[o.Name] && !slices.Contains(versions[i].Yields, o.Name) {
+				versions[i].Yields = append(versions[i].Yields, o.Name)
+			}
+		}
+	}
+}
