@@ -116,3 +116,19 @@ func TestACommandForAFleetLeavesAnAgentThatWasMadeByHandItsSources(t *testing.T)
 	run(machines, certsCommand{Machine: []string{"core"}, Sources: launch.Sources{"host=db"}})
 	require.Equal(t, wire.Scope{"host=db"}, scopeIn(t, dir, "core", "agent-core-0"))
 }
+
+func TestAnAgentThatScrapesKeepsTheSourceOfItsIDWhenItIsConfined(t *testing.T) {
+	dir, fleet := t.TempDir(), filepath.Join(t.TempDir(), "fleet.yaml")
+	run := func(sources string) wire.Scope {
+		require.NoError(t, os.WriteFile(fleet, []byte(`
+roles: {agent: {sources: ['`+sources+`'], flags: {scrape-config: scrape.yml}}}
+machines: [{name: web, run: {raw: 1, controller: 1, aggregator: 1, engine: 1, agent: 1}}]`), 0o600))
+		require.NoError(t, certsCommand{Dir: dir, Fleet: fleet, Valid: model.Duration(time.Hour)}.Run())
+		return scopeIn(t, dir, "web", "agent-web-0")
+	}
+	require.Equal(t, wire.Scope{"host=web"}, run("host={machine}"))
+	require.Equal(t, wire.Scope{wire.AnySource}, run("any"))
+	for range 2 {
+		require.Equal(t, wire.Scope{"host=web", "host=agent-web-0"}, run("host={machine}"))
+	}
+}

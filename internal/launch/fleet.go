@@ -55,16 +55,17 @@ func (f *Fleet) Machine(name string) (*Machine, error) {
 	return nil, fmt.Errorf("the fleet has no machine %q; give --machine a name from the file, such as %s", name, f.Machines[0].Name)
 }
 
-// MachineRunning returns the machine of that name if the description has it run a node, and otherwise nil. The fleet may be nil.
-func (f *Fleet) MachineRunning(name string, node wire.Identity) *Machine {
+// MemberOf returns a node and its machine, or nil unless the description has it on the machine of that name. The fleet may be nil.
+func (f *Fleet) MemberOf(name string, node wire.Identity) (*Machine, *Member) {
 	if f == nil || f.byName[name] == nil {
-		return nil
+		return nil, nil
 	}
-	machine := f.byName[name]
-	if !slices.ContainsFunc(machine.Members, func(m *Member) bool { return m.Identity == node }) {
-		return nil
+	for _, member := range f.byName[name].Members {
+		if member.Identity == node {
+			return member.machine, member
+		}
 	}
-	return machine
+	return nil, nil
 }
 
 // WithRole returns the nodes of a role.

@@ -90,7 +90,7 @@ func (f *Fleet) SourceLabelsOrDefault() plan.SourceLabels {
 // Scrapes reports whether the node is an agent that the description gives targets.
 func (m *Member) Scrapes() bool { return m.Role == wire.Agent && m.keys().Flags["scrape-config"] != "" }
 
-// OwnSources returns the sources under which an agent can store its scrapes. It needs one of them.
+// OwnSources returns the sources under which an agent can store its scrapes, that of its id first. It needs one of them.
 func (f *Fleet) OwnSources(agent *Member) []string {
 	label := f.SourceLabelsOrDefault()[0]
 	return []string{label + "=" + agent.ID, label + "=" + agent.machine.Name}

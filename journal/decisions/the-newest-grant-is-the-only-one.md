@@ -17,6 +17,8 @@ Raw nodes keep each agent's grants in their own folders, so a restore revives no
 A log would have needed a new kind of record, which 0.5.0 must be able to read, and enrolment works without the bucket.
 
 A rebuilt host may have an older, wider token. It gets the sources that both have, so it still enrols by itself.
+A model that tested the fix took a rebooting host's id with a leaked, narrower token. Revoking that token did not bring the host back, and the host enrolled again with fewer sources, so its senders dropped samples.
+A grant is now void once its token or signer is revoked, and a running agent is refused where it would be cut down.
 A grant that is dated in the future counts only from that time, or a stolen signer could lock an id out for good.
 
 ## Revocations

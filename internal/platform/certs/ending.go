@@ -54,8 +54,8 @@ func (c *Credential) noteCaller(chain []*x509.Certificate) {
 	if holderOf(chain[0]).Role == wire.Agent {
 		c.peers.note(chain)
 		c.unconfined.note(chain[0])
-		c.grants.add(usedGrantOf(chain[0]))
-		c.shutOut.forget(holderOf(chain[0]).ID)
+		c.grants.add(usedGrantOf(chain))
+		c.shutOut.noteAccepted(holderOf(chain[0]).ID)
 	}
 }
 

@@ -33,10 +33,26 @@ type UsedGrant struct {
 	// Granted is in Unix nanoseconds, by the admin's clock.
 	Granted int64      `json:"granted"`
 	Sources wire.Scope `json:"sources"`
+	// Token is empty unless the certificate was enrolled. Signer is then when its signer was granted.
+	Token  string `json:"token,omitempty"`
+	Signer int64  `json:"signer,omitempty"`
 }
 
-func usedGrantOf(agent *x509.Certificate) UsedGrant {
-	return UsedGrant{Agent: holderOf(agent).ID, Granted: originOf(agent).granted.UnixNano(), Sources: ScopeOf(agent)}
+func usedGrantOf(chain []*x509.Certificate) UsedGrant {
+	from := originOf(chain[0])
+	g := UsedGrant{Agent: holderOf(chain[0]).ID, Granted: from.granted.UnixNano(), Sources: ScopeOf(chain[0]), Token: from.token}
+	if issuer := chain[len(chain)-1]; isSigner(issuer) {
+		g.Signer = originOf(issuer).granted.UnixNano()
+	}
+	return g
+}
+
+// isVoid reports whether the token or the signer of a grant has been revoked. A thief may have used it, so it ends nothing.
+func (g UsedGrant) isVoid(revoked revocations) bool {
+	isRevoked := func(holder wire.Identity, granted int64) bool {
+		return revoked.checkGrant(holder, origin{granted: time.Unix(0, granted)}) != nil
+	}
+	return g.Token != "" && isRevoked(wire.Identity{Role: wire.Token, ID: g.Token}, g.Granted) || g.Signer != 0 && isRevoked(Signer, g.Signer)
 }
 
 // ends reports whether using g ends an agent's other grant.
@@ -44,15 +60,16 @@ func (g UsedGrant) ends(other UsedGrant) bool {
 	return g.Granted > other.Granted && !g.Sources.Covers(other.Sources)
 }
 
-// implies reports whether g ends every grant that another does.
+// implies reports whether g ends every grant that another does, whatever is revoked later.
 func (g UsedGrant) implies(other UsedGrant) bool {
-	return g.Granted >= other.Granted && other.Sources.Covers(g.Sources)
+	outlasts := g.Token == "" && g.Signer == 0 || g.Token == other.Token && g.Signer == other.Signer
+	return outlasts && g.Granted >= other.Granted && other.Sources.Covers(g.Sources)
 }
 
 // GrantCursor says how many of one process's grants a caller has. The zero value has none.
 type GrantCursor struct{ Process, Count uint64 }
 
-// usedGrants has, for each agent, the grants that no other implies. That is one, unless its sources have been widened.
+// usedGrants has, for each agent, the grants that no other implies. That is one, unless it has been widened or has used several tokens.
 // The zero value is empty.
 type usedGrants struct {
 	mu      sync.RWMutex
@@ -72,11 +89,11 @@ type numberedGrant struct {
 }
 
 // check fails for an agent's certificate that a later grant has ended.
-func (u *usedGrants) check(certificate *x509.Certificate) error {
-	if holderOf(certificate).Role != wire.Agent {
+func (u *usedGrants) check(chain []*x509.Certificate, revoked revocations) error {
+	if holderOf(chain[0]).Role != wire.Agent {
 		return nil
 	}
-	if later := u.ending(usedGrantOf(certificate)); len(later) > 0 {
+	if later := u.ending(usedGrantOf(chain), revoked); len(later) > 0 {
 		return fmt.Errorf("its sources were changed at %s, so this needs a certificate or a join token that was made since",
 			time.Unix(0, later[0].Granted).UTC().Format(time.RFC3339))
 	}
@@ -84,11 +101,11 @@ func (u *usedGrants) check(certificate *x509.Certificate) error {
 }
 
 // ending returns the grants that have ended one.
-func (u *usedGrants) ending(g UsedGrant) (later []UsedGrant) {
+func (u *usedGrants) ending(g UsedGrant, revoked revocations) (later []UsedGrant) {
 	u.mu.RLock()
 	defer u.mu.RUnlock()
 	for _, known := range u.byAgent[g.Agent] {
-		if known.ends(g) {
+		if known.ends(g) && !known.isVoid(revoked) {
 			later = append(later, known.UsedGrant)
 		}
 	}
@@ -96,8 +113,8 @@ func (u *usedGrants) ending(g UsedGrant) (later []UsedGrant) {
 }
 
 // remaining returns the sources of a grant that no later one has taken away, if there are any.
-func (u *usedGrants) remaining(g UsedGrant) (_ wire.Scope, hasAny bool) {
-	for _, later := range u.ending(g) {
+func (u *usedGrants) remaining(g UsedGrant, revoked revocations) (_ wire.Scope, hasAny bool) {
+	for _, later := range u.ending(g, revoked) {
 		g.Sources = g.Sources.Shared(later.Sources)
 		if len(g.Sources) == 0 {
 			return nil, false

@@ -17,6 +17,9 @@ const (
 	MaxRefused = 10
 	// rememberRefusedFor outlasts the time between two scrapes of any series that does not go stale.
 	rememberRefusedFor = 5 * time.Minute
+	// While an agent's id is accepted too, its refusals are reported only if they have gone on for switchWithin, and until they pause for refusedAgainWithin.
+	// The calls that are under way when it takes up a new certificate are no problem, but a second holder of the old one is.
+	switchWithin, refusedAgainWithin = 5 * time.Second, 90 * time.Second
 )
 
 // Refused is an agent whose samples are refused for its certificate. It has either a Source or a Why.
@@ -66,7 +69,13 @@ type refusedCallers struct {
 
 type datedRefusal struct {
 	Refused
-	at time.Time
+	first, at time.Time
+	// accepted is set if the agent has had a call accepted since the first.
+	accepted bool
+}
+
+func (d datedRefusal) isOver() bool {
+	return time.Since(d.at) > rememberRefusedFor || d.accepted && time.Since(d.at) > refusedAgainWithin
 }
 
 func (r *refusedCallers) note(refused Refused) {
@@ -75,24 +84,34 @@ func (r *refusedCallers) note(refused Refused) {
 	if r.byAgent == nil {
 		r.byAgent = map[string]datedRefusal{}
 	}
-	if _, known := r.byAgent[refused.Agent]; known || len(r.byAgent) < maxSightings {
-		r.byAgent[refused.Agent] = datedRefusal{refused, time.Now()}
+	last, known := r.byAgent[refused.Agent]
+	if !known || last.isOver() {
+		last = datedRefusal{first: time.Now()}
+	}
+	if known || len(r.byAgent) < maxSightings {
+		last.Refused, last.at = refused, time.Now()
+		r.byAgent[refused.Agent] = last
 	}
 }
 
-func (r *refusedCallers) forget(agent string) {
+func (r *refusedCallers) noteAccepted(agent string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.byAgent, agent)
+	if last, known := r.byAgent[agent]; known {
+		last.accepted = true
+		r.byAgent[agent] = last
+	}
 }
 
 func (r *refusedCallers) first() []Refused {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.byAgent, func(_ string, last datedRefusal) bool { return time.Since(last.at) > rememberRefusedFor })
+	maps.DeleteFunc(r.byAgent, func(_ string, last datedRefusal) bool { return last.isOver() })
 	var all []Refused
 	for _, last := range r.byAgent {
-		all = append(all, last.Refused)
+		if !last.accepted || last.at.Sub(last.first) >= switchWithin {
+			all = append(all, last.Refused)
+		}
 	}
 	return FirstRefused(all)
 }

@@ -30,7 +30,7 @@ type Enrolment struct {
 
 // Enrol makes the first certificate of an agent, for a caller with a join token. If the token allows that, it asks
 // mayHaveID, with the token's pods or nil.
-func (c *Credential) Enrol(ctx context.Context, id string, request []byte, mayHaveID func(*Pods) error) (Enrolment, error) {
+func (c *Credential) Enrol(ctx context.Context, id string, request []byte, isRunning bool, mayHaveID func(*Pods) error) (Enrolment, error) {
 	v, chain := c.current(), callerChain(ctx)
 	if len(chain) == 0 || holderOf(chain[0]).Role != wire.Token {
 		return Enrolment{}, wire.Errorf(wire.Denied, "an agent enrols with a join token")
@@ -53,8 +53,10 @@ func (c *Credential) Enrol(ctx context.Context, id string, request []byte, mayHa
 		scope = append(scope, strings.ReplaceAll(source, IDPlaceholder, id))
 	}
 	// A host that is rebuilt may have an older token than the last that it used.
-	scope, hasAny := c.grants.remaining(UsedGrant{Agent: id, Granted: from.granted.UnixNano(), Sources: scope})
-	if !hasAny {
+	// One that is running has senders, which would drop what it may no longer write. They keep it while it is shut out.
+	offered := scope
+	scope, hasAny := c.grants.remaining(UsedGrant{Agent: id, Granted: from.granted.UnixNano(), Sources: offered}, v.revoked)
+	if !hasAny || isRunning && !scope.Covers(offered) {
 		return Enrolment{}, wire.Errorf(wire.Denied, "%s has been given other sources since the join %s was made; make a new one", agent, token)
 	}
 	// A request that can never succeed hears that first, and not that it should wait.

@@ -300,3 +300,22 @@ func TestATokenDoesNotTakeTheIDOfAHostThatIsStillCalling(t *testing.T) {
 	client.CloseIdleConnections()
 	require.NoError(t, second.Join(t.Context()), "the host has been rebuilt")
 }
+
+func TestRevokingATokenUndoesWhatAThiefEndedWithIt(t *testing.T) {
+	w := newWorld(t)
+	wider := certs.Terms{IDs: forWeb.IDs, Sources: wire.Scope{"host=*"}, Life: time.Hour}
+	former, unconfined := w.enrolled("web-1", w.token("former", certs.Terms{IDs: forWeb.IDs, Sources: wire.Scope{wire.AnySource}, Life: time.Hour}))
+	host, rightful := w.enrolled("web-1", w.token("own", wider))
+	thief, stolen := w.enrolled("web-1", w.token("leaked", certs.Terms{IDs: forWeb.IDs, Sources: wire.Scope{"host={id}"}, Life: time.Hour}))
+	require.NoError(t, w.renewNow(host, rightful))
+	require.NoError(t, w.renewNow(thief, stolen))
+	require.ErrorContains(t, w.renewNow(host, rightful), "its sources were changed")
+	own, err := certs.LoadToken(host.JoinToken, host.ID)
+	require.NoError(t, err)
+	require.ErrorContains(t, host.enrol(t.Context(), own, rightful), "has been given other sources", "its senders would drop their samples")
+
+	w.revoke(wire.Token, "leaked")
+	require.ErrorContains(t, w.renewNow(former, unconfined), "its sources were changed")
+	require.NoError(t, w.renewNow(host, rightful))
+	require.Equal(t, wider.Sources, rightful.Scope())
+}

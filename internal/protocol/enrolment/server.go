@@ -54,7 +54,7 @@ func Serve(s wire.Server, credential *certs.Credential, others Others, log *slog
 		return
 	}
 	Enrol.Handle(s, func(ctx context.Context, r EnrolRequest) (certs.Enrolment, error) {
-		enrolment, err := credential.Enrol(ctx, r.ID, r.Request, func(pods *certs.Pods) error {
+		enrolment, err := credential.Enrol(ctx, r.ID, r.Request, r.Proof != nil, func(pods *certs.Pods) error {
 			if pods != nil {
 				return checkPod(ctx, *pods, r.PodToken, r.ID) // Kubernetes says whose id it is.
 			}

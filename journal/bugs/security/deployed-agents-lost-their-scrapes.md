@@ -18,4 +18,8 @@ Raw nodes now note each agent that sends a source which it lacks, or whose certi
 
 **Test.** `TestAFleetThatIsDeployedByTheManualStoresItsScrapes`.
 
-**Cost.** An agent that is moved between `any` and `host={machine}` changes the `host` of its scrapes. Refusals for other causes than the certificate are still only in the sender's reply, the agent's metrics and the report of limits.
+The first version chose anew at each scrape. A model that tested it moved an agent between `any` and `host={machine}`, and its target counted under both names.
+An agent now notes in a file that it has taken the machine's name, and `terrace certs` does not take a scraping agent's id away.
+`TestScrapesKeepTheirNameForAsLongAsTheCertificateAllows` and `TestAnAgentThatScrapesKeepsTheSourceOfItsIDWhenItIsConfined` show those.
+
+**Left.** An agent that was widened, and then loses its folder, goes back to its id. Refusals for other causes than the certificate are still only in the sender's reply, the agent's metrics and the report of limits.
