@@ -201,7 +201,7 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			p.flag("controllers", strings.Join(slices.Concat(controllers[first:], controllers[:first]), ","))
 		}
 		if m.Role == wire.Agent {
-			p.flag("machine", machine.Name)
+			p.Env = append(p.Env, "TERRACE_MACHINE="+machine.Name) // A flag would stop a binary of 0.5.0 that is put back under this process.
 		}
 		if m.Role == wire.Controller {
 			p.flag("agent-memory", f.leastAgentMemory())

@@ -27,6 +27,9 @@ The same call carries the list, both ways. The authority signs it, since otherwi
 The first version remembered a passed list for good, as nodes do their folder's. The thief of an authority could then have revoked every server until 2100, past the move to a new one.
 So a passed list counts only while its authority is trusted.
 
+The tester also revoked the signer and copied one folder. The revocation spread and the new signer did not, so other servers refused every agent that enrolled again. The list now carries that signer.
+Status compares only signed lists, since a former authority's revocations reach no new node.
+
 An agent whose renewal is refused now tries any token. While raw nodes merely do not answer, it still ignores an older one.
 
 ## Costs

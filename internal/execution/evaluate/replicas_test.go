@@ -76,7 +76,7 @@ func TestAnAgentsCopyShowsWhatTheStoreShows(t *testing.T) {
 	} {
 		for _, input := range []string{selector, "last_over_time(" + selector + "[5m])", "count by (__name__, host) (" + selector + ")"} {
 			s := &plan.Summary{Kind: plan.Series, Input: input}
-			require.Equal(t, mayHaveBeats, evaluate.MaySelectBeats(s), input)
+			require.Equal(t, mayHaveBeats, pull.MaySelectBeats(s), input)
 			e, wanted := prepare(t, s), want(s, 10*minute, 12*minute)
 			expected := askPrometheus(t, replica.View(remote), input, s.Grid.Times(wanted.Span))
 			compare(t, input+" on an agent", expected, read(t, s, e.Panes(t.Context(), local, hostA, []pull.Want{wanted})[0]), false)

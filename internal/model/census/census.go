@@ -55,6 +55,17 @@ func (r Report) CompletedBy(last Report) Report {
 	return r
 }
 
+// After returns what a report is still good for after so many milliseconds. Sources may have fallen silent since, which it does not have as such.
+func (r Report) After(age int64) Report {
+	hasOverdue := func(r Report) bool { return len(r.Overdue.Sources)+r.Overdue.Unlisted.Sources > 0 }
+	isAnyBehind := hasOverdue(r) || slices.ContainsFunc(r.Regions, func(part Shard) bool { return hasOverdue(part.Report) })
+	if age <= SilentAhead || !isAnyBehind && age <= BehindFor-surelyOverdue {
+		return r
+	}
+	silent, _ := r.OnlySilent()
+	return silent
+}
+
 // OnlySilent returns what a later report can be completed by, after a time in which more sources may have stopped.
 func (r Report) OnlySilent() (_ Report, hasAny bool) {
 	silent := Unknown.CompletedBy(r)

@@ -35,3 +35,19 @@ func TestAReportThatIsStillSearchingKeepsTheSilentSourcesOfTheLast(t *testing.T)
 		assert.Equal(t, c.want, New(Shard{Report: completed}).Count(stopped+minute, pane.Selector{}).Silent, name)
 	}
 }
+
+func TestASearchIsInDoubtIfSourcesMayHaveFallenSilentSinceTheLastReport(t *testing.T) {
+	behind := NewReport([]pane.Progress{{Source: "a", Lags: []pane.Lag{{Spans: pane.Spans{{From: 1, To: BehindFor}}}}}}, nil)
+	for name, c := range map[string]struct {
+		last        Report
+		mayBeTooLow bool
+	}{
+		"a quick failover":         {behind.After(30_000), false},
+		"some were behind":         {behind.After(2 * minute), true},
+		"all were punctual":        {Report{}.After(2 * minute), false},
+		"but that was long ago":    {Report{}.After(6 * minute), true},
+		"the engine has no report": {Unknown.After(0), true},
+	} {
+		assert.Equal(t, c.mayBeTooLow, New(Shard{Report: Report{Searching: true}.CompletedBy(c.last)}).Doubt().MayBeTooLow(), name)
+	}
+}

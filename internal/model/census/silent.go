@@ -17,6 +17,10 @@ const (
 	BehindFor = 5 * minute
 	// SilentFor is how long after its last sample a source is forgotten.
 	SilentFor = 24 * 60 * minute
+	// SilentAhead is how long before it counts as silent a source is reported so. Raw answers are newer than the last round.
+	SilentAhead = minute
+	// surelyOverdue is how long after its last sample a report lists a source that sends at least each minute.
+	surelyOverdue = 90_000
 
 	minute = int64(time.Minute / time.Millisecond)
 )

@@ -32,7 +32,9 @@ type revocations map[wire.Identity]time.Time
 type revokedList struct {
 	Version int                  `json:"version"`
 	Revoked map[string]time.Time `json:"revoked"`
-	// Signature is the authority's, of the list as encode writes it. Only a list that has one is passed from node to node.
+	// Signer is the certificate of the signer that raw nodes are to use, in PEM. A node that hears of the last one's revocation needs it.
+	Signer string `json:"signer,omitempty"`
+	// Signature is the authority's, of the rest as encodeWith writes it. Only a list that has one is passed from node to node.
 	Signature []byte `json:"signature,omitempty"`
 }
 
@@ -77,10 +79,10 @@ func readIfThere(path string) ([]byte, error) {
 	return text, err
 }
 
-func (r revocations) encode() []byte { return r.encodeWith(nil) }
+func (r revocations) encode() []byte { return r.encodeWith("", nil) }
 
-func (r revocations) encodeWith(signature []byte) []byte {
-	list := revokedList{Version: revokedVersion, Revoked: map[string]time.Time{}, Signature: signature}
+func (r revocations) encodeWith(signer string, signature []byte) []byte {
+	list := revokedList{Version: revokedVersion, Revoked: map[string]time.Time{}, Signer: signer, Signature: signature}
 	for holder, at := range r {
 		list.Revoked[string(holder.Role)+":"+holder.ID] = at.UTC()
 	}
@@ -206,7 +208,7 @@ func (c *Credential) Remember(dir string) {
 	c.addToSeen(v.revoked)
 	signed, _ := readIfThere(filepath.Join(dir, signedFile))
 	_ = c.keepSigned(v, signed) // If there is none that can be used, other nodes have it.
-	v.revoked = c.allRevoked(v)
+	v.revoked, c.read = c.allRevoked(v), time.Time{} // The next use takes up that list's signer.
 	if c.holder.Role == wire.Raw {
 		c.grants.load(dir)
 	}

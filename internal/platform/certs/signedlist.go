@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
 // Nodes pass the list of revocations to each other. The authority signs it, so that no node's key can shut another out.
@@ -33,15 +34,17 @@ func (a *Authority) signList(r revocations) ([]byte, error) {
 	if !ok || a.pair.Leaf.PublicKeyAlgorithm != x509.ECDSA {
 		return r.encode(), nil // Another program has made this authority. Its lists must be copied to each node.
 	}
-	digest := sha256.Sum256(r.encode())
+	signer := string(encodeAll(certificatesIn(a.signer)))
+	digest := sha256.Sum256(r.encodeWith(signer, nil))
 	signature, err := key.Sign(nil, digest[:], crypto.SHA256)
-	return r.encodeWith(signature), err
+	return r.encodeWith(signer, signature), err
 }
 
 // signedList is a list whose signature has been checked.
 type signedList struct {
 	SignedRevocations
 	revoked   revocations
+	signer    string
 	authority *x509.Certificate
 }
 
@@ -55,10 +58,10 @@ func (v *version) verifyList(text []byte) (signedList, error) {
 	if err != nil {
 		return signedList{}, err
 	}
-	signed := revoked.encode()
+	signed := revoked.encodeWith(list.Signer, nil)
 	for _, authority := range certificatesIn([]byte(v.authorities)) {
 		if !isSigner(authority) && authority.CheckSignature(x509.ECDSAWithSHA256, signed, list.Signature) == nil {
-			return signedList{SignedRevocations{Text: text, Newest: revoked.newest()}, revoked, authority}, nil
+			return signedList{SignedRevocations{Text: text, Newest: revoked.newest()}, revoked, list.Signer, authority}, nil
 		}
 	}
 	return signedList{}, errors.New("no authority that this node trusts has signed the list of revocations")
@@ -80,7 +83,7 @@ func (c *Credential) keepSigned(v *version, text []byte) error {
 	}
 	list.revoked = c.signed[string(list.authority.Raw)].revoked.with(list.revoked)
 	if last := c.signed[string(list.authority.Raw)]; last.Newest > list.Newest {
-		list.SignedRevocations = last.SignedRevocations
+		list.SignedRevocations, list.signer = last.SignedRevocations, last.signer
 	}
 	if c.signed == nil {
 		c.signed = map[string]signedList{}
@@ -140,14 +143,26 @@ func (c *Credential) AddRevocations(text []byte) error {
 		c.version.Store(&next)
 		slog.Info("Took up revocations from another node", "revoked", len(all))
 	}
+	c.read = time.Time{} // The next use takes up the list's signer.
 	return nil
 }
 
-// NewestRevocation returns the time of the last revocation that the holder refuses, in Unix nanoseconds, or 0 if it has none.
+// passedSigners returns the signers of the signed lists, in PEM. An agent needs none but its own. The caller holds rereading.
+func (c *Credential) passedSigners() (signers string) {
+	if c.holder.Role == wire.Agent {
+		return ""
+	}
+	for _, authority := range slices.Sorted(maps.Keys(c.signed)) {
+		signers += "\n" + c.signed[authority].signer
+	}
+	return signers
+}
+
+// NewestRevocation returns the Newest of SignedRevocations. Others may be of a former authority, and reach no new node.
 // It is nil for a nil credential.
 func (c *Credential) NewestRevocation() *int64 {
 	if c == nil {
 		return nil
 	}
-	return new(c.current().revoked.newest())
+	return new(c.SignedRevocations().Newest)
 }

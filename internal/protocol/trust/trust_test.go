@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/enrolment"
 )
 
 var web = wire.Identity{Role: wire.Agent, ID: "web"}
@@ -22,13 +23,15 @@ var web = wire.Identity{Role: wire.Agent, ID: "web"}
 // world is an authority. Each holder has a folder of its own, as on its own machine.
 type world struct {
 	*certs.Authority
-	t *testing.T
+	t   *testing.T
+	dir string
 }
 
 func newWorld(t *testing.T) world {
-	authority, _, err := certs.OpenAuthority(t.TempDir())
+	dir := t.TempDir()
+	authority, _, err := certs.OpenAuthority(dir)
 	require.NoError(t, err)
-	return world{authority, t}
+	return world{authority, t, dir}
 }
 
 // issue makes a new folder.
@@ -48,7 +51,7 @@ func (w world) copyList(to *certs.Credential) {
 	to.Reread()
 }
 
-// raw starts a node that serves only this package's call.
+// raw starts a node that serves only this package's call, and enrolments.
 func (w world) raw(id, data string) *node.Node {
 	folder := filepath.Dir(w.issue(wire.Identity{Role: wire.Raw, ID: id}).File)
 	config := node.Config{ID: id, Data: data, Listen: "127.0.0.1:0", PeerListen: "127.0.0.1:0", Certs: folder, LogLevel: slog.LevelError}
@@ -56,6 +59,7 @@ func (w world) raw(id, data string) *node.Node {
 	go func() {
 		ended <- node.Run(w.t.Context(), wire.Raw, config, func(ctx context.Context, n *node.Node) error {
 			Serve(n.Peers, n.Credential)
+			enrolment.Serve(n.Peers, n.Credential, enrolment.Others{}, n.Log)
 			started <- n
 			<-ctx.Done()
 			return nil
@@ -167,4 +171,20 @@ func TestOnlyATrustedAuthorityRevokes(t *testing.T) {
 	require.Equal(t, 1, engine.Revocations())
 	trust(own)
 	require.Zero(t, engine.Revocations())
+}
+
+func TestTheSignerThatReplacesARevokedOneIsPassedOnWithTheList(t *testing.T) {
+	w := newWorld(t)
+	informed, other := w.raw("informed", t.TempDir()), w.raw("other", t.TempDir())
+	require.NoError(t, w.Revoke([]wire.Identity{certs.Signer}))
+	w.copyList(informed.Credential)
+	require.NoError(t, w.IssueToken("web", certs.Terms{IDs: []string{web.ID}, Sources: wire.Scope{"host=web"}, Life: time.Hour}, time.Hour))
+	host := &enrolment.Agent{Config: enrolment.Config{JoinToken: certs.TokenFile(w.dir, "web")}, ID: web.ID, Dir: t.TempDir(), RawURLs: []string{informed.URL}, Log: informed.Log}
+	require.NoError(t, host.Join(t.Context()))
+	enrolled, err := certs.Load(host.Dir, web)
+	require.NoError(t, err)
+
+	require.Error(t, w.call(enrolled, other))
+	require.NoError(t, w.call(other.Credential, informed))
+	require.NoError(t, w.call(enrolled, other))
 }

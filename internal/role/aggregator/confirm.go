@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
@@ -100,12 +99,12 @@ func checkBeatsHidden(p *plan.Plan, request pull.PanesRequest, reply pull.PanesR
 	if len(reply.Copies) == 0 || reply.HidesBeats {
 		return nil
 	}
-	isAtRisk := evaluate.AnyMaySelectBeats(p, request.Wants)
+	isAtRisk := pull.AnyMaySelectBeats(p, request.Wants)
 	for i, along := range request.Along[:min(len(request.Along), len(reply.Along))] {
-		isAtRisk = isAtRisk || len(reply.Along[i]) > 0 && evaluate.AnyMaySelectBeats(p, along)
+		isAtRisk = isAtRisk || len(reply.Along[i]) > 0 && pull.AnyMaySelectBeats(p, along)
 	}
 	if isAtRisk {
-		return wire.Errorf(wire.Unavailable, "its release counts hidden series for a selector with no metric's name; upgrade it")
+		return pull.ErrCountsBeats
 	}
 	return nil
 }

@@ -27,8 +27,6 @@ const (
 	// lookUpWait is how long a round waits for a look-up that it has begun, and lookUpTimeout how long one batch may take.
 	lookUpWait, lookUpTimeout = 500 * time.Millisecond, time.Minute
 	lookUpBatch               = 32
-	// silentAhead is how long before it counts as silent a source is reported so. Raw answers are newer than the last round.
-	silentAhead = 60_000
 	// remembered is how long after it falls silent a metric is sure to be in a round's progress.
 	remembered = 4 * 60_000
 
@@ -138,7 +136,7 @@ func (h *sourceActivity) note(seen observation, now int64) {
 	case until > now:
 	case h.live && until < h.until:
 		// Most likely it has ended its series. But its agent may only have forgotten it.
-		h.reread(h.newest, h.until <= now+silentAhead)
+		h.reread(h.newest, h.until <= now+census.SilentAhead)
 	case !h.live:
 		h.noteWrites(seen.changed, now)
 	}
@@ -164,12 +162,12 @@ func (h *sourceActivity) noteMetrics(lags []pane.Lag, now int64) {
 	var listed pane.Metrics
 	for _, lag := range lags {
 		since := silentFrom(lag)
-		if since > now+silentAhead && len(silent) == 0 {
+		if since > now+census.SilentAhead && len(silent) == 0 {
 			break
 		}
 		for _, metric := range lag.Metrics {
 			delete(silent, metric)
-			if since <= now+silentAhead {
+			if since <= now+census.SilentAhead {
 				silent[metric] = since
 				listed = append(listed, metric)
 			}
@@ -201,7 +199,7 @@ func (h *sourceActivity) ended(ending evaluate.Ending, now int64) {
 		h.newest = max(h.newest, e.Newest)
 		delete(silent, metric)
 		since := e.Unended + census.BehindFor
-		if e.Open() && (since <= now+silentAhead || !h.live) {
+		if e.Open() && (since <= now+census.SilentAhead || !h.live) {
 			silent[metric] = since
 		}
 	}
@@ -318,7 +316,7 @@ func (s *silences) report(overdue []pane.Progress, regions map[string]string) ce
 	searching := s.hasUnseen
 	for name, h := range s.sources {
 		if !h.removed {
-			sources = append(sources, census.Source{Name: string(name), Live: h.until > s.now+silentAhead, Silent: h.silent})
+			sources = append(sources, census.Source{Name: string(name), Live: h.until > s.now+census.SilentAhead, Silent: h.silent})
 			searching = searching || h.unsearched
 		}
 	}

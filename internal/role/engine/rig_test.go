@@ -160,7 +160,7 @@ func (r *rig) serveShards(p *plan.Plan) {
 		var reflected pull.Reflected
 		samples := raw.Queryable(storeapi.ReadOptions{Observe: func(_ int, view storeapi.View) { reflected.Add(view.Position) }})
 		results := evaluator.Panes(ctx, samples, sources, request.Wants)
-		return sent.Reply(request, pull.PanesReply{Results: results, Reflects: reflected.Positions()})
+		return sent.Reply(request, pull.PanesReply{Results: results, Reflects: reflected.Positions(), HidesBeats: true})
 	})
 }
 

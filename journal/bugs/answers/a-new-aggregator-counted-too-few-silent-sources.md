@@ -31,6 +31,6 @@ The bound now counts only hosts that have sent nothing for six.
 An engine that had just started had no last report, so the count was too low until the search ended. It could fail its round, but a whole cluster's start would then wait for every search.
 
 Its checkpoint now has each shard's silent sources, and stands in for the last report if it is under five minutes old. An older one could show the ruler a region as lost that has long returned.
-More sources may have stopped meanwhile, and an emptied engine knows nothing. So until the search ends, answers warn that their counts may be too low. `terrace wait` waits up to 10 s for that.
+More sources may have stopped meanwhile, and an emptied engine knows nothing. A model that tested the fix found the same of a running engine, whose last report was minutes old and had the hosts as behind. So until the search ends, answers warn that their counts may be too low. `terrace wait` waits up to 10 s for that.
 
 `TestARegionStaysSilentWhileANewAggregatorLooksForItsEndAndEnginesAreNew` is no longer marked, and `TestAnEngineThatCannotKnowWhoIsSilentSaysSo` has the emptied engine.

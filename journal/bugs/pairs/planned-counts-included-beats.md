@@ -16,4 +16,5 @@ Panes of 0.5.0 are built again only where a selector could match a beat. An engi
 
 **Tests.** `TestAnAgentsCopyShowsWhatTheStoreShows`, `TestSavedPanesThatMayCountBeatsAreBuiltAgain` and `TestAStandInAnswersForAnAgentThatMayCountBeats`.
 
-**Left.** An upgraded engine takes such panes from an aggregator of 0.5.0. So restart aggregators before engines, or rebuild afterwards.
+The first version trusted aggregators and other engines. A model that tested it upgraded the engine first, which took the old panes again and kept them.
+Aggregators now mark their replies too (`TestPanesThatMayCountBeatsAreTakenOnlyFromAnAggregatorThatHidesThem`), and an engine does not copy such a summary from another.

@@ -225,6 +225,7 @@ func TestAnAnswerNamesALostRegionWhereverItsRangeEnds(t *testing.T) {
 			{Query: "sum(up)", Start: present - 600_000, End: present + 6*3_600_000, Step: 60_000},
 			{Query: "sum(up)", Start: present - 600_000, End: present + 6*3_600_000, Step: 60_000, Origin: query.FromStore},
 			{Query: fmt.Sprintf("sum(up @ %d)", present/1000), Start: present - 600_000, End: present - 600_000},
+			{Query: "sum(up offset (-5m*2))", Start: present - 600_000, End: present - 600_000},
 			{Query: "sum(up offset -10m)", Start: present - 600_000, End: present - 600_000},
 		} {
 			r.MaxLag = time.Minute

@@ -120,7 +120,12 @@ type transfer struct {
 
 // copyPass copies what the holders offer of some ledgers, for as long as a pass may take.
 func (c *Collector) copyPass(ctx context.Context, ledgers []*ledger) {
-	sources := c.askOffers(ctx, ledgers)
+	// A holder does not say whether its panes count beats, so such a bundle is pulled.
+	mayCountBeats := map[*bundle]bool{}
+	for _, l := range ledgers {
+		mayCountBeats[l.bundle] = mayCountBeats[l.bundle] || pull.MaySelectBeats(l.summary)
+	}
+	sources := c.askOffers(ctx, slices.DeleteFunc(slices.Clone(ledgers), func(l *ledger) bool { return mayCountBeats[l.bundle] }))
 	var transfers []*transfer
 	var cursors []objectlog.Position
 	c.update(func() {

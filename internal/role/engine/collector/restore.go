@@ -5,9 +5,9 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
@@ -63,7 +63,7 @@ func (c *Collector) restoreRound(round *SavedRound) {
 func (c *Collector) load(s *plan.Summary) *ledger {
 	loaded := c.store.Load(s)
 	l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, panes: c.store.Pin(s.Key), revisions: newRevisions()}
-	if c.restored == nil || !c.restored.HidesBeats && evaluate.MaySelectBeats(s) {
+	if c.restored == nil || !c.restored.HidesBeats && pull.MaySelectBeats(s) {
 		return l
 	}
 	i := slices.IndexFunc(c.restored.Fresh, func(held Held) bool { return held.Key == s.Key })

@@ -182,7 +182,7 @@ func (c *Collector) lastReportOf(id int) census.Report {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if s := c.shards[id]; s != nil {
-		return s.sources
+		return s.sources.After(c.clock.Now().UnixMilli() - c.asOf)
 	}
 	if c.completed > 0 {
 		return census.Report{} // The shard has been made since the last round.

@@ -1,4 +1,4 @@
-package evaluate
+package pull
 
 import (
 	"slices"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -28,9 +28,12 @@ func MaySelectBeats(s *plan.Summary) bool {
 }
 
 // AnyMaySelectBeats is MaySelectBeats for the summaries of some wants.
-func AnyMaySelectBeats(p *plan.Plan, wants []pull.Want) bool {
-	return slices.ContainsFunc(wants, func(want pull.Want) bool {
+func AnyMaySelectBeats(p *plan.Plan, wants []Want) bool {
+	return slices.ContainsFunc(wants, func(want Want) bool {
 		s := p.Summary(want.Key)
 		return s != nil && MaySelectBeats(s)
 	})
 }
+
+// ErrCountsBeats is for the reply of a node that does not say that it hides them.
+var ErrCountsBeats = wire.Errorf(wire.Unavailable, "its release counts hidden series for a selector with no metric's name; upgrade it")
