@@ -49,7 +49,7 @@ func TestAShortFileDescribesAWholeFleet(t *testing.T) {
 		"agent", "--id=agent-web007-1", "--listen=127.0.0.1:7001", "--peer-listen=:12202", "--advertise=https://web007:12202",
 		"--region=eu", "--memory=33554432B", "--log-level=warn", "--raw-url=https://10.0.0.1:8510,https://10.0.0.2:8510,https://10.0.0.3:8510",
 	})
-	require.Equal(t, []string{"GOGC=50"}, agents[1].Env)
+	require.Equal(t, []string{"TERRACE_MACHINE=web007", "GOGC=50"}, agents[1].Env)
 	require.NotContains(t, strings.Join(agents[1].Args, " "), "s3://", "only raw nodes reach the bucket")
 
 	core, err := fleet.Processes(fleet.Machines[1], t.TempDir(), "/certs")

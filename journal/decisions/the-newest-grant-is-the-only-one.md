@@ -28,6 +28,7 @@ The first version remembered a passed list for good, as nodes do their folder's.
 So a passed list counts only while its authority is trusted.
 
 The tester also revoked the signer and copied one folder. The revocation spread and the new signer did not, so other servers refused every agent that enrolled again. The list now carries that signer.
+A server asks before it serves, for up to 3 s, since an engine that had been down took a revoked team's install in its first seconds.
 Status compares only signed lists, since a former authority's revocations reach no new node.
 
 An agent whose renewal is refused now tries any token. While raw nodes merely do not answer, it still ignores an older one.
@@ -39,7 +40,8 @@ An agent whose renewal is refused now tries any token. While raw nodes merely do
 - Two agents that share an id and differ in sources cannot both run. Status names the one that is shut out.
 - A revoked server is shut out everywhere as soon as one other has the list, so its own new folder must be copied first.
 
-**Left.** A grant that only a raw node with no log has seen reaches the others at the agent's next call to an owner. Raw nodes of 0.5.0 accept a former key.
+**Left.** A raw node that was down serves for a few seconds before it has found the others, and heard from them.
+A grant that only a raw node with no log has seen reaches the others at the agent's next call to an owner. Raw nodes of 0.5.0 accept a former key.
 Status does not name a controller that does not lead, or an agent, that lacks a revocation.
 
 **Tests.** Package `trust`, `TestAFormerWiderCertificateNeitherRenewsNorEnrolsAgain`, `TestAnAgentThatIsShutOutTriesAnOlderToken`, and

@@ -22,6 +22,8 @@ const (
 	// Servers ask every raw node about each serverPeriod. An agent asks one about each agentPeriod, since there are many agents.
 	serverPeriod, agentPeriod = 2 * time.Second, 10 * time.Minute
 	callTimeout               = 10 * time.Second
+	// firstAskWithin is how long raw nodes that are silent may hold up a server's start.
+	firstAskWithin = 3 * time.Second
 )
 
 // Exchange is the call that a raw node serves.
@@ -84,12 +86,25 @@ type Follower struct {
 	asking  map[string]bool
 }
 
+// AskFirst is for a server that is about to serve. It takes in what was revoked while that was down.
+func (f *Follower) AskFirst(ctx context.Context) {
+	if f.Credential == nil || f.Credential.Holder().Role == wire.Agent {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstAskWithin)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, url := range f.RawURLs() {
+		calls.Go(func() { f.ask(ctx, url) })
+	}
+	calls.Wait()
+}
+
 // Run returns when ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	if f.Credential == nil {
 		return
 	}
-	f.cursors, f.asking = map[string]certs.GrantCursor{}, map[string]bool{}
 	isAgent, period := f.Credential.Holder().Role == wire.Agent, serverPeriod
 	if isAgent {
 		period = agentPeriod
@@ -115,6 +130,9 @@ func (f *Follower) Run(ctx context.Context) {
 // ask catches up with one raw node, unless that is being asked already.
 func (f *Follower) ask(ctx context.Context, url string) {
 	f.mu.Lock()
+	if f.cursors == nil {
+		f.cursors, f.asking = map[string]certs.GrantCursor{}, map[string]bool{}
+	}
 	cursor, isBusy := f.cursors[url], f.asking[url]
 	f.asking[url] = true
 	f.mu.Unlock()

@@ -143,8 +143,11 @@ func TestARevocationInOneFolderReachesEveryNode(t *testing.T) {
 	require.NoError(t, w.call(stolen, raw))
 	require.NoError(t, w.call(informed, raw))
 	require.ErrorContains(t, w.call(stolen, raw), "was revoked")
-	require.NoError(t, w.call(other, raw))
-	require.Equal(t, 1, other.Revocations())
+	starting := &Follower{Credential: other, Client: node.PeerClient(other), Log: raw.Log, RawURLs: func() []string { return []string{raw.URL} }}
+	require.Eventually(t, func() bool {
+		starting.AskFirst(t.Context())
+		return other.Revocations() == 1
+	}, time.Minute, time.Millisecond)
 
 	restarted, err := certs.Load(filepath.Dir(other.File), other.Holder())
 	require.NoError(t, err)

@@ -27,7 +27,7 @@ var _ query.Census = (*Engine)(nil)
 func (e *Engine) Absent(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64, draw bool) census.Count {
 	selectors = e.nameMetrics(ctx, selectors, asOf)
 	count := e.absentFromPanes(ctx, views, selectors, at, asOf, draw)
-	if inputs := e.recorded.of(selectors); e.mayHaveOutages(inputs, at, asOf) {
+	if inputs := e.inputsInOutage(selectors, at, asOf); len(inputs) > 0 {
 		count = withOutagesOf(count, e.absentFromPanes(ctx, views, inputs, at, asOf, draw))
 	}
 	return count
@@ -116,7 +116,7 @@ func (v *remoteView) absent(ctx context.Context, selectors []pane.Selector, at, 
 func (e *Engine) AbsentFromStore(ctx context.Context, selectors []pane.Selector, at int64, afterRead bool) census.Count {
 	selectors = e.nameMetrics(ctx, selectors, e.clock.Now().Add(-rawCensusLife).UnixMilli())
 	count := e.absentFromStore(ctx, selectors, at, afterRead)
-	if inputs := e.recorded.of(selectors); e.mayHaveOutages(inputs, at, e.clock.Now().UnixMilli()) {
+	if inputs := e.inputsInOutage(selectors, at, e.clock.Now().UnixMilli()); len(inputs) > 0 {
 		count = withOutagesOf(count, e.absentFromStore(ctx, inputs, at, afterRead))
 	}
 	return count

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
@@ -87,6 +88,33 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 			Verdict: c.verdict, Checked: true,
 			Envelope: &check.Envelope{Warnings: c.warnings, Terrace: &check.Terrace{
 				Source: "raw", Via: "store", EvaluatedAt: new(float64(at.Unix())), AsOf: new(float64(saved.Unix() + 60*int64(c.asOf))),
+			}},
+		}
+		assert.Equal(t, c.broken, d.broken(r, new(fleet.Record)), name)
+	}
+}
+
+func TestOnlyAFaultThatMayStopRoundsExcusesAnUnsureCount(t *testing.T) {
+	at := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		fault  *Excuse
+		broken string
+	}{
+		"no fault":             {nil, "a warning"},
+		"an agent is killed":   {&Excuse{}, "a warning"},
+		"an engine is killed":  {&Excuse{Fail: []string{"another"}}, ""},
+		"aggregators are down": {&Excuse{NoSummaries: true}, ""},
+	} {
+		var d Diary
+		if c.fault != nil {
+			c.fault.from, c.fault.to = at.Add(-time.Minute), at.Add(time.Minute)
+			d.excuses = append(d.excuses, c.fault)
+		}
+		r := &check.Result{
+			Answer:  &load.Answer{Request: load.Request{Source: "store"}, Sent: at.UnixMicro(), Ended: at.UnixMicro(), Status: http.StatusOK},
+			Verdict: check.Right, Checked: true,
+			Envelope: &check.Envelope{Warnings: []string{census.Outdated.Warning()}, Terrace: &check.Terrace{
+				Source: "raw", Via: "store", EvaluatedAt: new(float64(at.Unix())), AsOf: new(float64(at.Unix())),
 			}},
 		}
 		assert.Equal(t, c.broken, d.broken(r, new(fleet.Record)), name)
