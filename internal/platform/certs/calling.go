@@ -24,6 +24,8 @@ const (
 	// An agent counts as calling for callingWhileOpen after a call, which outlasts the longest pause of a running one.
 	// Once that call's connection has closed, it has only reconnectWithin to make another.
 	callingWhileOpen, reconnectWithin = 2 * time.Minute, 5 * time.Second
+	// returnWithin is how long a running agent may take to call a raw node that has restarted.
+	returnWithin = 75 * time.Second
 )
 
 // Proof shows that whoever asks for a certificate holds the key of an earlier one.
@@ -60,6 +62,7 @@ func (c *Credential) IsProven(id string, request []byte, proof *Proof) bool {
 }
 
 // IsCalling reports whether an agent is calling this raw node, with a certificate that it still accepts.
+// Just after a restart that goes for every agent whose grant the node had saved.
 func (c *Credential) IsCalling(id string) bool {
 	v := c.current()
 	c.calls.mu.Lock()
@@ -69,7 +72,7 @@ func (c *Credential) IsCalling(id string) bool {
 			return true
 		}
 	}
-	return false
+	return c.grants.mayReturn(id, v.revoked)
 }
 
 // agentCalls has the last call on each connection of an agent. Its zero value is empty.

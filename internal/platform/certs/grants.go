@@ -76,6 +76,9 @@ type usedGrants struct {
 	byAgent map[string][]numberedGrant
 	// end counts the grants that have been added.
 	end GrantCursor
+	// loaded counts those that were in the file when it was read, at loadedAt.
+	loaded   uint64
+	loadedAt time.Time
 
 	// saving guards the rest. The file has the first saved grants.
 	saving sync.Mutex
@@ -204,7 +207,17 @@ func (u *usedGrants) load(dir string) {
 	for _, g := range list.Grants {
 		u.add(g)
 	}
-	u.saved = u.end.Count
+	u.saved, u.loaded, u.loadedAt = u.end.Count, u.end.Count, time.Now()
+}
+
+// mayReturn reports whether an agent called this node's last process, and has not had the time to find this one.
+func (u *usedGrants) mayReturn(id string, revoked revocations) bool {
+	u.mu.RLock()
+	defer u.mu.RUnlock()
+	return time.Since(u.loadedAt) < returnWithin && slices.ContainsFunc(u.byAgent[id], func(g numberedGrant) bool {
+		isRevoked := revoked.checkGrant(wire.Identity{Role: wire.Agent, ID: id}, origin{granted: time.Unix(0, g.Granted)}) != nil
+		return g.number <= u.loaded && !isRevoked && !g.isVoid(revoked)
+	})
 }
 
 // SaveGrants writes a raw node's grants to its folder, if they have changed.

@@ -12,10 +12,12 @@ A model that tested the guards found it. The token that had enrolled web-1 enrol
 | A call in the last two minutes | So would every agent that lost its folder, for two minutes. |
 | Such a call, on a connection that is open or has closed within 5 s | Chosen. An agent that exits frees its id at once. |
 
+A model that tested the fix got the id from a raw node that had just restarted, and knew no callers. For 75 s such a node now takes each agent whose grant it had saved to be calling.
+
 A token for pods is exempt, since the API server vouches for the node's name.
 
 **Test.** `TestATokenDoesNotTakeTheIDOfAHostThatIsStillCalling`.
 
 **Cost.** Each enrolment asks the other raw nodes, and waits up to 3 s for one that is silent. An agent of 0.5.0 signs nothing, so it takes a newer token only once it is upgraded or its certificate is refused.
 
-**Left.** The token still takes the id of a host that is down or restarting, or whose raw node does not answer.
+**Left.** The token still takes the id of a host that is down or restarting, or whose raw node does not answer. So it does of an agent with every source, or on a raw node's empty disk, just after that node starts.

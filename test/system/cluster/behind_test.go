@@ -82,16 +82,17 @@ func TestAnAnswerOfARecordedSeriesNamesTheLostHostsOfItsInputs(t *testing.T) {
   - {record: "all:others:sum", expr: "sum(others)"}`))
 	require.NoError(t, err, "%s", out)
 	c.Wait()
+	const lost = "Terrace: 12 of " // The ruler's own series are a thirteenth source, once it has run.
 	warningsOf := func(expr string) string {
 		return strings.Join(c.Ask(load.Instant(expr, time.Now())).Warnings, "\n")
 	}
 	for _, expr := range []string{"sum(host:requests:rate1m)", "all:requests:rate1m"} {
 		require.NoError(t, Await("a warning of "+expr, func() error {
-			if warnings := warningsOf(expr); !strings.Contains(warnings, "12 of 12 sources") {
+			if warnings := warningsOf(expr); !strings.Contains(warnings, lost) {
 				return fmt.Errorf("it has %q", warnings)
 			}
 			return nil
 		}))
 	}
-	require.NotContains(t, warningsOf("all:others:sum"), "12 of 12 sources")
+	require.NotContains(t, warningsOf("all:others:sum"), lost)
 }
