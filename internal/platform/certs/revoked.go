@@ -207,7 +207,7 @@ func (c *Credential) Remember(dir string) {
 	c.seen, c.seenFile = remembered, filepath.Join(dir, revokedFile)
 	c.addToSeen(v.revoked)
 	signed, _ := readIfThere(filepath.Join(dir, signedFile))
-	_ = c.keepSigned(v, signed) // If there is none that can be used, other nodes have it.
+	_ = c.keepSigned(v, signed)                      // If there is none that can be used, other nodes have it.
 	v.revoked, c.read = c.allRevoked(v), time.Time{} // The next use takes up that list's signer.
 	if c.holder.Role == wire.Raw {
 		c.grants.load(dir)
