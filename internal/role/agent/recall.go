@@ -29,13 +29,16 @@ func (l *lifetime) lacksRecall(log int) bool { return l.needsRecall(log) || len(
 // runRecalls runs beside the backfills, so that a log which is down holds up no fetch from the others.
 func (a *Agent) runRecalls(ctx context.Context) {
 	for ctx.Err() == nil {
-		a.recallLogs(ctx)
-		await.SleepUnless(ctx, watchInterval, a.recaller)
+		pause := watchInterval
+		if !a.recallLogs(ctx) {
+			pause = recallRetry
+		}
+		await.SleepUnless(ctx, pause, a.recaller)
 	}
 }
 
-// recallLogs recalls each log that is due.
-func (a *Agent) recallLogs(ctx context.Context) {
+// recallLogs recalls each log that is due. It reports whether none is left to be tried again soon.
+func (a *Agent) recallLogs(ctx context.Context) (isDone bool) {
 	hasRecalled := false
 	for logs := a.logsToRecall(); len(logs) > 0 && ctx.Err() == nil; logs = a.logsToRecall() {
 		hasSucceeded := false
@@ -58,6 +61,14 @@ func (a *Agent) recallLogs(ctx context.Context) {
 	if hasRecalled {
 		a.checkpointer.Send()
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for log, after := range a.holdings.recallAfter {
+		if a.holdings.lacksRecall(log) && time.Until(after) <= recallRetry {
+			return false
+		}
+	}
+	return true
 }
 
 // logsToRecall returns those that are due of the logs that the agent watches, or of all once it has missed a write.
@@ -139,7 +150,8 @@ func (a *Agent) recallPage(ctx context.Context, log int, request storeapi.Recall
 	if len(reply.Sources) > 0 {
 		a.pendingWrites.await(ctx, ownWriteWait) // They would pass for lost.
 	}
-	sources := a.holdAll(reply.Sources)
+	sources, release := a.holdAll(reply.Sources)
+	defer release()
 	for _, source := range sources {
 		a.opts.Finder.AddSource(log, source)
 	}
@@ -154,9 +166,22 @@ func (a *Agent) recallPage(ctx context.Context, log int, request storeapi.Recall
 	return reply, len(sources), nil
 }
 
-// holdAll makes holdings for some sources, and returns those that have found room.
-func (a *Agent) holdAll(sources []plan.Source) []plan.Source {
+// holdAll makes holdings for some sources, and returns those that have found room. They stay at least until release is called.
+func (a *Agent) holdAll(sources []plan.Source) (found []plan.Source, release func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return a.holdings.getOrCreate(source) == nil })
+	var all []*holding
+	for _, source := range sources {
+		if held := a.holdings.getOrCreate(source); held != nil {
+			held.isBeingRecalled = true
+			all, found = append(all, held), append(found, source)
+		}
+	}
+	return found, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, held := range all {
+			held.isBeingRecalled = false
+		}
+	}
 }

@@ -225,3 +225,32 @@ func TestARecallThatHangsHoldsUpNoRefill(t *testing.T) {
 		require.Equal(t, w.stored("one"), m.dump(m.agent, "one", 0))
 	})
 }
+
+func TestACheckpointDuringARecallDoesNotUndoIt(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := diskLosses["an empty disk"](w)
+		pass(time.Second)
+		m.setIntercept(func(method string, call func() error) error {
+			if method == storeapi.Headers.Name {
+				time.Sleep(3 * time.Second)
+			}
+			return call()
+		})
+		m.boot()
+		require.NoError(t, m.prepare(sums(1, 3*day, 0))) // A longer history brings a checkpoint.
+		pass(3 * time.Second)
+		require.Len(t, m.dump(m.agent, "ended", 0), 1)
+	})
+}
+
+func TestARecallThatHasFailedIsSoonTriedAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := diskLosses["an empty disk"](w)
+		pass(time.Second)
+		m.setIntercept(failCalls(storeapi.Recall.Name))
+		m.boot()
+		m.setIntercept(nil)
+		pass(6 * time.Second)
+		require.Len(t, m.dump(m.agent, "ended", 0), 1)
+	})
+}
