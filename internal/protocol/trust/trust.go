@@ -80,6 +80,9 @@ type Follower struct {
 	RawURLs func() []string
 	Log     *slog.Logger
 
+	// cannotSave is set while saving fails. Only Run uses it.
+	cannotSave bool
+
 	mu sync.Mutex
 	// cursors are by address. asking has the raw nodes with a call under way, so that a silent one holds up no other.
 	cursors map[string]certs.GrantCursor
@@ -110,8 +113,9 @@ func (f *Follower) Run(ctx context.Context) {
 		period = agentPeriod
 	}
 	var calls sync.WaitGroup
+	defer f.save()
 	defer calls.Wait()
-	for couldSave := true; await.Sleep(ctx, period/2+rand.N(period/2)); {
+	for await.Sleep(ctx, period/2+rand.N(period/2)) {
 		urls := f.RawURLs()
 		if isAgent {
 			urls = []string{urls[rand.N(len(urls))]}
@@ -119,12 +123,16 @@ func (f *Follower) Run(ctx context.Context) {
 		for _, url := range urls {
 			calls.Go(func() { f.ask(ctx, url) })
 		}
-		err := f.Credential.SaveGrants()
-		if err != nil && couldSave {
-			f.Log.Warn("Cannot save the agents' grants, so after a restart this node must hear of them again", "err", err)
-		}
-		couldSave = err == nil
+		f.save()
 	}
+}
+
+func (f *Follower) save() {
+	err := f.Credential.SaveGrants()
+	if err != nil && !f.cannotSave {
+		f.Log.Warn("Cannot save the agents' grants, so after a restart this node must hear of them again", "err", err)
+	}
+	f.cannotSave = err != nil
 }
 
 // ask catches up with one raw node, unless that is being asked already.

@@ -191,3 +191,13 @@ func TestTheSignerThatReplacesARevokedOneIsPassedOnWithTheList(t *testing.T) {
 	require.NoError(t, w.call(other.Credential, informed))
 	require.NoError(t, w.call(enrolled, other))
 }
+
+func TestARawNodeSavesItsGrantsWhenItStops(t *testing.T) {
+	w := newWorld(t)
+	raw := w.raw("raw", t.TempDir())
+	require.NoError(t, w.call(w.issue(web, "host=web"), raw))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	(&Follower{Credential: raw.Credential, Log: raw.Log}).Run(stopped)
+	require.FileExists(t, filepath.Join(raw.Dir, "grants.json"))
+}
