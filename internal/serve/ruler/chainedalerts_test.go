@@ -18,6 +18,7 @@ const (
 )
 
 func TestAnAlertThatAnotherHoldsOffSeesItsLateBeginning(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(*world){
 		"a late host": func(w *world) {
 			w.set(faults{stalled: true})
@@ -43,6 +44,7 @@ func TestAnAlertThatAnotherHoldsOffSeesItsLateBeginning(t *testing.T) {
 
 // The backlog comes between the evaluations of the two groups.
 func TestAnAlertSeesTheLateBeginningOfOneInAnotherGroup(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		began := time.Now().Add(3 * time.Minute)
 		w.scrape(2, "up", one)

@@ -14,6 +14,7 @@ import (
 const totalRule = `{record: total, expr: "round(sum(rate(work[1m]))) or vector(0)"}`
 
 func TestRulesGoOnOnceAClockThatWasAheadIsSetRight(t *testing.T) {
+	t.Parallel()
 	for lasts, pages := range map[time.Duration][]string{
 		time.Minute:     {"Broken 0"},
 		5 * time.Minute: {"Broken 0", "TerraceDataMissing resolved"},
@@ -32,6 +33,7 @@ func TestRulesGoOnOnceAClockThatWasAheadIsSetRight(t *testing.T) {
 }
 
 func TestAClockThatStaysAheadGivesOnePageThatSaysSo(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.work(4)
 		w.install(time.Minute, groupOf("g, interval: 1m", busyAlert, `{alert: Gone, expr: absent(work)}`))
@@ -49,6 +51,7 @@ func TestAClockThatStaysAheadGivesOnePageThatSaysSo(t *testing.T) {
 }
 
 func TestHostsThatStopAsTheClockJumpsStillPage(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.work(4)
 		w.install(time.Minute, groupOf("g", `{alert: Gone, expr: absent(work)}`))
@@ -60,6 +63,7 @@ func TestHostsThatStopAsTheClockJumpsStillPage(t *testing.T) {
 }
 
 func TestRulesWaitForBacklogsThoughTheirInstallIsInTheFuture(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.work(4)
 		w.install(time.Minute, groupOf("g", totalRule, busyAlert))
@@ -76,6 +80,7 @@ func TestRulesWaitForBacklogsThoughTheirInstallIsInTheFuture(t *testing.T) {
 }
 
 func TestANewGroupDoesNotPageForThePastThoughItsInstallIsThere(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		ended := groupOf("new, interval: 1d", fmt.Sprintf(`{alert: Ended, expr: vector(time()) < %d}`, time.Now().Unix()))
 		w.install(time.Minute, groupOf("g", watchdog))

@@ -42,6 +42,7 @@ func (w *world) answerWithSketches(ctx context.Context, request query.Request) (
 }
 
 func TestOnlyARuleThatNoOtherReadsIsRecordedFromSketches(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.interceptQueries(w.answerWithSketches)
 		w.scrape(3, "x", one)
@@ -55,6 +56,7 @@ func TestOnlyARuleThatNoOtherReadsIsRecordedFromSketches(t *testing.T) {
 }
 
 func TestANewRuleReadsNoApproximatePointFromBeforeItsInstall(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	for _, isTakenOver := range []bool{false, true} {
 		inWorld(t, 1, func(w *world) {

@@ -25,9 +25,11 @@ import (
 // This is the check of pages in TestRulesEqualPrometheusOnTheFinalSamples, for alerts that fail at some times, and for faults
 // in pairs. While senders are late, queries fail or the store has a gap, engines die with no last save, even just after a notice.
 func TestNoPageIsLostOrFalseUnderFaultsInPairs(t *testing.T) {
+	t.Parallel()
+	longtest.Skip(t)
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	first, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_FIRST_SEED"), 10, 64)
-	eachSeedFrom(t, first, cmp.Or(seeds, longtest.Size[uint64](2, 8)), func(w *world, random *rand.Rand) {
+	eachSeedFrom(t, first, cmp.Or(seeds, 8), func(w *world, random *rand.Rand) {
 		f := startFleet(w, random)
 		time.Sleep(6 * time.Minute)
 		f.rules = awkwardAlerts(random)

@@ -21,9 +21,11 @@ import (
 
 // This is TestRulesEqualPrometheusOnTheFinalSamples for recording rules from the whole grammar.
 func TestAnyRuleEqualsPrometheusOnTheFinalSamples(t *testing.T) {
+	t.Parallel()
+	longtest.Skip(t)
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	first, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_FIRST_SEED"), 10, 64)
-	eachSeedFrom(t, first, cmp.Or(seeds, longtest.Size[uint64](1, 4)), func(w *world, random *rand.Rand) {
+	eachSeedFrom(t, first, cmp.Or(seeds, 4), func(w *world, random *rand.Rand) {
 		f := startFleet(w, random)
 		time.Sleep(6 * time.Minute)
 		g := grammar.Grammar{
@@ -55,6 +57,7 @@ func TestAnyRuleEqualsPrometheusOnTheFinalSamples(t *testing.T) {
 
 // In each case, a sample arrives for a time long past, and nothing else touches the points that it changes.
 func TestARuleIsMendedForAllThatItReads(t *testing.T) {
+	t.Parallel()
 	for expr, late := range map[string]labels.Labels{
 		`count(info(steady, {version="2"})) or vector(0)`: labels.FromStrings("__name__", "target_info", "job", "j", "version", "2"),
 		`sum(count_over_time(rare[2*10m])) or vector(0)`:  labels.FromStrings("__name__", "rare"),

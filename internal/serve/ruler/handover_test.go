@@ -16,6 +16,7 @@ import (
 const watchdog = `{alert: Watchdog, expr: vector(1)}`
 
 func TestADeadMansSwitchExpiresWithTheLastEngine(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.install(time.Minute, groupOf("g", watchdog))
 		w.set(faults{storeDown: true})
@@ -27,6 +28,7 @@ func TestADeadMansSwitchExpiresWithTheLastEngine(t *testing.T) {
 }
 
 func TestAlertsOutliveRestartsWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
 	for engines := 1; engines <= 2; engines++ {
 		inWorld(t, engines, func(w *world) {
 			w.install(time.Minute, groupOf("g", watchdog))
@@ -46,6 +48,7 @@ func TestAlertsOutliveRestartsWhileTheStoreIsDown(t *testing.T) {
 }
 
 func TestAnAlertThatOnlyARestoredStoreHasDoesNotPage(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.install(time.Minute, groupOf("g", `{alert: Broken, expr: broken}`))
 		id := w.stop("0").definitions()[0].specs[0].id
@@ -69,6 +72,7 @@ func alwaysFiring() (groups []plan.RuleGroup, names []string) {
 }
 
 func TestAnEngineThatCannotDeliverLeavesItsGroups(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.engines["1"].mute.Store(true)
 		groups, names := alwaysFiring()
@@ -78,6 +82,7 @@ func TestAnEngineThatCannotDeliverLeavesItsGroups(t *testing.T) {
 }
 
 func TestAnEngineWithOldRulesGetsNoGroups(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.install(time.Minute, groupOf("old", `{alert: Removed, expr: x}`))
 		old, installed := w.groups, w.installed
@@ -92,6 +97,7 @@ func TestAnEngineWithOldRulesGetsNoGroups(t *testing.T) {
 }
 
 func TestTheListOfAlertsIsWholeOrRefused(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.install(time.Minute, groupOf("g", watchdog))
 		runner := w.status("g").Engine
@@ -105,6 +111,7 @@ func TestTheListOfAlertsIsWholeOrRefused(t *testing.T) {
 }
 
 func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.refusesSilences = true
 		w.scrape(1, "broken", oneFor(90*time.Second, 0))
@@ -122,6 +129,7 @@ func TestACutOffEngineDoesNotReopenAnAlert(t *testing.T) {
 }
 
 func TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.refusesSilences = true
 		w.scrape(1, "broken", oneFor(2*time.Minute, 0))
@@ -133,6 +141,7 @@ func TestACutOffEngineDoesNotReopenAnAlertThatItTakesOver(t *testing.T) {
 }
 
 func TestAnEngineThatWasCutOffForOneEvaluationLearnsOfItsResolves(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.install(time.Second, groupOf("g, interval: 1m", watchdog))
 		ends := w.engines["0"].definitions()[0].due(time.Now()).Add(3 * time.Minute)
@@ -147,6 +156,7 @@ func TestAnEngineThatWasCutOffForOneEvaluationLearnsOfItsResolves(t *testing.T) 
 }
 
 func TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.install(time.Minute, groupOf("g", watchdog))
 		w.set(faults{storeDown: true})
@@ -159,6 +169,7 @@ func TestTheLastEngineRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testin
 }
 
 func TestATakeoverAfterARenameResolvesNothing(t *testing.T) {
+	t.Parallel()
 	for _, stopped := range []string{"0", "1"} {
 		inWorld(t, 2, func(w *world) {
 			w.install(time.Minute, groupOf("old", watchdog))
@@ -171,6 +182,7 @@ func TestATakeoverAfterARenameResolvesNothing(t *testing.T) {
 }
 
 func TestAnEngineThatCrashesAsItResolvesAnAlertDoesNotPageAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "broken", oneFor(time.Minute, 0))
 		w.install(90*time.Second, groupOf("g", `{alert: Broken, expr: broken == 1}`))
@@ -184,6 +196,7 @@ func TestAnEngineThatCrashesAsItResolvesAnAlertDoesNotPageAgain(t *testing.T) {
 }
 
 func TestASeriesThatAnEditDropsDuringATakeoverIsEnded(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.work(2)
 		w.install(time.Minute, groupOf("g", `{record: copy, expr: up}`))
@@ -194,6 +207,7 @@ func TestASeriesThatAnEditDropsDuringATakeoverIsEnded(t *testing.T) {
 }
 
 func TestTheBuiltInAlertOfACutOffEngineIsResolvedWhenItReturns(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"0", "1"} {
 		inWorld(t, 2, func(w *world) {
 			w.refusesSilences = true
@@ -208,6 +222,7 @@ func TestTheBuiltInAlertOfACutOffEngineIsResolvedWhenItReturns(t *testing.T) {
 }
 
 func TestAnEngineThatReturnsAloneRepeatsItsAlertsToAnAlertmanagerThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.install(3*time.Minute, groupOf("g", watchdog))
 		w.set(faults{storeDown: true})
@@ -224,6 +239,7 @@ func TestAnEngineThatReturnsAloneRepeatsItsAlertsToAnAlertmanagerThatHasRestarte
 }
 
 func TestAGroupThatMovesKeepsItsHealthUntilItsNextEvaluation(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.hasController.Store(true)
 		w.install(3*time.Minute, groupOf("g, interval: 1m", `{record: one, expr: "1"}`, watchdog, `{alert: Never, expr: one > 1}`))

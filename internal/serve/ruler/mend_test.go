@@ -59,6 +59,7 @@ func (w *world) interceptQueries(intercept func(context.Context, query.Request) 
 func isMend(ctx context.Context) bool { return schedule.ClientOf(ctx).Origin == "mends" }
 
 func TestAMendKeepsThePointsWhoseInputsAreLost(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(w *world, take func()){
 		"before the mend": func(_ *world, take func()) { take() },
 		"during the mend": func(w *world, take func()) {
@@ -95,6 +96,7 @@ func TestAMendKeepsThePointsWhoseInputsAreLost(t *testing.T) {
 }
 
 func TestAMendWaitsForAGapAndGoesOnWithLaterTimes(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(2, "x", one)
 		w.install(20*time.Minute, groupOf("g", sumRule))
@@ -120,6 +122,7 @@ func TestAMendWaitsForAGapAndGoesOnWithLaterTimes(t *testing.T) {
 }
 
 func TestThePointsThatARestoreHasTakenAreRecordedAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.install(20*time.Minute, groupOf("g", `{record: constant, expr: "1"}`))
 		w.store.restore(w.installed.Add(5 * time.Minute))
@@ -130,6 +133,7 @@ func TestThePointsThatARestoreHasTakenAreRecordedAgain(t *testing.T) {
 }
 
 func TestOnlyTheMendsThatAnAlertNeedsGoOnWhilePanesAreLate(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(20*time.Minute, groupOf("g", sumRule, `{record: first, expr: sum(x)}`), groupOf("h", `{record: watched, expr: first}`, `{alert: None, expr: watched == 0}`))
@@ -150,6 +154,7 @@ func TestOnlyTheMendsThatAnAlertNeedsGoOnWhilePanesAreLate(t *testing.T) {
 }
 
 func TestAnAlertMendsAllThatItsWindowReads(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.scrape(1, "armed", oneFor(32*time.Minute, 0))
@@ -162,6 +167,7 @@ func TestAnAlertMendsAllThatItsWindowReads(t *testing.T) {
 }
 
 func TestTheNextEngineMendsWhatHasChangedSinceTheLastAndNoMore(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(3*time.Hour, groupOf("g, interval: 1m", sumRule))
@@ -184,6 +190,7 @@ func TestTheNextEngineMendsWhatHasChangedSinceTheLastAndNoMore(t *testing.T) {
 }
 
 func TestMendsAfterAnOutageTakeTurnsAndDelayNoEvaluation(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		const groups = 20
 		var installed []plan.RuleGroup
@@ -214,6 +221,7 @@ func TestMendsAfterAnOutageTakeTurnsAndDelayNoEvaluation(t *testing.T) {
 }
 
 func TestABacklogThatDoesNotFitInMemoryIsMendedInParts(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		const hosts = 40
 		w.ceiling = 8 << 20
@@ -235,6 +243,7 @@ func TestABacklogThatDoesNotFitInMemoryIsMendedInParts(t *testing.T) {
 }
 
 func TestRulesWhoseResultsDependOnWhenTheyRunAreWrittenOnce(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute,
@@ -251,6 +260,7 @@ func TestRulesWhoseResultsDependOnWhenTheyRunAreWrittenOnce(t *testing.T) {
 }
 
 func TestARuleThatNeverGivesTheSameResultMakesFewDrafts(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		var asked atomic.Int64
 		w.interceptQueries(func(ctx context.Context, request query.Request) (*query.Answer, error) {
@@ -268,6 +278,7 @@ func TestARuleThatNeverGivesTheSameResultMakesFewDrafts(t *testing.T) {
 }
 
 func TestOnlyAFailureThatPrometheusWouldHaveTakesAPointAway(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute, groupOf("g", `{record: joined, expr: "vector(1) * on () x"}`, sumRule))
@@ -289,6 +300,7 @@ func TestOnlyAFailureThatPrometheusWouldHaveTakesAPointAway(t *testing.T) {
 }
 
 func TestAMendKeepsTheStepsThatAnAnswerLeavesOut(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.interceptQueries(func(ctx context.Context, request query.Request) (*query.Answer, error) {
 			request.End -= request.Step
@@ -301,6 +313,7 @@ func TestAMendKeepsTheStepsThatAnAnswerLeavesOut(t *testing.T) {
 }
 
 func TestARuleThatASenderOverridesFails(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		time.Sleep(time.Until(time.Now().Truncate(scrapeInterval).Add(scrapeInterval)))
 		w.scrape(1, "x", one)
@@ -313,6 +326,7 @@ func TestARuleThatASenderOverridesFails(t *testing.T) {
 }
 
 func TestThePointsOfAnotherDefaultIntervalAreMendedAtTheirOwnTimes(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{time.Minute, 20 * time.Second} {
 		inWorld(t, 1, func(w *world) {
 			w.scrape(1, "x", one)
@@ -329,6 +343,7 @@ func TestThePointsOfAnotherDefaultIntervalAreMendedAtTheirOwnTimes(t *testing.T)
 }
 
 func TestEachTimeIsMendedByItsOwnVersion(t *testing.T) {
+	t.Parallel()
 	for name, edited := range map[string][]plan.RuleGroup{
 		"edited":  {groupOf("g", `{record: total, expr: 10 * sum(x)}`)},
 		"renamed": {groupOf("renamed", `{record: total, expr: 10 * sum(x)}`)},
@@ -359,6 +374,7 @@ func TestEachTimeIsMendedByItsOwnVersion(t *testing.T) {
 }
 
 func TestAnEditWithADateInTheFutureRewritesNothing(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(5*time.Minute, groupOf("g", sumRule))
@@ -373,6 +389,7 @@ func TestAnEditWithADateInTheFutureRewritesNothing(t *testing.T) {
 }
 
 func TestARuleIsMendedFromItsFirstTimeThoughItsFirstVersionNeverRan(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Second, groupOf("g, interval: 1d", sumRule))
@@ -385,6 +402,7 @@ func TestARuleIsMendedFromItsFirstTimeThoughItsFirstVersionNeverRan(t *testing.T
 }
 
 func TestARuleIsMendedThoughNoRangeOfItsTimesIsWithinTheLimits(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.set(faults{refusesRanges: true})
 		w.scrape(1, "x", one)
@@ -397,6 +415,7 @@ func TestARuleIsMendedThoughNoRangeOfItsTimesIsWithinTheLimits(t *testing.T) {
 }
 
 func TestAGroupThatWasInACycleIsMendedAtTheTimesThatItHadThen(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		a := groupOf("a", `{record: a, expr: sum(x)}`, `{record: of_b, expr: b}`)
@@ -416,6 +435,7 @@ func TestAGroupThatWasInACycleIsMendedAtTheTimesThatItHadThen(t *testing.T) {
 }
 
 func TestASeriesThatALateSampleAddsToARemovedRuleIsEnded(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.install(5*time.Minute, groupOf("g", `{record: copy, expr: "last_over_time(x[10s])"}`))
 		last := w.engines["0"].definitions()[0].due(time.Now())
@@ -427,6 +447,7 @@ func TestASeriesThatALateSampleAddsToARemovedRuleIsEnded(t *testing.T) {
 }
 
 func TestASeriesEndsOnceBothOfItsRulesAreRemoved(t *testing.T) {
+	t.Parallel()
 	for _, between := range []time.Duration{0, 2 * time.Minute} {
 		t.Run(between.String(), func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
@@ -443,6 +464,7 @@ func TestASeriesEndsOnceBothOfItsRulesAreRemoved(t *testing.T) {
 }
 
 func TestARemovedRuleEndsASeriesThatALateSampleTakesFromItsRival(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		began, rival := time.Now(), groupOf("rival", `{record: shared, expr: "absent(x)"}`)
 		w.install(5*time.Minute, groupOf("removed, interval: 5s", `{record: shared, expr: "1"}`), rival)

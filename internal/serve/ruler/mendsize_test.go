@@ -20,6 +20,7 @@ func (w *world) startSmall(ceiling int64) *engine {
 }
 
 func TestAGroupWhoseLookbackFillsAMendsRoomCatchesUp(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	for name, shape := range map[string]struct{ rules, hosts int }{"many rules": {5, 40}, "one rule": {1, 200}} {
 		t.Run(name, func(t *testing.T) {
@@ -44,6 +45,7 @@ func TestAGroupWhoseLookbackFillsAMendsRoomCatchesUp(t *testing.T) {
 
 // A hole has no points that would show its size before it is evaluated, and an alert's own mend takes no turn.
 func TestTheResultsOfAMendKeepToTheirRoom(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		const hosts = 60
 		w.startSmall(3 << 20)
@@ -61,6 +63,7 @@ func TestTheResultsOfAMendKeepToTheirRoom(t *testing.T) {
 }
 
 func TestOpenSeriesKeepToTheirRoomAndAreEndedAllTheSame(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	inWorld(t, 0, func(w *world) {
 		const hosts, copies = 100, 20

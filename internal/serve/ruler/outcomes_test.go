@@ -36,6 +36,7 @@ var awkwardForms = []string{
 // This is TestRulesEqualPrometheusOnTheFinalSamples for what hinders a mend: awkward expressions, slow queries, sketches,
 // a limit on steps, queries that fail now and then, a quota, and little memory.
 func TestHinderedMendsEqualPrometheusOnTheFinalSamples(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	seeds, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_SEEDS"), 10, 64)
 	first, _ := strconv.ParseUint(os.Getenv("TERRACE_TEST_RULE_FIRST_SEED"), 10, 64)
@@ -145,6 +146,7 @@ func (w *world) hinderMends(random *rand.Rand) (isOverQuota func(string) bool) {
 }
 
 func TestASlowMendWithdrawsOnlyTheTimeThatFails(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute, groupOf("g", `{record: joined, expr: "vector(1) * on () x"}`, `{alert: Joined, expr: "vector(1) * on () x"}`))
@@ -159,6 +161,7 @@ func TestASlowMendWithdrawsOnlyTheTimeThatFails(t *testing.T) {
 }
 
 func TestTimesThatCannotBeEvaluatedKeepTheirPointsAndHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
@@ -184,6 +187,7 @@ func TestTimesThatCannotBeEvaluatedKeepTheirPointsAndHoldUpNoOthers(t *testing.T
 }
 
 func TestASeriesThatAQuotaRefusesHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.isOverQuota.Store(new(func(name string) bool { return strings.Contains(name, `kind="new"`) }))
 		w.scrape(1, "x", one)
@@ -199,6 +203,7 @@ func TestASeriesThatAQuotaRefusesHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAMendGivesEachTimeTheValueOfItsInstantQuery(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute, groupOf("g", `{record: total, expr: "sum(x) + step() + range() + end() - start()"}`))
@@ -210,6 +215,7 @@ func TestAMendGivesEachTimeTheValueOfItsInstantQuery(t *testing.T) {
 }
 
 func TestAnAlertThatKeepsFailingHoldsUpNoOthersMends(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
@@ -223,6 +229,7 @@ func TestAnAlertThatKeepsFailingHoldsUpNoOthersMends(t *testing.T) {
 }
 
 func TestARuleWhoseMendsOutlastEachTurnHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.interceptQueries(func(ctx context.Context, request query.Request) (*query.Answer, error) {

@@ -63,6 +63,7 @@ func (w *world) withALateHost(lasts time.Duration) {
 }
 
 func TestThePatienceIsTheEnginesUnlessARuleSetsIt(t *testing.T) {
+	t.Parallel()
 	for _, engines := range []time.Duration{0, time.Minute} {
 		inWorld(t, 0, func(w *world) {
 			w.settings.Patience = engines
@@ -82,6 +83,7 @@ func TestThePatienceIsTheEnginesUnlessARuleSetsIt(t *testing.T) {
 }
 
 func TestALateHostDelaysOnlyTheAlertsThatItCanAffect(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.sendLate(0, never, "__name__", "threshold")
 		w.withALateHost(time.Hour)
@@ -103,6 +105,7 @@ func TestALateHostDelaysOnlyTheAlertsThatItCanAffect(t *testing.T) {
 }
 
 func TestAnAlertOverVeryManySeriesWaitsOnlyIfAHostIsLate(t *testing.T) {
+	t.Parallel()
 	for _, late := range []time.Duration{0, 40 * time.Second} {
 		inWorld(t, 1, func(w *world) {
 			w.sendLate(0, never, "__name__", "up", "host", "0")
@@ -121,6 +124,7 @@ func TestAnAlertOverVeryManySeriesWaitsOnlyIfAHostIsLate(t *testing.T) {
 }
 
 func TestAStepThatFailsDelaysAPageByThePatienceAtMost(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]faults{"reads": {refusesReads: true}, "ranges": {refusesRanges: true, refusesOldTimes: true}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
@@ -142,6 +146,7 @@ func TestAStepThatFailsDelaysAPageByThePatienceAtMost(t *testing.T) {
 }
 
 func TestARuleThatFailedAtOneTimeGoesOnAtTheNext(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		clash := time.Now().Add(time.Minute)
 		w.sendLate(0, during(clash, time.Hour), "__name__", "errors", "host", "0")
@@ -155,6 +160,7 @@ func TestARuleThatFailedAtOneTimeGoesOnAtTheNext(t *testing.T) {
 }
 
 func TestKeepFiringForCountsFromTheTrueEnd(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		began := time.Now().Add(3 * time.Minute)
 		// The second burst comes within keep_firing_for of the first, but arrives after that has passed.
@@ -169,6 +175,7 @@ func TestKeepFiringForCountsFromTheTrueEnd(t *testing.T) {
 }
 
 func TestALatePageThatChangesEnginesKeepsItsTrueEnd(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.hasController.Store(true)
 		w.withALateHost(time.Minute)
@@ -189,6 +196,7 @@ func TestALatePageThatChangesEnginesKeepsItsTrueEnd(t *testing.T) {
 }
 
 func TestAnnotationsAreMadeOnceAnEvaluation(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "errors", one)
 		w.install(5*time.Minute, groupOf("g", `{alert: A, expr: errors > 0, annotations: {text: '{{ query "vector(7)" | first | value }}'}}`))
@@ -199,6 +207,7 @@ func TestAnnotationsAreMadeOnceAnEvaluation(t *testing.T) {
 }
 
 func TestLabelsThatDependOnTheValueFollowIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "errors", oneFor(time.Minute, 2))
 		w.install(90*time.Second, groupOf("g", `{alert: A, expr: errors, labels: {level: "{{ $value }}"}}`))
@@ -208,6 +217,7 @@ func TestLabelsThatDependOnTheValueFollowIt(t *testing.T) {
 }
 
 func TestHolesAreChargedToMemory(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		w.ceiling = 64 << 20
 		w.start("0")
@@ -251,6 +261,7 @@ func hostsOfLogs(hosts int) (stalled, other int) {
 }
 
 func TestAStalledLogHoldsOnlyItsOwnHosts(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		stalled, other := hostsOfLogs(8)
 		stall, dies := time.Now().Add(3*time.Minute), oneFor(4*time.Minute, math.NaN())
@@ -276,6 +287,7 @@ func TestAStalledLogHoldsOnlyItsOwnHosts(t *testing.T) {
 }
 
 func TestHostsAreKnownByTheStoresSourceLabels(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		w.sourceLabels = plan.SourceLabels{"node"}
 		w.start("0")
@@ -290,6 +302,7 @@ func TestHostsAreKnownByTheStoresSourceLabels(t *testing.T) {
 }
 
 func TestAStoreThatStaysSlowForLongCostsNoPage(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.work(12)
 		w.install(time.Minute, groupOf("g, interval: 1m", busyAlert, idleAlert, `{alert: Hot, expr: hot > 0}`))
@@ -302,6 +315,7 @@ func TestAStoreThatStaysSlowForLongCostsNoPage(t *testing.T) {
 }
 
 func TestAnEngineThatKeepsRestartingStillPagesForADeadHost(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "up", oneFor(time.Minute, math.NaN()))
 		w.install(0, groupOf("g", fmt.Sprintf(deadAlert, "0s")))
@@ -314,6 +328,7 @@ func TestAnEngineThatKeepsRestartingStillPagesForADeadHost(t *testing.T) {
 }
 
 func TestAnEngineThatRestartsJustAfterAnOutageStillWaitsForBacklogs(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.work(4)
 		w.install(time.Minute, groupOf("g", busyAlert, idleAlert))
@@ -330,6 +345,7 @@ func TestAnEngineThatRestartsJustAfterAnOutageStillWaitsForBacklogs(t *testing.T
 }
 
 func TestAnAlertOnRecordedSeriesPagesWhileOtherMendsArePaused(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		began := time.Now().Add(4 * time.Minute)
 		w.sendLate(0, never, "__name__", "errors", "host", "0")
@@ -347,6 +363,7 @@ func TestAnAlertOnRecordedSeriesPagesWhileOtherMendsArePaused(t *testing.T) {
 }
 
 func TestASlowGroupPagesForALateSampleBeforeItsNextEvaluation(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.install(0, groupOf("g, interval: 10m", `{alert: A, expr: errors > 0}`))
 		at := w.engines["0"].definitions()[0].timeUpTo(time.Now().Add(15 * time.Minute))
@@ -386,6 +403,7 @@ func TestAnAlertThatEndedLongAgoDoesNotBeginAgainWhileItsTimesAreOpen(t *testing
 }
 
 func TestAnEndThatTheStoreRefusedIsStoredByTheNextEngine(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.hasController.Store(true)
 		w.scrape(1, "errors", oneFor(65*time.Second, 0))
@@ -402,6 +420,7 @@ func TestAnEndThatTheStoreRefusedIsStoredByTheNextEngine(t *testing.T) {
 }
 
 func TestAPageThatWaitsOutlivesAnEditOfItsRule(t *testing.T) {
+	t.Parallel()
 	for name, edited := range map[string]plan.RuleGroup{
 		"expression": groupOf("g", `{alert: A, expr: sum(errors) > 5}`),
 		"for":        groupOf("g", `{alert: A, expr: sum(errors) > 0, for: 10m}`),

@@ -24,6 +24,7 @@ func (w *world) requireEach(metric string, from, to time.Time, want float64) {
 }
 
 func TestAnInstallEndsNoMendsOfAGroupThatItDoesNotEdit(t *testing.T) {
+	t.Parallel()
 	base := groupOf("z", `{record: total, expr: "sum(x) or share"}`, `{record: plain, expr: sum(x)}`, `{alert: Busy, expr: other > 5}`)
 	for name, added := range map[string]plan.RuleGroup{
 		"a cycle of groups": groupOf("a", `{record: other, expr: plain / 1000}`),
@@ -46,6 +47,7 @@ func TestAnInstallEndsNoMendsOfAGroupThatItDoesNotEdit(t *testing.T) {
 }
 
 func TestAGapThatIsGivenUpKeepsItsPointsAndGetsThoseThatItLacks(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(2, "x", one)
 		time.Sleep(7 * time.Second)
@@ -72,6 +74,7 @@ func TestAGapThatIsGivenUpKeepsItsPointsAndGetsThoseThatItLacks(t *testing.T) {
 }
 
 func TestAWindowThatIsLongerThanTheRetentionIsMendedSinceTheLastDeletion(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute, groupOf("g", `{record: hosts, expr: "count(count_over_time(x[30d]))"}`))
@@ -86,6 +89,7 @@ func TestAWindowThatIsLongerThanTheRetentionIsMendedSinceTheLastDeletion(t *test
 }
 
 func TestThePointsThatAnEarlierReleaseHasMendedAreEvaluatedOnceMore(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnEngineThatStartsWithASlowClockRewritesNoPoint(t *testing.T) {
+	t.Parallel()
 	for _, behind := range []time.Duration{10 * time.Minute, 19 * time.Second} {
 		inWorld(t, 1, func(w *world) {
 			w.scrape(1, "x", one)

@@ -28,6 +28,7 @@ func (w *world) restoreRecorded(backup time.Time) {
 }
 
 func TestEveryEngineKnowsOfTheHolesThatARestoreLeavesUntilTheyAreFilled(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, longtest.Size[uint64](1, 4), func(w *world, random *rand.Rand) {
 		w.scrape(1, "x", one)
 		w.install(15*time.Minute, groupOf("a", `{record: r0, expr: max(x)}`), groupOf("b", `{record: r1, expr: r0}`), groupOf("c", `{record: r2, expr: r1}`))
@@ -61,6 +62,7 @@ func TestEveryEngineKnowsOfTheHolesThatARestoreLeavesUntilTheyAreFilled(t *testi
 }
 
 func TestNoWaitLastsForTheHolesOfARuleThatCannotBeEvaluated(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute, groupOf("a", sumRule))
@@ -79,6 +81,7 @@ func TestNoWaitLastsForTheHolesOfARuleThatCannotBeEvaluated(t *testing.T) {
 }
 
 func TestNoWaitLastsForTheQueryOffsetOfAGroup(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "x", one)
 		w.install(10*time.Minute, groupOf("a, query_offset: 15m", `{record: constant, expr: "1"}`))

@@ -53,6 +53,7 @@ func (w *world) withIncidentsInAnOutage(count int) (starts []time.Time) {
 }
 
 func TestEachIncidentInOneWaitPages(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{2, 5} {
 		inWorld(t, 1, func(w *world) {
 			starts := w.withIncidentsInAnOutage(count)
@@ -68,6 +69,7 @@ func TestEachIncidentInOneWaitPages(t *testing.T) {
 }
 
 func TestIncidentsThatAreYetToBeSentOutliveTheirEngine(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{2 * time.Second, 25 * time.Second, 40 * time.Second} {
 		inWorld(t, 2, func(w *world) {
 			w.hasController.Store(true)
@@ -86,6 +88,7 @@ func TestIncidentsThatAreYetToBeSentOutliveTheirEngine(t *testing.T) {
 }
 
 func TestAnAlertThatEndsAndBeginsAgainInOneWaitIsResolvedBetween(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		first := time.Now().Add(3*time.Minute + time.Second)
 		second := first.Add(90 * time.Second)
@@ -100,6 +103,7 @@ func TestAnAlertThatEndsAndBeginsAgainInOneWaitIsResolvedBetween(t *testing.T) {
 }
 
 func TestAnIncidentThatWaitsForItsTurnOutlivesAllEngines(t *testing.T) {
+	t.Parallel()
 	for _, down := range []time.Duration{50 * time.Second, 10 * time.Minute} {
 		inWorld(t, 1, func(w *world) {
 			first := time.Now().Add(3*time.Minute + time.Second)
@@ -119,6 +123,7 @@ func TestAnIncidentThatWaitsForItsTurnOutlivesAllEngines(t *testing.T) {
 
 // When the store returns, several engines may run a group for a moment. One finds the incidents, and another keeps the group.
 func TestTheIncidentsThatAnotherEngineHasFoundAreAllSent(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "errors", func(int) float64 { return 0 })
 		w.install(10*time.Minute, groupOf("g", levelAlert))
@@ -142,6 +147,7 @@ func TestTheIncidentsThatAnotherEngineHasFoundAreAllSent(t *testing.T) {
 
 // The first engine ends an incident late, and stops before it has stored when. The next one must still judge the times since that end.
 func TestAnIncidentAfterAnEndThatWasNotStoredPages(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		first := time.Now().Add(91 * time.Second)
 		w.scrape(1, "errors", incidents(first))

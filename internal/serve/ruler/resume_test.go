@@ -33,6 +33,7 @@ func (w *world) requireStoredAsFiring(name string, lasts time.Duration) {
 }
 
 func TestAnIncidentThatIsOverWhenItsSamplesComeDoesNotPageAgain(t *testing.T) {
+	t.Parallel()
 	for _, pending := range []time.Duration{0, 30 * time.Second} {
 		inWorld(t, 2, func(w *world) {
 			w.withACutLink(7*time.Minute+30*time.Second, pending.String())
@@ -44,6 +45,7 @@ func TestAnIncidentThatIsOverWhenItsSamplesComeDoesNotPageAgain(t *testing.T) {
 }
 
 func TestAnIncidentThatOutlastsItsLateSamplesResumesWithItsStart(t *testing.T) {
+	t.Parallel()
 	for _, pending := range []time.Duration{0, 90 * time.Second} {
 		inWorld(t, 2, func(w *world) {
 			w.withACutLink(12*time.Minute, pending.String())
@@ -58,6 +60,7 @@ func TestAnIncidentThatOutlastsItsLateSamplesResumesWithItsStart(t *testing.T) {
 }
 
 func TestASecondIncidentInVeryLateSamplesPages(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		first := time.Now().Add(2*time.Minute + time.Second)
 		second := first.Add(5 * time.Minute)
@@ -72,6 +75,7 @@ func TestASecondIncidentInVeryLateSamplesPages(t *testing.T) {
 }
 
 func TestStoredAlertsAreMendedAfterALostRegion(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 2, func(w *world) {
 		w.work(12)
 		lost := time.Now().Add(2*time.Minute + time.Second)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAStormOfAlertsStaysInItsRoomAndPages(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		w.ceiling = 64 << 20
 		e := w.start("0")
@@ -38,6 +39,7 @@ func TestAStormOfAlertsStaysInItsRoomAndPages(t *testing.T) {
 }
 
 func TestARuleOverItsLimitStillResolves(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		early := oneFor(time.Minute, 0)
 		w.scrape(5, "broken", func(host int) float64 { return []float64{early(0), 1, 1 - early(0)}[min(host, 2)] })

@@ -67,6 +67,7 @@ func criticalGroups() (groups []plan.RuleGroup, pages []string) {
 }
 
 func TestAnEngineThatLosesARoutedAlertmanagerLeavesItsGroups(t *testing.T) {
+	t.Parallel()
 	for _, lost := range [][]string{{"pages"}, {"pages", "tickets"}} {
 		inWorld(t, 0, func(w *world) {
 			w.startRouted("0")
@@ -84,6 +85,7 @@ func TestAnEngineThatLosesARoutedAlertmanagerLeavesItsGroups(t *testing.T) {
 }
 
 func TestNoGroupMovesIfAllEnginesLoseOneAlertmanager(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		all := []routes{w.startRouted("0")}
 		time.Sleep(2 * time.Second)
@@ -103,6 +105,7 @@ func TestNoGroupMovesIfAllEnginesLoseOneAlertmanager(t *testing.T) {
 }
 
 func TestACutOffEngineFindsItsVoucherAtRoutedAlertmanagers(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		w.startRouted("0")
 		w.startRouted("1")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestALostRegionChangesNoAlertOfASlowGroup(t *testing.T) {
+	t.Parallel()
 	longtest.Skip(t)
 	const interval = 2 * time.Minute
 	for phase := time.Duration(0); phase < interval; phase += 4 * time.Second {

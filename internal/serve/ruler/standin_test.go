@@ -20,6 +20,7 @@ func silentFor(from, to time.Duration, value func(int) float64) func(int) float6
 }
 
 func TestAnIncidentJustAfterADeployPages(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		errors := between(time.Now().Add(250*time.Second), time.Now().Add(300*time.Second))
 		w.scrape(12, "up", silentFor(185*time.Second, 220*time.Second, one))
@@ -30,6 +31,7 @@ func TestAnIncidentJustAfterADeployPages(t *testing.T) {
 }
 
 func TestAMissedScrapeInAShortBreakLosesNoPage(t *testing.T) {
+	t.Parallel()
 	for name, pause := range map[string]func(*world){
 		"engine": func(w *world) { w.restartAfter("0", 25*time.Second) },
 		"store":  func(w *world) { w.failStore(25 * time.Second) },
@@ -47,6 +49,7 @@ func TestAMissedScrapeInAShortBreakLosesNoPage(t *testing.T) {
 }
 
 func TestAHostThatDiesWhileNoEngineRunsLosesNoOthersPage(t *testing.T) {
+	t.Parallel()
 	for _, lasts := range []time.Duration{90 * time.Second, 10 * time.Minute} {
 		inWorld(t, 1, func(w *world) {
 			errors, dies := between(time.Now().Add(145*time.Second), time.Now().Add(195*time.Second)), silentFor(125*time.Second, time.Hour, func(int) float64 { return 0 })
@@ -60,6 +63,7 @@ func TestAHostThatDiesWhileNoEngineRunsLosesNoOthersPage(t *testing.T) {
 }
 
 func TestAHostThatIsFarBehindDoesNotDefeatFor(t *testing.T) {
+	t.Parallel()
 	for lasts, pages := range map[time.Duration][]string{scrapeInterval: nil, 3 * time.Minute: {"Errors 0 resolved", "Sum resolved"}} {
 		inWorld(t, 1, func(w *world) {
 			w.sendLate(3*time.Minute, during(time.Now().Add(5*time.Minute), lasts), "__name__", "errors", "host", "0")
@@ -71,6 +75,7 @@ func TestAHostThatIsFarBehindDoesNotDefeatFor(t *testing.T) {
 }
 
 func TestALostRegionPagesForNoHostByAnotherSourceLabel(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(12, "up", one)
 		w.scrape(1, "work", one, "instance", "0:9100")
@@ -83,6 +88,7 @@ func TestALostRegionPagesForNoHostByAnotherSourceLabel(t *testing.T) {
 }
 
 func TestASeriesThatHasEndedDoesNotDelayItsHostsPage(t *testing.T) {
+	t.Parallel()
 	for ago, delay := range map[time.Duration]time.Duration{10 * time.Minute: scrapeInterval, 3 * time.Minute: 3 * scrapeInterval} {
 		inWorld(t, 1, func(w *world) {
 			began := time.Now().Add(15 * time.Minute)

@@ -17,6 +17,7 @@ import (
 
 // A late sample changes a recorded time, and its engine then stops. Readers must see the old result and then the new one, and never a mix.
 func TestATakeoverReplacesARecordedTimeWhole(t *testing.T) {
+	t.Parallel()
 	for engines := 1; engines <= 2; engines++ {
 		inWorld(t, engines, func(w *world) {
 			w.install(time.Minute, groupOf("g, interval: 1m", `{record: top, expr: "topk(1, x)"}`))

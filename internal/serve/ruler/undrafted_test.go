@@ -17,6 +17,7 @@ import (
 
 // An earlier release has run for two hours. It recorded one time without a late sample, which comes well after the upgrade.
 func TestPointsOfAnEarlierReleaseAreMendedAndSendersSamplesStay(t *testing.T) {
+	t.Parallel()
 	for name, age := range map[string]time.Duration{"in the last hour": 10 * time.Minute, "before it": 90 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {

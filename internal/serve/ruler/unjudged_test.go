@@ -20,6 +20,7 @@ func (w *world) incident(from, to time.Duration) {
 }
 
 func TestAnIncidentThatNoEngineHasJudgedPagesAfterACrash(t *testing.T) {
+	t.Parallel()
 	hindrances := map[string]func(*world) (mend func()){
 		"failing queries": func(w *world) func() {
 			w.intercept.Store(new(func(context.Context, query.Request) (*query.Answer, error) { return nil, errDown }))
@@ -58,6 +59,7 @@ func TestAnIncidentThatNoEngineHasJudgedPagesAfterACrash(t *testing.T) {
 }
 
 func TestACrashJustAfterALatePageResolvesNoLiveAlert(t *testing.T) {
+	t.Parallel()
 	for engines := 1; engines <= 2; engines++ {
 		inWorld(t, engines, func(w *world) {
 			began := time.Now().Add(time.Minute)
@@ -84,6 +86,7 @@ func TestACrashJustAfterALatePageResolvesNoLiveAlert(t *testing.T) {
 
 // A host is late, and has an incident meanwhile. A join is ambiguous from just after that, for one scrape or for good.
 func TestATimeThatFailsLosesNoOtherTimesPage(t *testing.T) {
+	t.Parallel()
 	for _, lasts := range []time.Duration{scrapeInterval, time.Hour} {
 		inWorld(t, 1, func(w *world) {
 			fails := time.Now().Add(125 * time.Second)
@@ -101,6 +104,7 @@ func TestATimeThatFailsLosesNoOtherTimesPage(t *testing.T) {
 }
 
 func TestAPendingAlertDoesNotFireOverALateBreak(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.incident(50*time.Second, 95*time.Second)
 		w.install(85*time.Second, groupOf("g", `{alert: Errors, expr: errors > 0, for: 1m}`))

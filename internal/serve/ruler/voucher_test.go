@@ -9,6 +9,7 @@ import (
 )
 
 func TestACutOffEngineDoesNotPageThatTheStoreIsDown(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"0", "1"} {
 		inWorld(t, 2, func(w *world) {
 			w.install(time.Minute, groupOf("g", watchdog))
@@ -24,6 +25,7 @@ func TestACutOffEngineDoesNotPageThatTheStoreIsDown(t *testing.T) {
 
 // It sends nothing at all, so no resolve can fall between its look at Alertmanager and its alerts.
 func TestACutOffEngineUndoesNoResolveThoughAlertmanagerRestarts(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 6, func(w *world, random *rand.Rand) {
 		w.start("spare")
 		w.scrape(1, "broken", oneFor(90*time.Second, 0))
@@ -42,6 +44,7 @@ func TestACutOffEngineUndoesNoResolveThoughAlertmanagerRestarts(t *testing.T) {
 }
 
 func TestACutOffEnginePagesOnceNoOtherReachesTheStore(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*world){
 		"store":  func(w *world) { w.set(faults{storeDown: true}) },
 		"engine": func(w *world) { w.stop("1") },
@@ -62,6 +65,7 @@ func TestACutOffEnginePagesOnceNoOtherReachesTheStore(t *testing.T) {
 }
 
 func TestEnginesThatHearEachOtherDoNotGoByVouchers(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 3, func(w *world) {
 		w.install(time.Minute, groupOf("g", watchdog))
 		w.stop("0")
@@ -73,6 +77,7 @@ func TestEnginesThatHearEachOtherDoNotGoByVouchers(t *testing.T) {
 }
 
 func TestACutOffEngineRepeatsNothingWhileAVoucherMayBeOnItsWay(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 6, func(w *world, random *rand.Rand) {
 		w.start("spare")
 		groups, _ := alwaysFiring()

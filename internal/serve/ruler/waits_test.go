@@ -12,6 +12,7 @@ import (
 )
 
 func TestAnAlertWaitsForASenderOfANameThatARuleRecords(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(1, "job:errors", one)
 		w.install(2*time.Minute, groupOf("g", `{record: "job:errors", expr: vector(0)}`, `{alert: Errors, expr: "avg_over_time(job:errors[30s]) > 0"}`))
@@ -24,6 +25,7 @@ func TestAnAlertWaitsForASenderOfANameThatARuleRecords(t *testing.T) {
 }
 
 func TestAnAlertWaitsForTheInputsOfAnyFunction(t *testing.T) {
+	t.Parallel()
 	for _, expr := range []string{
 		`histogram_quantiles(last_over_time(latency[30s]), "q", 0.5) > 0`,
 		`info(last_over_time(errors[30s]), {version=~".+"})`,
@@ -45,6 +47,7 @@ func TestAnAlertWaitsForTheInputsOfAnyFunction(t *testing.T) {
 }
 
 func TestAnAlertWaitsForASlowSeries(t *testing.T) {
+	t.Parallel()
 	for _, every := range []time.Duration{4 * time.Minute, 5 * time.Minute, time.Hour} {
 		t.Run(every.String(), func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
@@ -66,6 +69,7 @@ func TestAnAlertWaitsForASlowSeries(t *testing.T) {
 
 // The one sender has a host in the stalled log, so it delivers nothing.
 func TestAStalledLogThatStopsAllAnAlertReadsDoesNotBeginIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(8, "up", one)
 		time.Sleep(time.Minute)
@@ -79,6 +83,7 @@ func TestAStalledLogThatStopsAllAnAlertReadsDoesNotBeginIt(t *testing.T) {
 }
 
 func TestAClockThatJumpsPagesForNoHostThoughNoneHasUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(4, "work", one)
 		w.install(2*time.Minute, groupOf("g", `{alert: Quiet, expr: "count_over_time(work[2h]) unless count_over_time(work[1m])"}`))
@@ -90,6 +95,7 @@ func TestAClockThatJumpsPagesForNoHostThoughNoneHasUp(t *testing.T) {
 }
 
 func TestAQuickRestoreDoesNotPageThatHostsHaveStopped(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(20, "up", one)
 		w.install(5*time.Minute+time.Second, groupOf("g", watchdog))
@@ -100,6 +106,7 @@ func TestAQuickRestoreDoesNotPageThatHostsHaveStopped(t *testing.T) {
 }
 
 func TestATeamsRuleYieldsASeriesWhileASenderWritesIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, 1, func(w *world) {
 		w.scrape(2, "work", one)
 		w.revise([]plan.RuleGroup{groupOf("g", `{record: "job:work", expr: work * 99}`)})
@@ -127,6 +134,7 @@ func TestATeamsRuleYieldsASeriesWhileASenderWritesIt(t *testing.T) {
 }
 
 func TestAWaitingPageSurvivesARename(t *testing.T) {
+	t.Parallel()
 	for _, renamed := range []plan.RuleGroup{groupOf("new", errorsAlert), groupOf("old", `{alert: Faults, expr: errors > 0}`)} {
 		for _, isLate := range []bool{false, true} {
 			inWorld(t, 2, func(w *world) {
