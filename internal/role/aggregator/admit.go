@@ -33,7 +33,7 @@ func (a *Aggregator) assignments(ctx context.Context, id int) (*shard, []assignm
 	for _, c := range s.table.contributors {
 		recent := slices.DeleteFunc(slices.Clone(c.sources), func(src *source) bool { return src.span.To < since })
 		if len(recent) > 0 {
-			assignments = append(assignments, assignment{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics, newest: c.span.To})
+			assignments = append(assignments, assignment{agent: c.agent, cursor: c.cursor, sources: neededOf(recent), metrics: c.metrics})
 		}
 	}
 	return s, assignments, nil
@@ -129,15 +129,6 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	return total.Reply(), err
 }
 
-// measuredAt returns the end of the hour that a stand-in measures. That of a host which has been silent for up to a day is its
-// newest sample, since a plan must still hold its history.
-func (asked assignment) measuredAt(now time.Time) time.Time {
-	if newest := time.UnixMilli(asked.newest); newest.Before(now) && now.Sub(newest) < 24*time.Hour {
-		return newest
-	}
-	return now
-}
-
 // profile returns the assignment's plan.Profile, or none if the index names none of its metrics. An assignment with no agent counts as one, since it may get one.
 func (asked assignment) profile(index *plan.Index) []plan.Profile {
 	named := slices.DeleteFunc(slices.Clone(asked.metrics), func(metric pane.Metric) bool { return !index.Names(metric) })
@@ -160,7 +151,7 @@ const (
 func (s *shard) measureOne(ctx context.Context, asked assignment, agents *hedgeGroup, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	sources := pull.SourcesOf(asked.sources)
 	standIn := func(ctx context.Context) (pull.MeasureReply, error) {
-		sizes, err := s.standIns.measure(ctx, s.scope(asked.cursor, sources), summaries, asked.measuredAt(s.now()))
+		sizes, err := s.standIns.measure(ctx, s.scope(asked.cursor, sources), summaries, s.now())
 		return pull.MeasureReply{Sizes: sizes}, err
 	}
 	if asked.agent == nil {

@@ -22,9 +22,8 @@ type assignment struct {
 	wants   []int
 	// selected are the summaries that the agent is handed if it lacks one. A query has none.
 	selected plan.Selection
-	// metrics are the contributor's, and newest is the time of its newest sample. Only an install sets them.
+	// metrics are the contributor's. Only an install sets them.
 	metrics pane.Metrics
-	newest  int64
 	// pending is nil if the agent's reply must be confirmed before it is used.
 	pending *confirmations
 	// jointCalls are the contributor's. joint is set if the call to the agent is one of those.

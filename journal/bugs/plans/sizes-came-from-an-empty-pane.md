@@ -8,7 +8,7 @@ A job that had ended was not evaluated at all. Churn was not measured, though a 
 **Fix.**
 
 - A measurement first finds each series' newest sample in the last hour. It evaluates a pane at the newest of those times, and at up to three more for the series that are over 20 s older, and counts the groups of all.
-  Each source counts with its own last five minutes. A stand-in measures a silent host at that host's newest sample.
+  Each source counts with its own last five minutes.
 - If the hour had half as many series again as are present, it also counts the groups of each half hour. Engines are charged for twice the new groups of the calmer half.
 - The sizes of a part of the fleet are divided by its share. If nothing could be measured, an install that needs a new summary is refused, with a message to try again. One that only drops summaries goes through.
 
@@ -23,4 +23,8 @@ A copy with another label's name fails on 0.5.0, and is now refused.
 **Cost.** A stand-in reads an hour of samples for a measurement, in place of five minutes. A summary with late or slow series takes up to four panes in place of one, and one whose series churn takes sixty more.
 No new summary can be installed while all aggregators are down. Scaling errs high where the absent hosts have the same groups as the rest.
 
-**Not covered.** Churn that began under half an hour ago, and a job with a short window that last ran over an hour ago. Those are found while the plan runs.
+**The fix's own bug.** At first a stand-in measured each silent host at its newest sample of the last day. A model testing the fix found that this added up all the hosts that had left:
+one live host of 2,000 groups counted as 24,000, and was refused. A stand-in now looks back an hour, as an agent does. `TestAStandInMeasuresALateHostAndNotThoseThatLeftHoursAgo` failed before that.
+Hosts that left within the hour without ending their series still count.
+
+**Not covered.** A host that is over an hour late, unless its agent is up and has no punctual host. Nothing tells it from one that has left. Also churn that began under half an hour ago, and a job with a short window that last ran over an hour ago. Those are found while the plan runs.
