@@ -34,3 +34,4 @@ Its checkpoint now has each shard's silent sources, and stands in for the last r
 More sources may have stopped meanwhile, and an emptied engine knows nothing. A model that tested the fix found the same of a running engine, whose last report was minutes old and had the hosts as behind. So until the search ends, answers warn that their counts may be too low. `terrace wait` waits up to 10 s for that.
 
 `TestARegionStaysSilentWhileANewAggregatorLooksForItsEndAndEnginesAreNew` is no longer marked, and `TestAnEngineThatCannotKnowWhoIsSilentSaysSo` has the emptied engine.
+That test first delayed the search by 3 s, and failed in most runs on finding no count that was too low: the search had ended before the engine's first round. It now delays it by 50 s.

@@ -192,7 +192,8 @@ func TestAnEngineThatCannotKnowWhoIsSilentSaysSo(t *testing.T) {
 		s.run(s.all("agent"), 2*time.Minute)
 		s.cutWest(true)
 		s.run(s.east, 20*time.Minute)
-		s.delayed(3*time.Second, isSearch)
+		// Until its first round an engine counts from the store, so the search must outlast that.
+		s.delayed(50*time.Second, isSearch)
 		for _, m := range s.ofRoles("aggregator", "engine") {
 			s.wipe(m)
 		}
