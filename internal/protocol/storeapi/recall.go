@@ -31,8 +31,9 @@ type RecallReply struct {
 	IsWhole bool
 	// HasMore says that more sources follow these.
 	HasMore bool `cbor:",omitempty"`
-	// IsBelieved says that no gap has taken writes of the agent that its copy may lack. A node that ignores During never sets it.
-	IsBelieved bool `cbor:",omitempty"`
+	// IsBelieved says that no gap has taken writes of the agent that its copy may lack. IsDoubted says the opposite.
+	// A node that ignores During sets neither.
+	IsBelieved, IsDoubted bool `cbor:",omitempty"`
 	// Clock is the owner's, in Unix milliseconds.
 	Clock int64
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,13 +21,15 @@ type lifetime struct {
 	Absences pane.Spans
 	// Checked has, by log, when the agent learned what it had written during the absences before then.
 	Checked map[int]checks
+	// RecallsSince is the Heard that an earlier release left, or 1. That release asked no log about absences.
+	RecallsSince int64
+	// Unanswered has, by log, the end of the last absence that a recall could not check: it found no room, or met an earlier release.
+	Unanswered map[int]int64
 	// HasMissed says that one log has shown a write that the copy missed. It lasts until all logs have been asked.
 	HasMissed bool
 
 	// recallAfter has when each log may next be asked.
 	recallAfter map[int]time.Time
-	// uncheckable has the logs whose recall has found no room in this run.
-	uncheckable map[int]bool
 	// isBack says that the store has answered since the copy was loaded.
 	isBack bool
 }
@@ -35,7 +38,11 @@ type lifetime struct {
 type checks struct{ Last, Before int64 }
 
 func (l *lifetime) resume() {
-	l.recallAfter, l.uncheckable = map[int]time.Time{}, map[int]bool{}
+	l.recallAfter = map[int]time.Time{}
+	l.RecallsSince = cmp.Or(l.RecallsSince, l.Heard, 1)
+	if l.Unanswered == nil {
+		l.Unanswered = map[int]int64{}
+	}
 	if l.Recalled == nil {
 		l.Recalled = map[int]int64{}
 	}
@@ -49,18 +56,8 @@ func (l *lifetime) needsRecall(log int) bool { return l.Began != 0 && l.Recalled
 
 // unchecked returns the times of the writes that a log has yet to be asked about.
 func (l *lifetime) unchecked(log int) pane.Spans {
-	if l.uncheckable[log] {
-		return nil
-	}
-	isChecked := func(absence pane.Span) bool { return absence.To <= l.Checked[log].Last }
+	isChecked := func(absence pane.Span) bool { return absence.To <= max(l.Checked[log].Last, l.Unanswered[log]) }
 	return withWritesUnderWay(slices.DeleteFunc(slices.Clone(l.Absences), isChecked))
-}
-
-func (l *lifetime) noteUnrecallable(log int) {
-	l.uncheckable[log] = true
-	if l.needsRecall(log) {
-		l.Recalled[log] = endOfTime
-	}
 }
 
 // withWritesUnderWay moves the start of each absence back, since a write may have been stored before the last answer, and answered after it.
@@ -81,6 +78,10 @@ func (l *lifetime) noteAnswer(t int64) (isNews bool) {
 	if isNews {
 		// The store's clock may have been ahead in the last run.
 		l.Absences, l.Heard, l.isBack = l.absencesUntil(t-1), t, true
+		l.RecallsSince = min(l.RecallsSince, t-2)
+		for log, end := range l.Unanswered {
+			l.Unanswered[log] = min(end, t-2)
+		}
 		for log, checked := range l.Checked {
 			l.Checked[log] = checks{min(checked.Last, t-2), min(checked.Before, t-2)} // No recall has seen the absence that ends now.
 		}
@@ -107,7 +108,7 @@ func (l *lifetime) absencesUntil(end int64) pane.Spans {
 func (l *lifetime) towards(log int) header.Lifetime {
 	told := header.Lifetime{
 		Began: l.Began, Recalled: l.Recalled[log], Absences: l.Absences,
-		Recalls: true, Checked: l.Checked[log].Last, CheckedBefore: l.Checked[log].Before,
+		RecallsSince: max(l.RecallsSince, l.Unanswered[log]), Checked: l.Checked[log].Last, CheckedBefore: l.Checked[log].Before,
 	}
 	if l.HasMissed {
 		// A log that has gone back may not know the agent, and only this one can then name it.

@@ -126,15 +126,18 @@ func (a *Agent) recall(ctx context.Context, log int) error {
 		return errChanged
 	}
 	switch {
+	case request.Before == 0:
 	case !hasRoom:
-		h.noteUnrecallable(log)
+		h.Recalled[log] = endOfTime
 	case isWhole:
-		if request.Before != 0 {
-			h.Recalled[log] = reply.Clock
-		}
-		if reply.IsBelieved && len(request.During) > 0 {
-			h.Checked[log] = checks{Last: max(reply.Clock, request.During.Hull().To), Before: h.Checked[log].Last}
-		}
+		h.Recalled[log] = reply.Clock
+	}
+	switch {
+	case len(request.During) == 0 || reply.IsDoubted:
+	case !hasRoom || !reply.IsBelieved:
+		h.Unanswered[log] = request.During.Hull().To
+	case isWhole:
+		h.Checked[log] = checks{Last: max(reply.Clock, request.During.Hull().To), Before: h.Checked[log].Last}
 	}
 	return nil
 }

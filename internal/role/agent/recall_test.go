@@ -254,3 +254,18 @@ func TestARecallThatHasFailedIsSoonTriedAgain(t *testing.T) {
 		require.Len(t, m.dump(m.agent, "ended", 0), 1)
 	})
 }
+
+func TestASoundAgentThatHasNoRoomToRecallIsBelieved(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		m := w.smallMachine(0)
+		restore := w.store.BackupToReplace()
+		pass(time.Second)
+		m.write(manySources()...)
+		m.stop()
+		pass(time.Second)
+		m.boot()
+		m.steady("one", time.Minute)
+		restore()
+		require.Empty(t, w.short())
+	})
+}

@@ -45,6 +45,7 @@ func recall(ctx context.Context, log *samplelog.Log, request storeapi.RecallRequ
 	reply.HasMore = len(reply.Sources) < len(sources)
 	reply.IsWhole = !reply.HasMore && len(log.Objects().OpenGaps()) == 0
 	reply.IsBelieved = log.Believes(request.Agent, request.Lifetime)
+	reply.IsDoubted = !reply.IsBelieved
 	reply.Clock = time.Now().UnixMilli()
 	return reply, chargeReply(ctx, rowBytes*len(reply.Sources))
 }

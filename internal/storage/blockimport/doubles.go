@@ -20,7 +20,8 @@ import (
 // No two real series have the same changing values at the same times, so a few series of a block show that.
 
 const (
-	// A block is tried by probesPerBlock of its series, each by its first probeSamples, if those have leastChanges.
+	// A block is tried by probesPerBlock of its series, each by its first and its last probeSamples.
+	// The samples that two series share must have leastChanges.
 	probesPerBlock, probeSamples, leastChanges = 32, 60, 5
 	// blocksPerStream is how many blocks with the same external labels are tried.
 	blocksPerStream = 4
@@ -53,7 +54,6 @@ func (r *run) checkDoubles(ctx context.Context) error {
 	return nil
 }
 
-// checkBlockForDoubles fails if most of the probes whose values change have a twin.
 func (r *run) checkBlockForDoubles(ctx context.Context, block Block) error {
 	in, err := open(block)
 	if err != nil {
@@ -64,14 +64,23 @@ func (r *run) checkBlockForDoubles(ctx context.Context, block Block) error {
 	if err != nil {
 		return err
 	}
+	// Senders may have begun or ended within the block.
+	return cmp.Or(
+		r.tryProbes(ctx, in, probes, func(all []series.Sample) []series.Sample { return all[:min(len(all), probeSamples)] }),
+		r.tryProbes(ctx, in, probes, func(all []series.Sample) []series.Sample { return all[max(0, len(all)-probeSamples):] }),
+	)
+}
+
+// tryProbes fails if most of the probes whose values change in a part of their samples have a twin there.
+func (r *run) tryProbes(ctx context.Context, in *input, probes []probe, part func([]series.Sample) []series.Sample) error {
 	var refusal error
 	balance, builder := 0, labels.NewBuilder(labels.EmptyLabels())
 	for _, p := range probes {
-		samples, err := in.appendSamples(nil, p.ref, block.Span)
+		samples, err := in.appendSamples(nil, p.ref, in.Span)
 		if err != nil {
 			return err
 		}
-		samples = samples[:min(len(samples), probeSamples)]
+		samples = part(samples)
 		e := r.entryFor(r.plan.options.Clash.apply(builder, p.own, in.Labels), in.origin)
 		if e.invalid != nil || countChanges(samples) < leastChanges {
 			continue
@@ -87,7 +96,7 @@ func (r *run) checkBlockForDoubles(ctx context.Context, block Block) error {
 		}
 		balance++
 		refusal = fmt.Errorf("the store has the samples of %s under other labels, so sums would count them twice: %.300s would repeat %.300s; "+
-			"give the same labels with --label, or --allow-doubles if both are wanted", block.origin, name, twin)
+			"give the same labels with --label, or --allow-doubles if both are wanted", in.origin, name, twin)
 	}
 	if balance <= 0 {
 		return nil
@@ -131,7 +140,7 @@ func (r *run) ownMatchers(own, external labels.Labels) (matchers []*labels.Match
 	return matchers
 }
 
-// findTwin returns the labels of another stored series that has all of some samples. They are empty if there is none,
+// findTwin returns the labels of another stored series that shares some samples. They are empty if there is none,
 // or if the series itself has those samples already, since importing them again adds nothing.
 func (r *run) findTwin(ctx context.Context, matchers []*labels.Matcher, probed series.Series) (twin labels.Labels, _ error) {
 	for _, part := range r.store.Samples {
@@ -146,7 +155,7 @@ func (r *run) findTwin(ctx context.Context, matchers []*labels.Matcher, probed s
 	return twin, nil
 }
 
-// seriesWith returns the shown labels of the selected series that have all of some samples.
+// seriesWith returns the shown labels of the selected series that share some samples.
 func seriesWith(ctx context.Context, part storage.Queryable, matchers []*labels.Matcher, samples []series.Sample) (found []labels.Labels, _ error) {
 	hints := &storage.SelectHints{Start: samples[0].T, End: samples[len(samples)-1].T, Limit: maxCandidates}
 	q, err := part.Querier(hints.Start, hints.End)
@@ -156,14 +165,28 @@ func seriesWith(ctx context.Context, part storage.Queryable, matchers []*labels.
 	defer q.Close()
 	set := q.Select(ctx, false, hints, matchers...)
 	for count := 0; count < maxCandidates && set.Next(); count++ {
-		it := set.At().Iterator(nil)
-		isLacking := func(sample series.Sample) bool {
-			kind := it.Seek(sample.T)
-			return kind == chunkenc.ValNone || it.AtT() != sample.T || !sample.Same(series.At(it, kind))
-		}
-		if !slices.ContainsFunc(samples, isLacking) {
+		if shares(set.At().Iterator(nil), samples) {
 			found = append(found, replica.Shown(set.At().Labels()).Copy())
 		}
 	}
 	return found, set.Err()
+}
+
+// shares reports whether a stored series has enough of some samples, and no other value at any of their times.
+func shares(stored chunkenc.Iterator, samples []series.Sample) bool {
+	var shared []series.Sample
+	for _, sample := range samples {
+		kind := stored.Seek(sample.T)
+		if kind == chunkenc.ValNone {
+			break
+		}
+		if stored.AtT() != sample.T {
+			continue
+		}
+		if !sample.Same(series.At(stored, kind)) {
+			return false
+		}
+		shared = append(shared, sample)
+	}
+	return countChanges(shared) >= leastChanges
 }

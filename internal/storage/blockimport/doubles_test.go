@@ -53,3 +53,19 @@ func TestAnImportIsRefusedIfTheStoreHasItsSamplesUnderOtherLabels(t *testing.T) 
 		})
 	}
 }
+
+func TestAnImportIsRefusedIfSendersWithOtherLabelsBeganWithinItsLastBlock(t *testing.T) {
+	store, _ := newStore(t)
+	all := sampledEvery(`m{host="h"}`, 15_000, 0, hour)
+	for i := range all.Samples {
+		all.Samples[i].F = float64(i)
+	}
+	sent := floats(`m{host="h",region="east"}`)
+	sent.Samples = all.Samples[len(all.Samples)-20 : len(all.Samples)-2] // The last were still in its queue.
+	importInto(t, store, sent)
+	p, err := Prepare(t.Context(), []string{makeBlock(t, t.TempDir(), "", all)}, Options{})
+	require.NoError(t, err)
+	defer p.Close()
+	_, err = p.Run(t.Context(), store, nil)
+	require.ErrorContains(t, err, "would repeat")
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
 // heapWatcher is a store that measures the live heap at the end of each select.
@@ -33,6 +34,7 @@ func (w heapWatcher) Next() bool {
 }
 
 func TestGradingThePastHoldsOneSeriesAtATime(t *testing.T) {
+	longtest.Skip(t)
 	const day, manySeries = 24 * 3600, 100
 	for name, stored := range map[string]struct{ many, slow string }{
 		"a slow rule has the labels that all hosts share": {`m{job="node",host="%d",__replica__="a"}`, `rule{job="node",__replica__="a"}`},

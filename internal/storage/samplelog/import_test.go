@@ -129,7 +129,7 @@ func TestARestoreWarnsOfAnImportThatItLoses(t *testing.T) {
 	})
 }
 
-func TestAnImportFailsAtOnceWhereAValueMayBeLost(t *testing.T) {
+func TestAnImportWaitsForALostValue(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		at := now() - hour
 		w.put("a", floats(`cpu{host="h"}`, 1, at-1))
@@ -139,14 +139,40 @@ func TestAnImportFailsAtOnceWhereAValueMayBeLost(t *testing.T) {
 		must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true, FindWriters: FindAgents}))
 		w.takeOver()
 
-		limited, cancel := context.WithTimeout(w.ctx, time.Second)
-		defer cancel()
-		_, err := w.Import(limited, stream(floats(`cpu{host="h"}`, 2, at)))
-		require.ErrorIs(w.t, err, ErrReserved)
-		require.NoError(w.t, limited.Err(), "it must not wait in silence")
-
-		w.send(Write{Writer: agent("a"), Series: []series.Series{floats(`cpu{host="h"}`, 1, at)}, Mending: true})
+		resend := time.AfterFunc(20*time.Second, func() {
+			w.send(Write{Writer: agent("a"), Series: []series.Series{floats(`cpu{host="h"}`, 1, at)}, Mending: true})
+		})
+		defer resend.Stop()
 		require.Equal(w.t, ImportResult{Conflicts: 1}, must(w.Import(w.ctx, stream(floats(`cpu{host="h"}`, 2, at)))))
 		w.requireStored(floats(`cpu{host="h"}`, 1, at-1, at))
 	})
+}
+
+func TestAnImportDoesNotWaitForAPerson(t *testing.T) {
+	for name, story := range map[string]struct {
+		findWriters objectlog.FindWriters
+		within      time.Duration
+		remedy      string
+	}{
+		"a blind restore": {nil, time.Second, "clear-gap --all"},
+		"a silent agent":  {FindAgents, time.Minute, "start it, or give it up"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				at := now() - hour
+				w.put("a", floats(`cpu{host="h"}`, 1, at-1))
+				backup := buckettest.NewMemory()
+				must(must(objectlog.Open(w.ctx, w.memory)).Backup(w.ctx, backup, nil))
+				w.Close()
+				must(objectlog.Restore(w.ctx, backup, w.memory, objectlog.RestoreOptions{Replace: true, FindWriters: story.findWriters}))
+				w.takeOver()
+
+				limited, cancel := context.WithTimeout(w.ctx, story.within)
+				defer cancel()
+				_, err := w.Import(limited, stream(floats(`cpu{host="h"}`, 2, at)))
+				require.ErrorContains(w.t, err, story.remedy)
+				require.NoError(w.t, limited.Err())
+			})
+		})
+	}
 }

@@ -4,6 +4,8 @@
 
 **Cause.** The owner looped until no lost sample could be displaced. After a blind restore only `clear-gap` ends that.
 
-**Fix.** The import fails at once, with the refusal that names what to do. It can be run again. The command and the manual put `clear-gap` first.
+**Fix.** The import fails at once if only an admin can end the wait, and after 55 s if an agent has to. The refusal names what to do. The command and the manual put `clear-gap` first.
 
-**Test.** `TestAnImportFailsAtOnceWhereAValueMayBeLost`, which replaces the test of the wait. **Cost.** An import that meets a short resend must be run again.
+**Wrong guess.** The study's fix, which deletes the loop, was made first. A tester then showed that an import into a stopped, restored store could never pass, since each opening begins the store's 45 s of listening anew.
+
+**Test.** `TestAnImportDoesNotWaitForAPerson`. **Cost.** An import that meets a long resend must be run again.

@@ -27,6 +27,8 @@
 - A recall was never whole while a gap was open, so a restart during one would have cost a sound agent its word at the next. It is now whole unless that gap doubts the agent.
 - Recalls first ran in the loop of backfills, where one log that was down held up the fetches from all others.
 - A checkpoint dropped the empty holdings that a recall had just made, and a failed recall of an unwatched log then waited a minute. A test showed that once in 60 runs.
+- Every unchecked absence first counted against an agent. A tester showed sound agents that then had to be given up: one with no room for its sources, and any that had restarted under 0.5.0.
+  An absence that no recall could check is now judged by the last write alone, as before. So an old disk of such an agent can still pass.
 - Letting the copy's clock catch up with the samples' at a bounded rate would never expire a copy whose first clock was years behind.
 
 **What is left.** Only the backup, the replaced store or an aggregator shows that an agent wrote a log. After a snapshot nothing shows that a recall came before the loss unless a later record was lost too, so an emptied agent may be named though all came back.

@@ -47,12 +47,18 @@ type Lifetime struct {
 	// Absences has at most MaxOwedSpans in which the agent seems to have been down.
 	// If it wrote at such a time, its disk has gone back, or it ended during that write.
 	Absences pane.Spans `cbor:"3,keyasint,omitempty"`
-	// Recalls says that the agent asks each log that it writes about those times, and about all before Began.
-	Recalls bool `cbor:"4,keyasint,omitempty"`
+	// RecallsSince is a time after which the agent could ask the log about each absence, and about all before Began.
+	// It is 0 for an agent that never does.
+	RecallsSince int64 `cbor:"4,keyasint,omitempty"`
 	// Checked is when the log told it of all that it had written in the absences before then, or 0.
 	// CheckedBefore is its value before that.
 	Checked       int64 `cbor:"5,keyasint,omitempty"`
 	CheckedBefore int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// CouldRecallAt reports whether the agent would have asked the log what it had missed, had it started at some time.
+func (l Lifetime) CouldRecallAt(start int64) bool {
+	return l.RecallsSince != 0 && start > l.RecallsSince
 }
 
 // Author is an aggregator's word that an agent has written a source.
