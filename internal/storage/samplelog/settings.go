@@ -2,12 +2,12 @@ package samplelog
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -81,17 +81,30 @@ func (l *Log) hasGoneBack() bool {
 // GapsDoubtingRetention returns the ids of the open gaps that have taken the retention back to one which would delete samples,
 // and which an admin may have lengthened since.
 func (l *Log) GapsDoubtingRetention() (ids []string) {
-	a := l.current().archive
-	if a.horizon(time.Now().UnixMilli()) == math.MinInt64 {
-		return nil
-	}
+	s := l.current()
 	for _, gap := range l.objects.OpenGaps() {
-		isKnown := l.objects.Roster(gap.ID).HasReplaced || slices.Contains(a.RetentionSetDuring, gap.ID)
+		isKnown := l.objects.Roster(gap.ID).HasReplaced || slices.Contains(s.RetentionSetDuring, gap.ID)
 		if gap.PausesRetention() && !gap.IsDrill && !isKnown {
 			ids = append(ids, gap.ID)
 		}
 	}
+	if len(ids) == 0 || !s.fillsRetention() {
+		return nil
+	}
 	return ids
+}
+
+// fillsRetention reports whether the samples cover all the time of the retention, with those that are yet to be cut.
+func (s *state) fillsRetention() bool {
+	covered := coveredBy(s.Blocks)
+	for _, src := range s.sources.unpacked() {
+		for i := range src.history {
+			if src.history[i].period > s.Cut {
+				covered = covered.Union(pane.Set(src.history[i].written.Times().Hull()))
+			}
+		}
+	}
+	return s.Retention != 0 && covered.Length() >= s.Retention
 }
 
 // KeepSettings is the objectlog.RestoreOptions.Inherit of a log of samples. The limits are those that were set last.

@@ -4,7 +4,7 @@
 
 **Cause.** Retention pauses only while the gap is open. If the replaced store was gone, one printed line was all that told the admin of the backup's shorter retention.
 
-**Fix.** A log notes which gaps were open when its retention was last set. `clear-gap` refuses any other gap of a blind restore or a snapshot if the log's blocks fill the retention. It names the command to run.
+**Fix.** A log notes which gaps were open when its retention was last set. `clear-gap` refuses any other gap of a blind restore or a snapshot if the log's samples fill the retention. A first version counted only blocks, and a tester filled it with resent samples. It names the command to run.
 
 **Options.** The study would refuse after every such restore. That stops a young store's restore and every drill, where nothing is at stake.
 Pausing retention for good after `clear-gap` needs no refusal, but fills the disk in silence.
