@@ -177,8 +177,10 @@ func TestALateAggregatorsAgentIsAwaitedByAnOwnerThatFoundTheGapMended(t *testing
 		m.stop()
 		restore()
 		require.NoError(t, w.awaitMending())
+		pass(time.Second) // A manifest gets that soon after.
 		w.store.Down()
 		w.store.Up()
+		w.requireMended()
 		w.witness("down", "one", wrote)
 		w.requireUnmended("down")
 		m.boot()
