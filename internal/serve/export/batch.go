@@ -90,8 +90,7 @@ type lane struct {
 	// A series that is owed samples may well be refused again. A receiver that keeps the rest of such a request may then
 	// refuse the repeats of all but each series' last sample. So these series go by themselves, one sample at a time.
 	isSuspect bool
-	// isUnproven keeps the series that the receiver has never taken from costing the others a refusal.
-	isUnproven bool
+	standing  standing
 }
 
 // offerer sends one request.
@@ -107,8 +106,9 @@ type batcher struct {
 	only origin
 
 	open map[lane]*sequence
-	// suspects and unproven are fixed for the read, so that the parts of a series stay in one lane, and so in order.
-	suspects, unproven map[seriesHash]bool
+	// suspects and standings are fixed for the read, so that the parts of a series stay in one lane, and so in order.
+	suspects  map[seriesHash]bool
+	standings map[seriesHash]standing
 	// passedOver has the replicas that the receiver has not elected during this read.
 	passedOver map[origin]bool
 	// seen counts the samples that were read.
@@ -118,7 +118,7 @@ type batcher struct {
 func newBatcher(r *run, a *account, offer offerer) *batcher {
 	return &batcher{
 		tally: newTally(r.sent, a.source), to: r.to, account: a, offer: offer,
-		open: map[lane]*sequence{}, unproven: map[seriesHash]bool{}, passedOver: map[origin]bool{},
+		open: map[lane]*sequence{}, standings: map[seriesHash]standing{}, passedOver: map[origin]bool{},
 	}
 }
 
@@ -134,10 +134,10 @@ func (b *batcher) add(ctx context.Context, name labels.Labels, samples []series.
 	if len(samples) == 0 {
 		return nil
 	}
-	if !b.sent.proven.has(hash) {
-		b.unproven[hash] = true
+	if now := b.sent.standings.of(name, hash); now != proven && b.standings[hash] == proven {
+		b.standings[hash] = now
 	}
-	in := lane{from, b.suspects[hash], b.unproven[hash]}
+	in := lane{from, b.suspects[hash], b.standings[hash]}
 	for _, sample := range samples {
 		if b.open[in] == nil {
 			b.open[in] = &sequence{singly: in.isSuspect, places: map[seriesHash]place{}}

@@ -168,10 +168,10 @@ func (b *book) holdsBack(t int64, spent bool) bool {
 
 // makeRoom turns debts of series into unread times of their sources, until a tenth of a full book is free.
 // That costs a series its place in the order, so it spares those that the receiver has taken before and may yet take.
-func (b *book) makeRoom(proven *provenSeries, spent bool) {
+func (b *book) makeRoom(known *standings, spent bool) {
 	if b.full() {
 		b.merge(func(d *seriesDebt) bool { return !d.waits(b.to) })
-		b.merge(func(d *seriesDebt) bool { return !proven.has(d.hash) })
+		b.merge(func(d *seriesDebt) bool { return known.of(d.labels, d.hash) != proven })
 		b.merge(func(d *seriesDebt) bool { return d.isSingledOut(b.to, spent) })
 	}
 	if !b.full() {

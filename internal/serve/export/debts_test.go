@@ -43,18 +43,20 @@ type habits struct {
 	bad    func(name labels.Labels, t int64) bool
 	// refusesShare of the requests at random, failsShare with a 503, and losesShare of its answers.
 	refusesShare, failsShare, losesShare float64
+	// The requests with these numbers are refused, so an outage can begin and end between any two.
+	downFrom, downUntil int
 }
 
 // fickle is a receiver whose habits can change.
 type fickle struct {
 	mu sync.Mutex
 	habits
-	random   *rand.Rand
-	newest   int64
-	last     map[string]int64
-	stored   map[sampleKey]int
-	elected  map[string]election
-	refusals int
+	random             *rand.Rand
+	newest             int64
+	last               map[string]int64
+	stored             map[sampleKey]int
+	elected            map[string]election
+	requests, refusals int
 }
 
 type election struct {
@@ -72,13 +74,14 @@ func (r *fickle) change(edit func(*habits)) {
 func (r *fickle) answer(all []series.Series) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	status := http.StatusOK
+	status, isDown := http.StatusOK, r.downFrom <= r.requests && r.requests < r.downUntil
+	r.requests++
 	switch {
 	case r.random.Float64() < r.failsShare:
 		return http.StatusServiceUnavailable
 	case len(all) > 0 && !r.isElected(all[0].Labels):
 		return http.StatusAccepted
-	case r.random.Float64() < r.refusesShare || !r.keep(all):
+	case isDown || r.random.Float64() < r.refusesShare || !r.keep(all):
 		r.refusals++
 		status = http.StatusBadRequest
 	}
@@ -580,6 +583,29 @@ func TestBadSamplesCostNoOtherAndDelayOnlyTheirSeries(t *testing.T) {
 		w.scrapeFor(10 * time.Minute)
 		w.requireAllArrived(func(name labels.Labels, t int64) bool { return t > end || bad(name, t) })
 		require.LessOrEqual(w, w.to.countRefusals(), 10*len(w.written))
+	})
+}
+
+func TestAnOutageBesideBadSamplesCostsAnOrderedReceiverNoSoundOne(t *testing.T) {
+	t.Parallel()
+	inWorlds(t, longtest.Size(4, 60), 231, func(w *world) {
+		w.beStrict()
+		w.stop()
+		w.idle(5*time.Minute + w.someTime(8))
+		share, isBad := float64(w.random.IntN(3))/10, map[sampleKey]bool{}
+		for _, s := range w.written {
+			isBad[sampleKey{s.name.String(), s.t}] = w.random.Float64() < share
+		}
+		bad := func(name labels.Labels, t int64) bool { return isBad[sampleKey{name.String(), t}] }
+		down := w.random.IntN(1 << w.random.IntN(10))
+		w.to.change(func(h *habits) {
+			h.bad = bad
+			h.downFrom, h.downUntil = down, down+1+w.random.IntN(1<<w.random.IntN(9))
+		})
+		w.start()
+		w.scrapeFor(time.Hour)
+		time.Sleep(time.Minute)
+		w.requireAllArrived(bad)
 	})
 }
 

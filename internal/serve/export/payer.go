@@ -83,10 +83,10 @@ func (p *payer) payWaiting(ctx context.Context, next int64, deadline time.Time) 
 	for again := true; again; p.settle() {
 		again = s.visitAll(ctx, s.visitsOfReplicas(next))
 		// The likeliest to be sound go first.
-		for _, isProven := range []bool{true, false} {
+		for _, wanted := range []standing{proven, unproven, doubtful} {
 			for _, isFresh := range []bool{true, false} {
 				isChosen := func(d *seriesDebt) bool {
-					return p.sent.proven.has(d.hash) == isProven && d.isFresh() == isFresh && isDue(d)
+					return d.isFresh() == isFresh && p.sent.standings.of(d.labels, d.hash) == wanted && isDue(d)
 				}
 				again = s.visitAll(ctx, s.visitsWaiting(isChosen)) || again
 			}

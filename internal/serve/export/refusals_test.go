@@ -363,6 +363,10 @@ func TestSeriesThatChurnAndAreRefusedHoldUpNoOther(t *testing.T) {
 		s.start()
 		for turn := range 4 {
 			sound := many(20, time.Millisecond, 0, "host", "h")
+			if turn >= 2 {
+				begun := labels.FromStrings("__name__", "new", "host", "h")
+				sound = append(sound, series.Series{Labels: begun, Samples: sound[0].Samples})
+			}
 			s.raw.Write(append(many(1500*min(turn, 1), time.Millisecond, 0, "host", "h", "bad", fmt.Sprint(turn)), sound...)...)
 			time.Sleep(2 * pause)
 			r.requireArrived(s, sound)

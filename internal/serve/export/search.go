@@ -53,6 +53,7 @@ func (s *search) offerGroup(ctx context.Context, group []*claim) error {
 		case len(group) > 1:
 			return s.offerParts(ctx, group)
 		default:
+			s.sent.standings.noteRefusedAlone(group[0].labels, group[0].hash)
 			goesOn := group[0].step()
 			// A lone step counts only if it gets as far as a take.
 			s.hasResult = s.hasResult || !goesOn || len(group[0].samples) == 0 || group[0].seriesDebt != s.loneStepper
