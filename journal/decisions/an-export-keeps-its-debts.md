@@ -64,6 +64,8 @@ A model that had not written it had 40 minutes with real receivers.
 | One host with 120,000 refused series stopped all hosts for good. | The book was full, so nothing was sent, so no take could witness the refusals. | Series that were never taken make room at once, and others as soon as there is a witness. A full book lets sources go on one at a time. |
 | After an upgrade, a backlog of a pair's survivor was lost again. | No 200 had been seen, so each 202 counted as a take. | An empty request tells what a 202 means. Until one has, it is no take. |
 | A second kill repeated 45,800 paid samples. | The journal took nothing between its replay and the next save. | The ledger is saved at the start. |
+| With that mended, sound series that began later starved in the same way. | They were as unproven as the refused ones. | New series of a metric that was refused alone have a third standing. The tester did not see this mend. |
+| A test of bad samples together with an outage had been deleted with the scout. | | It is back, and [fails](../bugs/exports/export-passes-sound-samples-beside-bad-ones.md). |
 | [Samples that only the other replica has are dropped](../bugs/exports/export-drops-what-only-the-follower-has.md). | Debts of replicas are settled by source. | Open |
 
 ## What it costs
