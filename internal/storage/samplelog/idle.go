@@ -10,7 +10,7 @@ import (
 
 // With a pod's address as its source, nearly all of a log's sources have ended. A source gives its room back in two steps.
 // Once it has missed a few scrapes, it loses the reservation for its headers. The next cut after idleAfter packs it.
-// Neither step changes what the log tells of it, and staleness markers play no part, since many pods end without them.
+// Neither step changes what the log tells of it, and staleness markers play a part only in a backlog, since many pods end without them.
 
 const (
 	// A source keeps its reservation for missedScrapes of its longest interval, but within these bounds.
@@ -33,11 +33,13 @@ type headerRoom struct {
 	until time.Time
 	// interval is the longest time between two samples of a series, in milliseconds, or 0.
 	interval int64
+	// wasLive says that the source has sent a recent sample. Until then, old staleness markers end its reservation.
+	wasLive bool
 }
 
 func (r *headerRoom) isHeld() bool { return time.Now().Before(r.until) }
 
-// renew follows a write of new samples that are recent. A backlog of a pod that has long ended reserves nothing.
+// renew follows a write of new samples.
 func (r *headerRoom) renew() {
 	lasts := idleAfter
 	if r.interval > 0 {
@@ -68,7 +70,7 @@ func (t *transaction) checkReturn() error {
 	return nil
 }
 
-// noteEndedSource follows the first write of a source that has no recent sample. Those that come once the room is crowded
+// noteEndedSource follows the markers that end a backlog's source. Those that come once the room is crowded
 // do not count, or a flood that is let in slowly would keep senders waiting for good.
 func (r *Resources) noteEndedSource() {
 	if r.tablesFilled() <= openShare {

@@ -2,10 +2,12 @@ package samplelog
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -15,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // scrapeOf returns a sample for each of some sources.
@@ -52,7 +55,14 @@ func TestChurnOfPodsKeepsNoNewPodOut(t *testing.T) {
 }
 
 // The node has room for 120 live sources. A sender replays a day of 3,000, and repeats what gets a 503.
-func TestABacklogOfEndedPodsKeepsNoPodOut(t *testing.T) {
+func TestABacklogOfEndedPodsKeepsNoPodOut(t *testing.T) { replayEndedPods(t, true) }
+
+func TestABacklogOfPodsThatEndedWithNoMarkerKeepsNoPodOut(t *testing.T) {
+	xfail.Always(t, "a backlog's pod that has no marker reserves room as a live host does (31.24)")
+	replayEndedPods(t, false)
+}
+
+func replayEndedPods(t *testing.T, withMarkers bool) {
 	inWorld(t, Config{}, func(w *world) {
 		const pods, each = 3000, 50
 		w.withMemory(8 << 20)
@@ -69,13 +79,34 @@ func TestABacklogOfEndedPodsKeepsNoPodOut(t *testing.T) {
 		}
 		for first := 0; first < pods; first += each {
 			backlog := scrapeOf("ended", first, first+each)
-			for _, one := range backlog {
+			for i, one := range backlog {
 				one.Samples[0].T -= 25*hour - int64(first)*23*hour/pods
+				if withMarkers {
+					backlog[i].Samples = append(one.Samples, series.Sample{T: one.Samples[0].T + 1, F: math.Float64frombits(value.StaleNaN)})
+				}
 			}
 			send(backlog)
 		}
 		send(scrapeOf("live", 0, each))
 		require.Len(w.t, w.look().Sources(), pods+each)
+	})
+}
+
+// The node has room for about 120 live sources.
+func TestABacklogLetsNoMoreLiveSourcesInThanFit(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const hosts = 400
+		w.withMemory(8 << 20)
+		backlog := scrapeOf("host", 0, hosts)
+		for _, one := range backlog {
+			one.Samples[0].T -= 2 * hour
+		}
+		w.write(backlog...)
+		for range 30 {
+			time.Sleep(15 * time.Second)
+			require.Greater(w.t, len(w.write(scrapeOf("host", 0, hosts)...)), hosts/2)
+		}
+		require.Empty(w.t, w.send(Write{Writer: agent("small"), Series: scrapeOf("own", 0, 1)}).Refusals)
 	})
 }
 

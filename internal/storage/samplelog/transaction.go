@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -450,12 +451,13 @@ func (t *transaction) commit(u *update, seq uint64) {
 	if len(t.kept) == 0 {
 		return
 	}
-	isLive := false
+	hasLongEnded, hasRecent := true, false
 	for i := range t.kept {
 		k := &t.kept[i]
 		s := &a.series[k.at]
 		last := k.samples[len(k.samples)-1]
-		isLive = isLive || t.rules.isRecent(last.T)
+		hasRecent = hasRecent || t.rules.isRecent(last.T)
+		hasLongEnded = hasLongEnded && last.Stale() && !t.rules.isRecent(last.T)
 		if s.active && !math.IsNaN(s.base) {
 			a.room.interval = max(a.room.interval, k.samples[0].T-s.latest)
 		}
@@ -470,11 +472,14 @@ func (t *transaction) commit(u *update, seq uint64) {
 			t.activate(k.at, k.labels)
 		}
 	}
-	if isLive && !t.rules.mending {
-		a.room.renew()
-	}
-	if !isLive && t.askedForRoom {
+	switch {
+	case t.rules.mending:
+	case hasLongEnded && !a.room.wasLive:
+		a.room.until = time.Time{}
 		t.rules.resources.noteEndedSource()
+	default:
+		a.room.renew()
+		a.room.wasLive = a.room.wasLive || hasRecent
 	}
 	t.commitBacklog()
 	a.defined += u.addition.defined.Count
