@@ -251,13 +251,13 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, want.Progress, 1)
 
-		m.reboot(memdisk.New())
 		m.setIntercept(func(method string, call func() error) error {
 			if method == storeapi.ReadMethod {
 				time.Sleep(3 * time.Second)
 			}
 			return call()
 		})
+		m.reboot(memdisk.New())
 		_, err = m.agent.Measure(t.Context(), measure)
 		require.True(t, wire.Is(err, wire.Fetching))
 		_, err = m.agent.Progress(t.Context(), request)
