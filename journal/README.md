@@ -8,6 +8,7 @@ call that *the switch*.
 
 | Where | What it has |
 |---|---|
+| [The bugs of 0.5.0](bugs-of-0.5.md) | The state, test and cost of each |
 | [The round of 0.5.0](round-of-0.5.md) | Each target beside what was measured, and the state of each bug |
 | [The ledger of 0.4.0](bugs-of-0.4.md) | What each bug's number means, and its state at release 0.4.1 |
 | [Design decisions](decisions/README.md) | Why the design is as it is |

@@ -149,6 +149,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 
 ## Overload and limits
 
+- [A deadline discards no work](a-deadline-discards-no-work.md)
 - [One scheduler in each node](scheduler.md)
 - [Pacing history](pacing-history.md)
 - [One memory account in each node](memory-account.md)
@@ -163,6 +164,10 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 
 ## Rules, security and operation
 
+- [The newest grant is the only one, and revocations spread (bugs 36.3, 36.6, 36.11)](the-newest-grant-is-the-only-one.md)
+- [One analysis says what a rule reads and gives](one-analysis-of-a-rule.md)
+- [Each time of a rule has its own outcome](each-time-has-its-own-outcome.md)
+- [An export keeps its debts (35.1 to 35.6)](an-export-keeps-its-debts.md)
 - [Rules run on the engines](rules-on-engines.md)
 - [Rulers wait for a round](rulers-wait-for-a-round.md)
 - [One outage is one problem](one-outage-one-problem.md)

@@ -2,6 +2,11 @@
 
 Each entry has the method and the figures of its day. [The manual](../../docs/performance.md) has today's.
 
+## The bugs of 0.5.0
+
+- [Studies of their causes](studies-of-0.5/README.md)
+- [Testers of that release, and of its fixes](testers-of-0.5/README.md)
+
 ## Targets met and missed
 
 - [The baseline](baseline.md)

@@ -56,3 +56,7 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A sum of one series, on a tie (27.1)](a-sum-of-one-series-on-a-tie.md)
 - [An engine without rounds named no cut-off region (29.5)](an-engine-without-rounds-named-no-region.md)
 - [A new aggregator counted too few silent sources (30.1)](a-new-aggregator-counted-too-few-silent-sources.md)
+- [After an outage of the store, answers said that no host was behind (bug 33.3)](answers-after-an-outage-counted-no-host.md)
+- [A dated answer takes a panel back in time (bug 33.6, open)](dated-answer-goes-back-in-time.md)
+- [A graph of recorded series did not name a lost region (bug 33.15)](graph-of-recorded-series-named-no-lost-region.md)
+- [A graph of "today" did not name a lost region (bug 33.2)](graph-of-today-named-no-lost-region.md)

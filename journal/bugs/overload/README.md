@@ -32,3 +32,9 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Quick refusals under overload turned away queries that would have had their turn](short-waits-refused-on-a-guess.md)
 - [Starved controllers](starved-controllers.md)
 - [An emptied engine took minutes to be ready](an-emptied-engine-took-minutes.md)
+- [A backlog of writes did not drain (30.12)](a-backlog-of-writes-did-not-drain.md)
+- [An aggregator that had fallen behind never caught up (30.18)](an-aggregator-that-was-behind-never-caught-up.md)
+- [An outage of the bucket outlasted itself, and a throttle made nodes ask faster (30.8, 30.9)](outage-of-the-bucket-outlasted-itself.md)
+- [After an outage of the bucket, raw nodes had no files left (30.6)](raw-nodes-ran-out-of-files.md)
+- [Long repairs timed out, lost their work, and began again (30.5)](repairs-timed-out-and-began-again.md)
+- [Pods that ended without markers filled an aggregator (bug 34.9)](silent-pods-filled-an-aggregator.md)

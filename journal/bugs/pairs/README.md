@@ -14,3 +14,5 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A follower's reload ended the leader's series (3.1)](followers-reload.md)
 - [A change of leader doubled or lost a scrape (3.2)](handover-by-series.md)
 - [After a repair and a resend, a pair showed the wrong replica (bug 2.7)](resend-restores-beats.md)
+- [A planned query with no metric's name counted the beats of pairs (bug 33.1)](planned-counts-included-beats.md)
+- [Summaries kept a value that the store had refused (bug 33.4)](summaries-kept-a-refused-value.md)

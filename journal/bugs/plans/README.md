@@ -30,3 +30,5 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [`terrace wait` returned too early](bug-wait-returns-early.md)
 - [An old disk brought back an aborted plan, and a repeated abort acted again](bug-old-disk-revives-aborted-plan.md)
 - [A staged plan waited for its own second pass](a-staged-plan-waited-for-its-second-pass.md)
+- [An admitted summary of large histograms was never built or repaired (34.1)](an-admitted-summary-was-never-built.md)
+- [A plan that could not fit was admitted on an empty pane, or on none (34.2, 34.3)](sizes-came-from-an-empty-pane.md)

@@ -35,3 +35,21 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Removed rules left a marker to each other (29.6)](removed-rules-left-a-marker-to-each-other.md)
 - [An incident behind a replay did not page](an-incident-behind-a-replay-did-not-page.md)
 - [An alert's series ended twice after a restore](an-alert-ended-twice-after-a-restore.md)
+- [A host that was far behind defeated `for` (32.21)](a-host-far-behind-defeated-for.md)
+- [A large group was never mended, and recording passed the ceiling (32.5, 32.17)](a-large-group-was-never-mended.md)
+- [A lost region paged for each instance (32.25)](a-lost-region-paged-for-each-instance.md)
+- [A pending alert fired over a late break (32.15)](a-pending-alert-fired-over-a-late-break.md)
+- [A restore left a hole in recorded series, with no warning (32.12)](a-restore-left-an-unwarned-hole.md)
+- [A rule read an approximate point (32.6)](a-rule-read-an-approximate-point.md)
+- [A takeover lost the times that nobody had judged (32.7)](a-takeover-lost-unjudged-times.md)
+- [A takeover went by an old notice (32.14)](a-takeover-went-by-an-old-notice.md)
+- [Alerts did not wait for slow series, or for names that a rule records (32.10)](alerts-did-not-wait-for-slow-series-or-shared-names.md)
+- [An alert missed the late beginning of one that holds it off (32.22)](an-alert-missed-anothers-late-beginning.md)
+- [Faults paged for hosts that were well, and a rename lost a page (32.18)](faults-paged-for-hosts-that-were-well.md)
+- [One time that failed lost another's page (32.2)](one-failed-time-lost-anothers-page.md)
+- [One time, or one series, decided another's mend (32.1, 32.3, 32.4)](one-time-decided-anothers-mend.md)
+- [Routed Alertmanagers hid a cut (32.8)](routed-alertmanagers-hid-a-cut.md)
+- [Rules were not mended for all that they read (32.9)](rules-were-not-mended-for-all-that-they-read.md)
+- [Stale times were dropped without an evaluation (32.11, 32.13)](stale-times-were-dropped-unevaluated.md)
+- [Times were skipped with no page to stand for them (32.19, 32.20)](times-were-skipped-with-no-page-for-them.md)
+- [Wrong clocks rewrote points, or stopped mends (32.23, 32.24, 32.27, 32.28)](wrong-clocks-spoilt-mends.md)

@@ -17,3 +17,14 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [`terrace up` trusted a removed authority again](removed-authority-returned.md)
 - [`terrace status` printed a label's control characters](status-printed-control-characters.md)
 - [A web page could write to the embedded store](web-page-writes-to-the-store.md)
+- [A team changed another's recorded total (36.12)](a-team-changed-anothers-recorded-total.md)
+- [A team's rule mixed with a later sender (36.8)](a-teams-rule-mixed-with-a-later-sender.md)
+- [A team's second group was not checked (36.1)](a-teams-second-group-was-not-checked.md)
+- [Agents that were deployed by the manual lost every scrape (bug 31.2)](deployed-agents-lost-their-scrapes.md)
+- [An exposed port took anyone's reads and writes (bug 36.4)](exposed-port-needed-no-password.md)
+- [A confined host's former key wrote every host (bug 36.3)](former-key-wrote-every-host.md)
+- [A revoked key worked at a node that was not handed the list (bug 36.6)](revoked-key-worked-at-another-engine.md)
+- [A routine renewal narrowed a central agent (bug 31.7)](routine-renewal-narrowed-an-agent.md)
+- [A host that was shut out ignored a valid token (bug 36.11)](shut-out-host-ignored-a-token.md)
+- [A join token took the id of a running host (bug 36.5)](token-took-an-id-in-use.md)
+- [Two teams recorded one series (36.2)](two-teams-recorded-one-series.md)

@@ -59,3 +59,10 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [An emptied store answered its own clients](bug-emptied-store-answered.md)
 - [A gap's warning came late, or ended early](warnings-that-came-late-or-ended-early.md)
 - [Takeovers that took minutes](takeovers-that-took-minutes.md)
+- [An upgrade and an import skipped what they could not look at (31.19, 31.20)](a-failed-stat-passed-for-an-absence.md)
+- [An agent was believed before its copy had caught up (31.4, 31.8, 31.9, 31.15)](agent-was-believed-before-it-had-caught-up.md)
+- [`clear-gap` let a backup's retention delete old days (31.13)](clear-gap-let-an-old-retention-delete.md)
+- [Grading decoded a pair's whole day (31.6)](grading-decoded-a-whole-day.md)
+- [An owner deleted the snapshot that its bucket had gone back to (31.1, 31.22)](owner-deleted-the-snapshot-under-it.md)
+- [A repair dropped what an agent had just resent (31.3)](repair-dropped-what-was-just-resent.md)
+- [`terrace up` started on a volume that was not mounted (31.18)](up-started-on-an-unmounted-volume.md)

@@ -29,3 +29,7 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A target behind a Unix socket was scraped over TCP](bug-socket-target-scraped-over-tcp.md)
 - [A clean stop on a nearly full disk lost the scrapes that waited in memory](bug-stop-on-a-full-disk-loses-scrapes.md)
 - [`rate_limit` made senders drop samples](rate-limit-dropped-samples.md)
+- [A backlog of ended pods kept new ones out (31.24)](a-backlog-of-ended-pods-kept-new-ones-out.md)
+- [The chart scraped port 80 of each container with no port (bug 33.10)](chart-scraped-port-80.md)
+- [A drained node's pods counted for five more minutes (bug 33.11)](drained-nodes-pods-counted-for-five-minutes.md)
+- [A mistyped selector passed a reload, and ended all of a job's scrapes (bug 33.12)](mistyped-selector-ended-all-scrapes.md)

@@ -4,11 +4,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/test/support/longtest"
 	"github.com/pellucid-freight/terrace/test/support/peers"
 	"github.com/pellucid-freight/terrace/test/support/xfail"
 	"github.com/pellucid-freight/terrace/test/system/cluster"
@@ -16,20 +19,73 @@ import (
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
-func TestOpenBugs(t *testing.T) {
-	xfail.OnRequest(t, "each script shows one of the README's known issues")
+// bug is a line of testdata/bugs.txt.
+type bug struct {
+	id, script string
+	isQuick    bool
+}
+
+func bugs(t *testing.T) (all []bug) {
+	text, err := os.ReadFile("testdata/bugs.txt")
+	require.NoError(t, err)
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(line, "#") {
+			continue
+		}
+		require.GreaterOrEqual(t, len(fields), 2, line)
+		all = append(all, bug{id: fields[0], script: filepath.Join("testdata", fields[1]), isQuick: slices.Contains(fields[2:], "quick")})
+	}
+	return all
+}
+
+func (b bug) name() string { return strings.TrimSuffix(filepath.Base(b.script), ".py") }
+
+func (b bug) run(t *testing.T, env []string) (exitCode int, output []byte) {
+	command := exec.CommandContext(t.Context(), "python3", b.script)
+	command.Env = env
+	output, err := command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, "%v", err)
+	return command.ProcessState.ExitCode(), output
+}
+
+func TestEachScriptIsListedAndItsBugIsAKnownIssue(t *testing.T) {
+	readme, err := os.ReadFile("../../../README.md")
+	require.NoError(t, err)
+	var listed []string
+	for _, b := range bugs(t) {
+		listed = append(listed, b.script)
+		require.Regexp(t, `[( ]`+regexp.QuoteMeta(b.id)+`[,)]`, string(readme), "the README does not name the bug of %s", b.script)
+	}
 	scripts, err := filepath.Glob("testdata/*/*-*.py")
 	require.NoError(t, err)
-	if len(scripts) == 0 {
-		t.Skip("no open bug has a script")
-	}
+	require.ElementsMatch(t, scripts, listed)
+}
+
+func TestOpenBugs(t *testing.T) {
+	xfail.OnRequest(t, "each script shows one of the README's known issues")
 	env := environment(t)
-	for _, script := range scripts {
-		t.Run(strings.TrimSuffix(filepath.Base(script), ".py"), func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "python3", script)
-			command.Env = env
-			output, err := command.CombinedOutput()
-			require.NoError(t, err, "%s", output)
+	for _, b := range bugs(t) {
+		t.Run(b.name(), func(t *testing.T) {
+			exitCode, output := b.run(t, env)
+			require.Zero(t, exitCode, "%s", output)
+		})
+	}
+}
+
+// This is xfail.Always for scripts: one that passes is an error.
+func TestTheQuickScriptsStillShowTheirBugs(t *testing.T) {
+	longtest.Skip(t)
+	env := environment(t)
+	for _, b := range slices.DeleteFunc(bugs(t), func(b bug) bool { return !b.isQuick }) {
+		t.Run(b.name(), func(t *testing.T) {
+			t.Parallel()
+			exitCode, output := b.run(t, env)
+			require.NotZero(t, exitCode, "bug %s no longer shows: replace its script with a test, and take it from the README\n%s", b.id, output)
+			if exitCode != 1 {
+				t.Skipf("open bug %s, not tried here: %s", b.id, output)
+			}
+			t.Skipf("open bug %s, failed as expected", b.id)
 		})
 	}
 }
@@ -43,7 +99,7 @@ func environment(t *testing.T) []string {
 		"PYTHONPATH="+filepath.Join(root, "test/faults/open/testdata"),
 		"AWS_EC2_METADATA_DISABLED=true", "MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off", "PYTHONDONTWRITEBYTECODE=1")
 	for name, program := range map[string]peers.Program{
-		"RELEASE1": peers.FirstRelease, "RELEASE2": peers.SecondRelease, "RELEASE3": peers.ThirdRelease, "RELEASE4": peers.FourthRelease, "RELEASE5": peers.FifthRelease,
+		"RELEASE1": peers.FirstRelease, "RELEASE2": peers.SecondRelease, "RELEASE3": peers.ThirdRelease, "RELEASE4": peers.FourthRelease, "RELEASE5": peers.FifthRelease, "RELEASE6": peers.SixthRelease,
 		"PROMETHEUS": peers.Prometheus, "PROMTOOL": peers.Promtool, "COLLECTOR": peers.Collector, "CORTEX": peers.Cortex,
 		"VICTORIAMETRICS": peers.VictoriaMetrics, "VMAGENT": peers.VMAgent, "VMALERT": peers.VMAlert,
 	} {

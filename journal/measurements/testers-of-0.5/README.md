@@ -1,0 +1,11 @@
+# Testers of 0.5.0 and of its fixes
+
+Each report is by a model that had not written the code, and had half an hour to an hour on a busy machine. They stand as they were written.
+[The ledger](../../bugs-of-0.5.md) has the state of each find. Only the scripts of open bugs are kept.
+
+- [0.5.0: rules, plans and answers](rules-plans-and-answers.md)
+- [0.5.0: the operator's tools](the-operators-tools.md)
+- [0.5.0: the limits](the-limits.md)
+- [The fixes of keys and counts](fixes-of-keys-and-counts.md)
+- [The fixes of the export](fixes-of-the-export.md)
+- [The fixes of the ruler](fixes-of-the-ruler.md)
