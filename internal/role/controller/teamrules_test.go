@@ -127,6 +127,7 @@ func TestRulesThatWereAdmittedThroughAHoleAreStopped(t *testing.T) {
 		admins := withFile(byTeam("admins"), "", `{record: plain, expr: x}`)
 		admins.ByTeam = false
 		c.installUnchecked(admins)
+		c.installUnchecked(withFile(byTeam("quiet"), `{record: "quiet:x", expr: x}`, `{record: "sent:x", expr: x}`))
 		requireDenied(c, admin.InstallMethod, green, "with a colon")
 		before, _ := rulegroup.Parse(c.state().WantedBy("blue").Groups[0])
 
@@ -135,6 +136,7 @@ func TestRulesThatWereAdmittedThroughAHoleAreStopped(t *testing.T) {
 		require.Equal(t, []string{"Kept"}, c.rulesOf("blue"))
 		require.Equal(t, []string{"green:x", "green:y"}, c.rulesOf("green"))
 		require.Equal(t, []string{"plain"}, c.rulesOf("admins"))
+		require.Equal(t, []string{"sent:x"}, c.state().WantedBy("quiet").RuleVersions[0].Yields)
 		after, _ := rulegroup.Parse(c.state().WantedBy("blue").Groups[0])
 		require.Equal(t, before[0].Rules[1:], after[0].Rules)
 		require.Equal(t, slices.Repeat([]string{"rule_stopped"}, 3), problemCodes(c.status()))

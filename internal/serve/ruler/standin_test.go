@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 // A time may be skipped for missing samples only if a page of Terrace's own stands for it, or the alert has none to go by.
@@ -98,4 +100,13 @@ func TestASeriesThatHasEndedDoesNotDelayItsHostsPage(t *testing.T) {
 			w.requirePagedAfter("Errors", 0, delay+prompt+2*retryEvery)
 		})
 	}
+}
+
+func TestAHostThatIsFarBehindDoesNotDefeatForThroughARecordedSeries(t *testing.T) {
+	xfail.Always(t, "one bad sample of a host that is over 3 minutes behind can pass for the whole `for` of an alert on a recorded series")
+	inWorld(t, 1, func(w *world) {
+		w.sendLate(270*time.Second, during(time.Now().Add(5*time.Minute), scrapeInterval), "__name__", "errors", "host", "0")
+		w.install(18*time.Minute, groupOf("records", `{record: copy, expr: errors}`), groupOf("g", `{alert: Errors, expr: copy > 0, for: 90s}`))
+		w.requirePages()
+	})
 }

@@ -17,5 +17,6 @@ Now the lookback must still reach the series, and it must be seen to advance wit
 
 **Cost.** For 5 minutes after a series has stopped with no marker, an alert over it that only late samples show waits for one more scrape.
 
-**What is left,** by reading. An alert on a recorded series keeps more times open, and those past the patience count at once. So a host that is behind by more than the patience and the `for` together
-can still defeat it. So can one whose bad sample arrives just as the group moves.
+**What is left.** An alert on a recorded series keeps more times open, and those past the patience count at once. So a host that is behind by more than the patience and the `for` together
+can still defeat it, as the marked `TestAHostThatIsFarBehindDoesNotDefeatForThroughARecordedSeries` shows.
+To skip those times would lose the pages that only a chain's mends show. By reading, so can a host whose bad sample arrives just as the group moves.

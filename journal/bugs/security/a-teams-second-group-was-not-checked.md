@@ -9,6 +9,7 @@
 **Fix.** Both use `rulegroup.groupsIn`, and the checks go through every group.
 The leading controller checks again each team's install that 0.5.0 made. It takes out the rules that fail, and status names them as `rule_stopped`.
 It also takes them out of the team's ended versions, since a name that a team has had is one that it may use.
+The recording rules of later groups that pass are made to [yield to senders](a-teams-rule-mixed-with-a-later-sender.md). A new tester found that the first fix left those writing a sender's series.
 
 **A wrong guess.** The tester and the review both proposed to refuse a text with several groups, and to run only the first of a stored one.
 But the admin API's page never said that a text has one. An admin's program that posts whole files would have been refused, and would have lost its alerts at the upgrade.

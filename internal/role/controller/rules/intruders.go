@@ -21,11 +21,23 @@ type intruder struct {
 }
 
 // HasIntruders reports whether StopIntruders would change an owner's install.
-func (s *State) HasIntruders(owner string) bool { return len(s.intrudersOf(owner)) > 0 }
+// A rule that was never checked may intrude on a sender, so it needs an install that has it yield.
+func (s *State) HasIntruders(owner string) bool {
+	hasUnchecked := func(group plan.RuleGroup) bool {
+		unchecked, _ := rulegroup.Unchecked(group)
+		return slices.ContainsFunc(unchecked, func(o rulegroup.Output) bool { return !o.IsAlert })
+	}
+	return s.isUnchecked(owner) && slices.ContainsFunc(s.WantedBy(owner).Groups, hasUnchecked) || len(s.intrudersOf(owner)) > 0
+}
+
+// isUnchecked reports whether an owner runs what it has installed as a team, under release 0.5.0.
+func (s *State) isUnchecked(owner string) bool {
+	w := s.WantedBy(owner)
+	return w.ByTeam && !w.RulesChecked && s.Catalog().Owner(owner).Lost.ID == 0
+}
 
 func (s *State) intrudersOf(team string) (found []intruder) {
-	owner := s.Catalog().Owner(team)
-	if w := s.Wanted(owner.Install.ID); !w.ByTeam || w.RulesChecked || owner.Lost.ID != 0 {
+	if !s.isUnchecked(team) {
 		return nil
 	}
 	var had []rulegroup.Output
@@ -101,10 +113,10 @@ func (s *State) rightfulVersions(owner string) []plan.RuleVersion {
 
 // StopIntruders takes them out of a team's rules, by an install with the given ID.
 func (c *Change) StopIntruders(team string, id uint64) error {
-	intruders := c.intrudersOf(team)
-	if len(intruders) == 0 {
+	if !c.HasIntruders(team) {
 		return nil
 	}
+	intruders := c.intrudersOf(team)
 	w, named := *c.WantedBy(team), map[string]bool{}
 	for _, found := range intruders {
 		named[fmt.Sprintf("%.200q: %s", found.Name, found.reason)] = true

@@ -160,7 +160,7 @@ func (c *Change) record(name string, id uint64, w Wanted) error {
 		w.Needs[i].Since = cmp.Or(since[w.Needs[i].Digest], install.Number)
 	}
 	w.RuleVersions = rulegroup.Revise(c.rightfulVersions(name), w.Groups, c.now+c.EnginesAhead)
-	markYields(w.RuleVersions, c.rightfulVersions(name), w.ByTeam)
+	markYields(w.RuleVersions, c.handedTo(name), w.ByTeam && w.RulesChecked)
 	err := c.keepInstall(name, install, c.Wanted(last.ID), w)
 	if wire.Is(err, wire.TooLarge) { // Earlier versions must not keep an install out. Their points then stay as they are.
 		w.RuleVersions = rulegroup.Current(w.RuleVersions)

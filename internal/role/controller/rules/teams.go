@@ -229,16 +229,24 @@ func plannedName(owner, query string) string {
 	return owner + ": " + query
 }
 
-// markYields says, in the running versions of an install, which metrics must yield to senders. It takes the versions before.
-// A metric that an admin has installed for the team need not, since a Prometheus may record it too during a move.
-// Nor need one from release 0.5.0, which kept no record of who installed it.
-func markYields(versions, before []plan.RuleVersion, byTeam bool) {
+// handedTo returns the metrics of an owner that need not yield to senders. Those are the ones that an admin has installed, since
+// a Prometheus may record them too during a move. So are those that release 0.5.0 checked, since it kept no record of who installed them.
+func (s *State) handedTo(owner string) map[string]bool {
 	isHanded := map[string]bool{}
-	for _, version := range rulegroup.Current(before) {
-		for _, o := range rulegroup.Outputs(version.RuleGroup) {
+	for _, version := range rulegroup.Current(s.rightfulVersions(owner)) {
+		later, outputs := rulegroup.Unchecked(version.RuleGroup)
+		if !s.isUnchecked(owner) {
+			outputs = append(outputs, later...)
+		}
+		for _, o := range outputs {
 			isHanded[o.Name] = isHanded[o.Name] || !o.IsAlert && !slices.Contains(version.Yields, o.Name)
 		}
 	}
+	return isHanded
+}
+
+// markYields says, in the running versions of an install, which metrics must yield to senders.
+func markYields(versions []plan.RuleVersion, isHanded map[string]bool, byTeam bool) {
 	for i, version := range versions {
 		if version.Until != 0 {
 			continue
