@@ -14,6 +14,6 @@ Every count now has a `Doubt`. An answer warns if it may be too low, and says in
 **Test.** `TestAnswersThatWaitOutAnOutageOfTheStoreCountTheHostsThatItLacks`.
 
 **Cost.** While rounds have stopped and the store is slow, a raw answer may wait 2 s for its count before its read, where it waited 0.5, and 2 s after it. For one selector each happens once in 15 s, after a few quicker tries.
-The history checker takes the new warning during a fault that may stop rounds, and at no other time. Its bounds on the counts are as they were.
+The history checker takes the new warning from any engine during a fault that downs or cuts off any node, an agent too, or that stops summaries. That is wider than it need be: a killed agent stops no round. Its bounds on the counts are as they were.
 
 **Left.** A raw answer takes a round of up to 25 s ago as recent, so it may not count a host that has just become overdue.

@@ -94,15 +94,15 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 	}
 }
 
-func TestOnlyAFaultThatMayStopRoundsExcusesAnUnsureCount(t *testing.T) {
+func TestOnlyAFaultThatHarmsANodeExcusesAnUnsureCount(t *testing.T) {
 	at := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 	for name, c := range map[string]struct {
 		fault  *Excuse
 		broken string
 	}{
 		"no fault":             {nil, "a warning"},
-		"an agent is killed":   {&Excuse{}, "a warning"},
-		"an engine is killed":  {&Excuse{Fail: []string{"another"}}, ""},
+		"no node is harmed":    {&Excuse{}, "a warning"},
+		"any node is killed":   {&Excuse{Fail: []string{"another"}}, ""},
 		"aggregators are down": {&Excuse{NoSummaries: true}, ""},
 	} {
 		var d Diary
