@@ -251,13 +251,13 @@ func TestProgressAndSizesWaitForARefill(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, want.Progress, 1)
 
-		m.reboot(memdisk.New())
 		m.setIntercept(func(method string, call func() error) error {
 			if method == storeapi.ReadMethod {
 				time.Sleep(3 * time.Second)
 			}
 			return call()
 		})
+		m.reboot(memdisk.New())
 		_, err = m.agent.Measure(t.Context(), measure)
 		require.True(t, wire.Is(err, wire.Fetching))
 		_, err = m.agent.Progress(t.Context(), request)
@@ -341,10 +341,10 @@ func TestARefillGivesWayUntilAPaneNeedsIt(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
 		m.write(run("one", ago(20*time.Hour), ago(time.Minute)))
-		m.reboot(memdisk.New())
 		m.mu.Lock()
 		m.hasNoSpareCores = true
 		m.mu.Unlock()
+		m.reboot(memdisk.New())
 		m.write(point("c", "one", now(), 1))
 		pass(2 * time.Minute)
 		require.Less(t, m.metric("samples_refilled_total"), float64(len(w.stored("one")))/20, "only the last minutes are fetched")
@@ -371,7 +371,6 @@ func TestAnAgentSaysThatItIsFetchingUntilAFetchFails(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
 		m.write(run("one", ago(3*time.Hour), ago(time.Minute)))
-		m.reboot(memdisk.New())
 		m.setIntercept(func(method string, call func() error) error {
 			if method != storeapi.ReadMethod {
 				return call()
@@ -379,6 +378,7 @@ func TestAnAgentSaysThatItIsFetchingUntilAFetchFails(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			return errors.New("no reads")
 		})
+		m.reboot(memdisk.New())
 		m.write(point("c", "one", now(), 1))
 		codeAfter := func(d time.Duration) wire.Code {
 			pass(d)
@@ -399,7 +399,6 @@ func TestARecordThatComesDuringABackfillCostsOnlyItsOwnTimes(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		m := w.machine("a")
 		m.write(run("one", ago(20*time.Minute), ago(time.Minute)))
-		m.reboot(memdisk.New())
 		m.setIntercept(func(method string, call func() error) error {
 			err := call()
 			if method == storeapi.ReadMethod {
@@ -407,6 +406,7 @@ func TestARecordThatComesDuringABackfillCostsOnlyItsOwnTimes(t *testing.T) {
 			}
 			return err
 		})
+		m.reboot(memdisk.New())
 		m.write(point("c", "one", now(), 1))
 		pass(time.Second)
 		w.store.Write(point("c", "one", now(), 2))

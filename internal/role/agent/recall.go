@@ -165,6 +165,7 @@ func (a *Agent) recallPage(ctx context.Context, log int, request storeapi.Recall
 		if err != nil {
 			return reply, 0, err
 		}
+		a.backfiller.Send()
 	}
 	return reply, len(sources), nil
 }

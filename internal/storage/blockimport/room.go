@@ -46,7 +46,7 @@ func (r *run) checkRoom(ctx context.Context) error {
 	}
 	for _, node := range slices.Sorted(maps.Keys(needed)) {
 		if needed[node] > room.Bytes[node] {
-			return fmt.Errorf("the import's new sources need %s on the raw node %s, which has %s left for them; import less history with --from, or start it with a larger --max-memory",
+			return fmt.Errorf("the import's new sources need %s on the raw node %s, which has %s left for them; import less history with --from, or raise its --max-memory",
 				humanize.IBytes(uint64(needed[node])), node, humanize.IBytes(uint64(room.Bytes[node])))
 		}
 	}
