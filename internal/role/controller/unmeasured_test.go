@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
+	"github.com/pellucid-freight/terrace/test/support/xfail"
 )
 
 func TestAnInstallIsRefusedWhileNothingCanBeMeasured(t *testing.T) {
@@ -49,15 +50,25 @@ func TestAPartOfTheFleetStandsForTheWhole(t *testing.T) {
 	})
 }
 
-// The build has too few panes to fill the disk.
 func TestAYoungMetricThatWillNotFitIsRejectedOnceItIsMeasured(t *testing.T) {
 	longtest.Skip(t)
+	rejectYoungMetric(t, func(c *cluster) { c.leftOut, c.groups["huge"] = 0, 100_000 })
+}
+
+func TestAYoungMetricThatWillNotFitIsRejectedThoughItsAgentIsNeverMeasured(t *testing.T) {
+	longtest.Skip(t)
+	xfail.Always(t, "the other agents do not show its size, and a young metric's build fits")
+	rejectYoungMetric(t, func(*cluster) {})
+}
+
+// rejectYoungMetric installs a query while the agent with most of its groups cannot be measured. The build has too few panes to fill the disk.
+func rejectYoungMetric(t *testing.T, then func(*cluster)) {
 	servingOnDisks(t, 1<<30, func(c *cluster) {
 		c.holdBack(plan.Large, plan.Small)
 		c.script(func() { c.leftOut = 1 })
 		c.installAs("red", "huge")
 		c.script(func() {
-			c.leftOut, c.groups["huge"] = 0, 100_000
+			then(c)
 			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
 				if s.Input == "huge" {
 					return controlapi.SummaryReport{Ready: true, Disk: 8 << 20}

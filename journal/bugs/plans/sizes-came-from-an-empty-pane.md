@@ -25,6 +25,8 @@ No new summary can be installed while all aggregators are down. Scaling errs hig
 
 **The fix's own bug.** At first a stand-in measured each silent host at its newest sample of the last day. A model testing the fix found that this added up all the hosts that had left:
 one live host of 2,000 groups counted as 24,000, and was refused. A stand-in now looks back an hour, as an agent does. `TestAStandInMeasuresALateHostAndNotThoseThatLeftHoursAgo` failed before that.
-Hosts that left within the hour without ending their series still count.
+Hosts that left within the hour without ending their series still count, since they look like late ones. So for an hour after all hosts are replaced, a summary with groups of
+each host measures double, and may be refused though it fits. That cost is new, and `TestAHostThatWasReplacedWithinTheHourIsNotCounted` is marked.
 
 **Not covered.** A host that is over an hour late, unless its agent is up and has no punctual host. Nothing tells it from one that has left. Also churn that began under half an hour ago, and a job with a short window that last ran over an hour ago. Those are found while the plan runs.
+So is one agent that has most of the groups and can never be measured. `TestAHostThatIsOverAnHourLateIsMeasured` and `TestAYoungMetricThatWillNotFitIsRejectedThoughItsAgentIsNeverMeasured` are marked.
