@@ -33,6 +33,7 @@
 
 **What is left.** Only the backup, the replaced store or an aggregator shows that an agent wrote a log. After a snapshot nothing shows that a recall came before the loss unless a later record was lost too, so an emptied agent may be named though all came back.
 A repair takes the word of an emptied agent that has not recalled the log.
+The fix has also brought a fault that is not yet traced: in one seed of a tester's script, a sound agent that restarted between two blind restores had to be given up, where 0.5.0 believed it. No sample was lost.
 
 **Tests.** `recall_test.go` and `TestAnEmptiedAgentRecallsTheLogsThatItNoLongerWrites` in `internal/role/agent`.
 
