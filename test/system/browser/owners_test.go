@@ -68,7 +68,7 @@ func TestOwnersAndTheirRules(t *testing.T) {
   interval: 5s
   rules:
   - {alert: Quiet, expr: sum(requests_total) < 0}
-  - {alert: Busy, expr: sum(requests_total) > 0}
+  - {alert: Busy, expr: sum(requests_total) > 0, annotations: {terrace_patience: 0s}} # The hosts send no more.
   - {alert: Broken, expr: requests_total + on (service) requests_total}
 `, hostile)))
 	b.visit("#/query?planned=checkouts")
