@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 123 ids, 69 are fixed and 54 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 27 of them after the first list was made.
+Of 132 ids, 68 are fixed and 64 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -8,14 +8,19 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 
 ## What the fixes still owe
 
-- **No second tester** has tried the mends of the testers' own finds in keys and counts (twelve), the export's third standing, the narrowed fix of 31.24, or the fixes of 32.19 to 32.28, 33.10 to 33.12 and 34.9. Each report lists what else it did not try.
-- **Seeded tests.** The history checker and the simulations were not widened with the triggers of part 31. The ruler has had 36 fresh seeds of its new test, and not 500. The teams' random test does not send raw requests.
+- **No second tester** has tried the mends of the testers' own finds in keys and counts (twelve), the export's third standing, the narrowed fix of 31.24, the last mend of 36.1, the mends of 34.2, or the last two changes to the roster.
+  Nor has one tried 30.9, 30.12, 31.6, 31.8, 31.18, 34.1 or 34.9. Of 32.19 to 32.28 and 33.10 to 33.12, count as tried only what a report names. Each report lists what else it did not try.
+- **Seeded tests.** The history checker and the simulations were not widened with the triggers of part 31. The ruler's seeded tests have had 16 to 80 fresh seeds each, and not 500.
 - **Tests that were not seen to fail** on the unfixed code: most of those of keys and counts, and those of 31.14, 31.18 and 31.21. Their scripts failed on 0.5.0.
 - **Costs** are mostly counted from the code. None was timed against 0.5.0. The review of 50 hours of recorded points after the upgrade has not been run at scale.
 - **Scripts.** Most passed once, on a machine whose load was 300 to 800. Four of the export's have successors in test/faults/open/testdata/clients/passing, which a tester found as strict but for the accepted prices.
   That of 34.3 under churn passes only with its label `pod` renamed. That of a stuck edit, from 0.4, cannot set its scene, since an install is now refused while nothing can be measured.
 - **Open bugs with no test** say "None yet" below.
-- **A test that is looser.** `Lasting` in the ruler's test of the patience had to page promptly, and must now be 100 s late. That is the accepted price of 32.15.
+- **Tests that are looser.** The history checker accepts the new warning that counts may be too low during any fault that downs or cuts a node. Two testers found that wider than needed.
+  `Lasting` in the ruler's test of the patience had to page promptly, and must now be 100 s late. That is the accepted price of 32.15.
+  `TestHinderedMendsEqualPrometheusOnTheFinalSamples` ignores all markers of a renamed group, and lifts every hindrance for its last 10 minutes. Both changes came after seeds had failed.
+  `TestOwnersAndTheirRules` now turns the patience of its alert off. No reviewer has checked these.
+- **Runs against 0.5.0** in the testers' first minutes used a wrong binary, for six minutes.
 
 ## The ledger
 
@@ -42,6 +47,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.18 | fixed | An aggregator that has fallen behind on a large shard never catches up. | `TestTheHeadersOfALongLagTakeNoMoreThanOneForEachSource` | [Entry](bugs/overload/an-aggregator-that-was-behind-never-caught-up.md) | Large replies have coarser headers. |
 | 30.19 | open | After a restart, no aggregator can load a shard of many ended pods. | `restarted-aggregator-cannot-load-its-sources` | [Entry](measurements/testers-of-0.5/the-limits.md) |  |
 | 30.20 | open | An outage of the bucket that swallows only writes outlasts itself. The rest of 30.8. | `TestAnOutageThatSwallowsOnlyWritesDoesNotOutlastItself` | [Entry](bugs/overload/outage-of-the-bucket-outlasted-itself.md) |  |
+| 30.21 | open | A log stays with a raw node that can read the bucket and cannot write to it. | `log-stays-with-a-node-that-cannot-write` | [Entry](measurements/testers-of-0.5/fixes-of-overload-and-budgets.md) |  |
 | 31.1 | fixed | ★ After a bucket goes back to a snapshot, its running owner deletes the snapshot's blocks and its only manifest. | None yet | [Entry](bugs/store/owner-deleted-the-snapshot-under-it.md) | A read of one byte for each segment, and two round trips for each checkpoint. |
 | 31.2 | fixed | ★ Agents that are deployed by the manual lose every scrape, and status shows nothing. | `TestAFleetThatIsDeployedByTheManualStoresItsScrapes` | [Entry](bugs/security/deployed-agents-lost-their-scrapes.md) | Scrapes' `host` follows the certificate. |
 | 31.3 | fixed | ★ `repair-block` drops what agents have just resent. | `TestAResendAtAnyStepOfARepairIsKept` | [Entry](bugs/store/repair-dropped-what-was-just-resent.md) | One more checkpoint. |
@@ -66,27 +72,29 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 31.22 | fixed | A backup of a store that has lost its newest segments claims every write. | `TestABackupOfALogThatHasLostItsEndFails` | [Entry](bugs/store/owner-deleted-the-snapshot-under-it.md) | None measured |
 | 31.23 | open | A newer binary's backup of a 0.4.1 store cannot take the cluster back. | `new-backup-closes-the-way-back` | [Entry](measurements/testers-of-0.5/the-operators-tools.md) |  |
 | 31.24 | open | A backlog of ended pods gets 400, and so do new live pods. | `TestABacklogOfPodsThatEndedWithNoMarkerKeepsNoPodOut` | [Entry](bugs/writes/a-backlog-of-ended-pods-kept-new-ones-out.md) | Fixed for pods that ended with markers. |
+| 31.25 | open | After two losses of records, an old position can open a needless gap once the others are cleared. | None yet | [Entry](bugs/store/an-old-position-opens-a-needless-gap.md) | Seed 159 of the simulation showed it at commit 7530e762. |
+| 31.26 | open | A sound agent that restarts between two blind restores may have to be given up. Nothing is lost. **New since 0.5.0.** | `fuzz-sound-agents` | [Entry](bugs/store/agent-was-believed-before-it-had-caught-up.md) |  |
 | 32.1 | fixed | ★ A slow mend deletes right points, and right `ALERTS`. | `TestASlowMendWithdrawsOnlyTheTimeThatFails`, `TestHinderedMendsEqualPrometheusOnTheFinalSamples` | [Entry](bugs/rules/one-time-decided-anothers-mend.md) | A range that fails is halved down to instants. |
-| 32.2 | fixed | ★ One time that fails loses a late page, or raises a false `TerraceRulesFailing`. | `TestATimeThatFailsLosesNoOtherTimesPage`, `TestNoPageIsLostOrFalseUnderFaultsInPairs` | [Entry](bugs/rules/one-failed-time-lost-anothers-page.md) | None measured |
+| 32.2 | fixed | ★ One time that fails loses a late page, or raises a false `TerraceRulesFailing`. | `TestATimeThatFailsLosesNoOtherTimesPage` | [Entry](bugs/rules/one-failed-time-lost-anothers-page.md) | A rule that always fails makes a query for each open time. |
 | 32.3 | fixed | ★ One failing time, or one refused series, stops a rule's other mends. | `TestHinderedMendsEqualPrometheusOnTheFinalSamples` | [Entry](bugs/rules/one-time-decided-anothers-mend.md) | A refused series is not filled in later. |
 | 32.4 | fixed | ★ Mends spoil rules with `step()`, `range()`, `start()`, `end()` or `limitk`. | `TestHinderedMendsEqualPrometheusOnTheFinalSamples` | [Entry](bugs/rules/one-time-decided-anothers-mend.md) | Such a rule takes a query for each time. |
 | 32.5 | fixed | ★ A group of 160,000 series is never mended. | `TestAGroupWhoseLookbackFillsAMendsRoomCatchesUp` | [Entry](bugs/rules/a-large-group-was-never-mended.md) | A large group may ask for a round in each turn. |
 | 32.6 | fixed | ★ An alert on a recorded quantile is decided by the sketch's error. | None yet | [Entry](bugs/rules/a-rule-read-an-approximate-point.md) | A quantile that a rule reads comes from raw. Not measured on 250 hosts. |
-| 32.7 | fixed | ★ An engine that restarts in a gap, or while queries fail, loses a page. | `TestAnIncidentThatNoEngineHasJudgedPagesAfterACrash`, `TestNoPageIsLostOrFalseUnderFaultsInPairs` | [Entry](bugs/rules/a-takeover-lost-unjudged-times.md) | One more state file, and a save before each page. |
-| 32.8 | fixed | ★ With routed Alertmanagers, a cut-off engine keeps its groups and drops their pages, or pages falsely. | `TestAnEngineThatLosesARoutedAlertmanagerLeavesItsGroups`, `TestACutOffEngineFindsItsVoucherAtRoutedAlertmanagers` | [Entry](bugs/rules/routed-alertmanagers-hid-a-cut.md) | A small request to each Alertmanager every few seconds. |
-| 32.9 | fixed | Rules with `info()`, `smoothed`, a computed window or no metric's name are not mended. | `TestARuleIsMendedForAllThatItReads`, `TestAnyRuleEqualsPrometheusOnTheFinalSamples` | [Entry](bugs/rules/rules-were-not-mended-for-all-that-they-read.md) | None measured |
+| 32.7 | fixed | ★ An engine that restarts in a gap, or while queries fail, loses a page. | `TestAnIncidentThatNoEngineHasJudgedPagesAfterACrash` | [Entry](bugs/rules/a-takeover-lost-unjudged-times.md) | One more state file. The entry has a case that is left. |
+| 32.8 | fixed | ★ With routed Alertmanagers, a cut-off engine keeps its groups and drops their pages, or pages falsely. | `TestAnEngineThatLosesARoutedAlertmanagerLeavesItsGroups`, `TestACutOffEngineFindsItsVoucherAtRoutedAlertmanagers` | [Entry](bugs/rules/routed-alertmanagers-hid-a-cut.md) | An empty post to each Alertmanager every 2.5 s. |
+| 32.9 | fixed | Rules with `info()`, `smoothed`, a computed window or no metric's name are not mended. | `TestARuleIsMendedForAllThatItReads` | [Entry](bugs/rules/rules-were-not-mended-for-all-that-they-read.md) | None measured |
 | 32.10 | open | Alerts do not wait for a slow series, a name that a rule also records, or `histogram_quantiles`. | `slow-series-still-do-not-wait` | [Entry](bugs/rules/alerts-did-not-wait-for-slow-series-or-shared-names.md) | Fixed up to 1,000 slow series. |
 | 32.11 | fixed | Giving up a retired agent leaves every recorded series empty since the backup. | `TestThePointsOfAnotherDefaultIntervalAreMendedAtTheirOwnTimes` | [Entry](bugs/rules/stale-times-were-dropped-unevaluated.md) | A filled point is made from the samples that are left. |
 | 32.12 | fixed | After a restore, `clear-gap` and `wait` return while recorded series have a hole, with no warning. | `TestAnAnswerWarnsOfTheRecordedPointsThatItMayLack` | [Entry](bugs/rules/a-restore-left-an-unwarned-hole.md) | `terrace wait` takes about a minute more for each group of a chain. |
 | 32.13 | fixed | An install ends the mends of a group that it does not edit. | `TestThePointsOfAnotherDefaultIntervalAreMendedAtTheirOwnTimes` | [Entry](bugs/rules/stale-times-were-dropped-unevaluated.md) | None measured |
-| 32.14 | fixed | A takeover just after a late page resolves a live alert. | `TestACrashJustAfterALatePageResolvesNoLiveAlert` | [Entry](bugs/rules/a-takeover-went-by-an-old-notice.md) | None measured |
+| 32.14 | fixed | A takeover just after a late page resolves a live alert. | `TestACrashJustAfterALatePageResolvesNoLiveAlert` | [Entry](bugs/rules/a-takeover-went-by-an-old-notice.md) | A page waits up to 250 ms for peers and the disk. |
 | 32.15 | fixed | A pending alert fires, though a late sample shows a break. | `TestAPendingAlertDoesNotFireOverALateBreak` | [Entry](bugs/rules/a-pending-alert-fired-over-a-late-break.md) | Beside a late host, a fleet's alert with `for: 2m` paged after 222 s, and not 126. |
 | 32.16 | fixed | A second Terrace refuses ordinary mends, and then new series. | `TestAnExportsMendsAreRefusedOnlyAtALimitOnSeries` | [Entry](bugs/exports/a-second-terrace-refused-ordinary-mends.md) | 60 mends of a series count as about 7 series, for an hour. |
 | 32.17 | fixed | Recording rules take an engine past its ceiling. | `TestOpenSeriesKeepToTheirRoomAndAreEndedAllTheSame` | [Entry](bugs/rules/a-large-group-was-never-mended.md) | Without room, a series ends up to a minute late. |
-| 32.18 | open | A stalled log, a jump of the clock or a restore pages for hosts that are well. A rename loses a waiting page. | None yet | [Entry](bugs/rules/faults-paged-for-hosts-that-were-well.md) | Fixed but for the rename. |
-| 32.19 | fixed | An incident just after a deploy never pages. | `TestAnIncidentJustAfterADeployPages`, `TestAMissedScrapeInAShortBreakLosesNoPage` | [Entry](bugs/rules/times-were-skipped-with-no-page-for-them.md) | None measured |
-| 32.20 | fixed | One missed scrape in a restart loses a page. | `TestAnIncidentJustAfterADeployPages`, `TestAMissedScrapeInAShortBreakLosesNoPage` | [Entry](bugs/rules/times-were-skipped-with-no-page-for-them.md) | None measured |
-| 32.21 | fixed | A host that is minutes behind defeats `for`. | `TestAHostThatIsFarBehindDoesNotDefeatFor`, `TestASeriesThatHasEndedDoesNotDelayItsHostsPage` | [Entry](bugs/rules/a-host-far-behind-defeated-for.md) | None measured |
+| 32.18 | fixed | A stalled log, a jump of the clock or a restore pages for hosts that are well. A rename loses a waiting page. | `TestAStalledLogThatStopsAllAnAlertReadsDoesNotBeginIt`, `TestAWaitingPageSurvivesARename` | [Entry](bugs/rules/faults-paged-for-hosts-that-were-well.md) | Shown only in the ruler's own world. A jump that no engine sees remains. |
+| 32.19 | fixed | An incident just after a deploy never pages. | `TestAnIncidentJustAfterADeployPages` | [Entry](bugs/rules/times-were-skipped-with-no-page-for-them.md) | A short deploy now pages for alerts on absence. |
+| 32.20 | fixed | One missed scrape in a restart loses a page. | `TestAMissedScrapeInAShortBreakLosesNoPage` | [Entry](bugs/rules/times-were-skipped-with-no-page-for-them.md) | None measured |
+| 32.21 | open | A host that is minutes behind defeats `for`. | `TestAHostThatIsFarBehindDoesNotDefeatForThroughARecordedSeries` | [Entry](bugs/rules/a-host-far-behind-defeated-for.md) | Fixed for alerts that read the host directly. |
 | 32.22 | open | An alert that `ALERTS` holds off pages falsely. | `TestNoBacklogPagesForAnAlertThatAnotherGroupHoldsOff` | [Entry](bugs/rules/an-alert-missed-anothers-late-beginning.md) | Fixed within one group. |
 | 32.23 | fixed | An engine that starts with a slow clock rewrites recorded history. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | None measured |
 | 32.24 | fixed | A new leader with a slow clock backdates an edit. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | An install of rules may wait 6 s after a takeover. |
@@ -94,6 +102,10 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 32.26 | open | An engine with a slow clock pages for no outage of the store. | `engine-with-a-slow-clock-pages-for-no-outage` | [Entry](measurements/testers-of-0.5/rules-plans-and-answers.md) |  |
 | 32.27 | fixed | A clock that is set back stops mends. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | None measured |
 | 32.28 | fixed | A raw node's clock that is set right hides late samples from mends. | `TestTheChangesOfTheLastWhileAllowForAClockThatWasBehind` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | An engine that starts evaluates 10 more minutes again. |
+| 32.29 | open | Once, a point of `ALERTS_FOR_STATE` stood where a marker should. | None yet | None yet | Seed 2100018 of the ruler, in 1 run of 6. Not traced. |
+| 32.30 | open | A group stays with an engine that reaches no Alertmanager, if the other is flaky or only empty posts pass. The rest of 32.8. | `routed-variants` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
+| 32.31 | open | A late page is lost if no engine reaches Alertmanager for 40 s. | `late-page-variants` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
+| 32.32 | open | A rule whose reads of raw samples break off shows as healthy, and pages after 105 s, not 75. **New since 0.5.0.** | `failing-rule-shows-ok` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
 | 33.1 | fixed | ★ With an HA pair, a planned query that names no metric counts a hidden series: 16 for 12. | `TestAnAgentsCopyShowsWhatTheStoreShows`, `TestSavedPanesThatMayCountBeatsAreBuiltAgain` | [Entry](bugs/pairs/planned-counts-included-beats.md) | Such summaries are built again once. |
 | 33.2 | fixed | ★ A graph of "today" halves with no warning when a region is lost. | `TestAnAnswerNamesALostRegionWhereverItsRangeEnds` | [Entry](bugs/answers/graph-of-today-named-no-lost-region.md) | None measured |
 | 33.3 | fixed | ★ After an outage of the store, answers that lack every host say that none is behind. | `TestAnswersThatWaitOutAnOutageOfTheStoreCountTheHostsThatItLacks` | [Entry](bugs/answers/answers-after-an-outage-counted-no-host.md) | With no rounds and a slow store, a raw answer may wait 4 s. |
@@ -112,7 +124,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 33.16 | open | One owner's tight target sends another's query to raw. | `tight-target-sends-anothers-query-to-raw` | [Entry](measurements/testers-of-0.5/rules-plans-and-answers.md) |  |
 | 33.17 | open | A fold sends served edits to raw. | `fold-sends-served-edits-to-raw` | [Entry](measurements/testers-of-0.5/rules-plans-and-answers.md) |  |
 | 34.1 | fixed | ★ An admitted summary of large histograms is never built, or never repaired. | `TestAnAdmittedPlanIsBuiltAndRepairedAtAnyBudget` | [Entry](bugs/plans/an-admitted-summary-was-never-built.md) | One evaluation in vain for each shard and plan in 10 minutes. |
-| 34.2 | fixed | ★ A plan that cannot fit is admitted, since it is measured on one empty pane. | `TestASizeComesFromPanesThatHaveTheirSamples` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | A stand-in reads an hour to measure. |
+| 34.2 | fixed | ★ A plan that cannot fit is admitted, since it is measured on one empty pane. | `TestASizeComesFromPanesThatHaveTheirSamples` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | A stand-in reads an hour to measure. See 34.10 and 34.11. |
 | 34.3 | fixed | So is one that could not be measured (5.9), or whose labels churn. | `TestAnInstallIsRefusedWhileNothingCanBeMeasured`, `TestSteadyChurnIsMeasuredAndOneDeploymentIsNot` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | No new summary is admitted while nothing can be measured. Churn under 30 minutes old is not seen. |
 | 34.4 | open | One graph of histograms takes an engine half as far again as its ceiling. Other paths are uncharged too (6.5, 6.6). | `histograms-pass-the-engines-ceiling` | None yet | Marked in test/system/budgets. |
 | 34.5 | open | A takeover passes the raw node's ceiling. | `takeover-passes-the-raw-nodes-ceiling` | None yet |  |
@@ -120,6 +132,8 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 34.7 | open | An engine once took 11 GiB where others took 2. Files and connections grew in the soak (6.7). | None yet | None yet | Marked in test/faults/soak. |
 | 34.8 | open | The planner does not price the mergers' load. | None yet | None yet |  |
 | 34.9 | fixed | Pods that end without markers fill an aggregator. | `TestPodsOfOneKindShareTheirSilentMetrics` | [Entry](bugs/overload/silent-pods-filled-an-aggregator.md) | Pods with sets of their own still take 4 bytes a metric, uncounted. |
+| 34.10 | open | A plan that cannot fit is admitted for a host that is over an hour late, or an agent that can never be measured. The rest of 34.2 and 34.3. | `TestAHostThatIsOverAnHourLateIsMeasured`, `TestAYoungMetricThatWillNotFitIsRejectedThoughItsAgentIsNeverMeasured`, `plan-too-large-is-admitted-for-a-host-an-hour-late` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) |  |
+| 34.11 | open | For an hour after hosts are replaced without markers, an install that fits may be refused. **New since 0.5.0.** | `TestAHostThatWasReplacedWithinTheHourIsNotCounted`, `one-deployment-doubles-a-size` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | The price of 34.2's fix. |
 | 35.1 | fixed | ★ It gives up sound samples after its own crash, to a flaky receiver, while only probes pass, or while Cortex answers 202. | `TestNoSampleIsForgottenWhateverTheReceiverDoes`, `TestARefusalOfUnderFiveMinutesCostsAnOrderedReceiverNothing` | [Entry](bugs/exports/export-gave-up-sound-samples.md) | A bad sample delays its series by 5 minutes. A backlog that is too old waits for the operator. See 35.8. |
 | 35.2 | fixed | A backlog loses a pair's surviving replica at Cortex, in silence. | `TestABacklogWaitsForTheSurvivorsElection` | [Entry](bugs/exports/export-took-a-202-for-delivery.md) | A follower's samples are read twice. See 35.7. |
 | 35.3 | fixed | A restore or a long stop ends it, and that time is never sent. | `TestAStopThatTheLogsHaveForgottenLosesNothing`, `TestNoSampleIsForgottenWhateverTheReceiverDoes` | [Entry](bugs/exports/export-ended-at-a-restore.md) | A stop of over 51 hours can repeat 50. |
@@ -128,14 +142,14 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 35.6 | fixed | An import holds up every live sample. | `TestOldSamplesGoBehindLiveOnesAndArriveOnceTheyAreTaken` | [Entry](bugs/exports/export-stalled-behind-an-import.md) | Live samples came after 16 to 34 s. |
 | 35.7 | open | At Cortex, an export drops what only a pair's unelected replica has. | `export-forgets-what-only-the-unelected-replica-has` | [Entry](bugs/exports/export-drops-what-only-the-follower-has.md) |  |
 | 35.8 | open | With bad samples and an outage, an export puts sound samples out of order. They stay owed. **New since 0.5.0.** | `TestAnOutageBesideBadSamplesCostsAnOrderedReceiverNoSoundOne` | [Entry](bugs/exports/export-passes-sound-samples-beside-bad-ones.md) | A patch did no better. |
-| 36.1 | fixed | ★ A team's key writes any series, by a rule text with two groups. | `TestEveryGroupOfATeamsTextIsChecked`, `TestRulesThatWereAdmittedThroughAHoleAreStopped` | [Entry](bugs/security/a-teams-second-group-was-not-checked.md) | None measured |
-| 36.2 | fixed | ★ Two teams record one series, through the ordinary command. | `TestEverySeriesOfAResultHasItsShape`, `TestRulesOverlapUnlessALabelKeepsThemApart` | [Entry](bugs/security/two-teams-recorded-one-series.md) | None measured |
+| 36.1 | fixed | ★ A team's key writes any series, by a rule text with two groups. | `TestEveryGroupOfATeamsTextIsChecked`, `TestRulesThatWereAdmittedThroughAHoleAreStopped` | [Entry](bugs/security/a-teams-second-group-was-not-checked.md) | Old intruders run until a new controller leads. |
+| 36.2 | fixed | ★ Two teams record one series, through the ordinary command. | `TestEverySeriesOfAResultHasItsShape`, `TestNoTwoTeamsRecordOneSeriesWhateverTheySend` | [Entry](bugs/security/two-teams-recorded-one-series.md) | Of two old rules that clash, one stops. |
 | 36.3 | fixed | ★ A host's former, wider key goes on working, and renews itself for ever. | `TestANarrowerCertificateEndsTheWiderAtItsFirstUse` | [Entry](bugs/security/former-key-wrote-every-host.md) | An entry for each confined agent. Each server calls each raw node every 1 to 2 s. |
 | 36.4 | fixed | An exposed port takes anyone's reads and writes, unless a password was set. | `TestAPortBeyondLoopbackIsClosedUnlessItIsGuardedOrOpened` | [Entry](bugs/security/exposed-port-needed-no-password.md) | An upgrade step |
 | 36.5 | fixed | A join token takes the id of a running host. | `TestATokenDoesNotTakeTheIDOfAHostThatIsStillCalling` | [Entry](bugs/security/token-took-an-id-in-use.md) | An enrolment may take 3 s more. A raw node that has just started on an empty disk knows no ids. |
 | 36.6 | fixed | A revoked key works at any node that was not handed the list. | `TestARevocationInOneFolderReachesEveryNode` | [Entry](bugs/security/revoked-key-worked-at-another-engine.md) | A raw node that restarts serves for a few seconds before it has heard from the others. |
 | 36.7 | open | A stolen raw node's key gives agents another authority. The steps for that theft leave keys valid. | None yet | None yet |  |
-| 36.8 | fixed | A team's rule goes on writing into a series that a sender has begun. | `TestATeamsRuleYieldsASeriesWhileASenderWritesIt`, `TestOnlyWhatATeamRecordsByItselfYieldsToSenders` | [Entry](bugs/security/a-teams-rule-mixed-with-a-later-sender.md) | A rule that a team installed on 0.5.0 yields only once it is installed again. |
+| 36.8 | open | A team's rule goes on writing into a series that a sender has begun. | None yet | [Entry](bugs/security/a-teams-rule-mixed-with-a-later-sender.md) | Fixed for metrics that a team begins to record on this release. |
 | 36.9 | open | One team's growth sends another's query to raw, and its share binds nothing. | `teams-growth-sends-anothers-query-to-raw`, `team-over-its-share-keeps-its-query` | None yet |  |
 | 36.10 | open | A team over its share cannot shrink. | `team-over-its-share-cannot-shrink` | None yet |  |
 | 36.11 | fixed | A host that is shut out ignores a valid token. | `TestAnAgentThatIsShutOutTriesAnOlderToken` | [Entry](bugs/security/shut-out-host-ignored-a-token.md) | None measured |

@@ -66,3 +66,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [An owner deleted the snapshot that its bucket had gone back to (31.1, 31.22)](owner-deleted-the-snapshot-under-it.md)
 - [A repair dropped what an agent had just resent (31.3)](repair-dropped-what-was-just-resent.md)
 - [`terrace up` started on a volume that was not mounted (31.18)](up-started-on-an-unmounted-volume.md)
+- [An old position opens a needless gap (31.25, open)](an-old-position-opens-a-needless-gap.md)

@@ -29,11 +29,13 @@
 - A checkpoint dropped the empty holdings that a recall had just made, and a failed recall of an unwatched log then waited a minute. A test showed that once in 60 runs.
 - Every unchecked absence first counted against an agent. A tester showed sound agents that then had to be given up: one with no room for its sources, and any that had restarted under 0.5.0.
   An absence that no recall could check is now judged by the last write alone, as before. So an old disk of such an agent can still pass.
+- An aggregator's word about a write that came after a gap was found also cast doubt on its agent for that gap. Seed 50 of the simulation showed it. Such a write no longer counts.
+  The price: if it hides an earlier write that an old disk lacks, the agent is believed, as in 0.5.0. The change did not mend 31.26, which was the guess.
 - Letting the copy's clock catch up with the samples' at a bounded rate would never expire a copy whose first clock was years behind.
 
 **What is left.** Only the backup, the replaced store or an aggregator shows that an agent wrote a log. After a snapshot nothing shows that a recall came before the loss unless a later record was lost too, so an emptied agent may be named though all came back.
 A repair takes the word of an emptied agent that has not recalled the log.
-The fix has also brought a fault that is not yet traced: in one seed of a tester's script, a sound agent that restarted between two blind restores had to be given up, where 0.5.0 believed it. No sample was lost.
+The fix has also brought a fault that is not yet traced (31.26): in one seed of a tester's script, a sound agent that restarted between two blind restores had to be given up, where 0.5.0 believed it. No sample was lost.
 
 **Tests.** `recall_test.go` and `TestAnEmptiedAgentRecallsTheLogsThatItNoLongerWrites` in `internal/role/agent`.
 

@@ -9,3 +9,6 @@ Each report is by a model that had not written the code, and had half an hour to
 - [The fixes of keys and counts](fixes-of-keys-and-counts.md)
 - [The fixes of the export](fixes-of-the-export.md)
 - [The fixes of the ruler](fixes-of-the-ruler.md)
+- [More fixes of the ruler](more-fixes-of-the-ruler.md)
+- [The fixes of the store](fixes-of-the-store.md)
+- [The fixes of overload and budgets](fixes-of-overload-and-budgets.md)
