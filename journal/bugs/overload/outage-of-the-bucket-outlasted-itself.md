@@ -20,5 +20,7 @@ The pause after a throttle went by Amazon's codes, and MinIO says 429. Each leve
 **Cost.** A silent bucket gets a read of an absent key every 2 s from each raw node.
 
 **Wrong guess.** The first probe was a `HeadBucket`. The proxy that showed the bug answered that itself, so no probe ever failed, and the owner was still deposed.
+A turn to probe was also skipped if it fell between two attempts, so a short outage did not count as one. Its test then failed 85 runs of 1,000.
+The first mend probed then whatever the last reply, which added a request to a throttled bucket.
 
 **Not covered.** An outage that swallows writes while reads are answered still waits out the time limits: `TestAnOutageThatSwallowsOnlyWritesDoesNotOutlastItself` is marked.

@@ -37,6 +37,8 @@ type lookout struct {
 	silentSince  time.Time
 	failedProbes int
 	isWatching   bool
+	// lastHadNoReply is about the last request that ended. Its caller may be between two attempts.
+	lastHadNoReply bool
 }
 
 type waiter struct {
@@ -54,7 +56,7 @@ func (l *lookout) Do(request *http.Request) (*http.Response, error) {
 	w := &waiter{time.Now(), end}
 	l.enter(w)
 	response, err := l.next.Do(request.WithContext(ctx))
-	l.leave(w)
+	l.leave(w, err)
 	if err != nil {
 		if errors.Is(context.Cause(ctx), errLostInOutage) {
 			err = errLostInOutage
@@ -93,17 +95,19 @@ func (l *lookout) enter(w *waiter) {
 	}
 }
 
-func (l *lookout) leave(w *waiter) {
+func (l *lookout) leave(w *waiter, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.waiting, w)
+	l.lastHadNoReply = err != nil
 }
 
 // look probes a silent bucket. It runs each lookEvery for as long as some request waits.
 func (l *lookout) look() {
 	l.mu.Lock()
 	l.isWatching = len(l.waiting) > 0
-	isSilent := l.isWatching && !l.silentSince.IsZero() && time.Since(l.silentSince) >= lookEvery
+	isNeeded := l.isWatching || l.lastHadNoReply
+	isSilent := isNeeded && !l.silentSince.IsZero() && time.Since(l.silentSince) >= lookEvery
 	if l.isWatching {
 		time.AfterFunc(lookEvery, l.look)
 	}
