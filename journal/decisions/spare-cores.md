@@ -71,3 +71,8 @@ The newest panes are fresh in time either way, so eight hosts still show no coll
 - An engine goes by its own panes. One that holds no late summary sends its unplanned queries as usual, and only queued writes make a raw node defer those.
 - Reads for the Prometheus engine, and the stand-ins of a query on agents, do not defer to queued writes.
 - A summary that is being built again, after the loss of both its holders, is not late. Its queries go to the raw nodes in their usual order.
+
+## The planted bug was missed
+
+After the fixes of 0.5.0's bugs, the test missed its planted bug in CI. Its eight tries overlapped, and so covered only seeds 1 to 17.
+With the bug, 43 of 175 seeds failed, the first of them 27. Without it, seeds 1 to 60 passed. The tries now share no seed.

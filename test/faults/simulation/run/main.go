@@ -136,9 +136,13 @@ func (o options) plantRare(dir string, rareBugs []bug) error {
 // storySeeds is how many sets of random ids a story may need to meet its bug.
 const storySeeds = 8
 
+// storyStride keeps the tries apart, since a story may run that many seeds from its first.
+const storyStride = 10
+
 func (o options) catchRare(binary string, planted bug) error {
 	var output string
-	for seed := 1; seed <= storySeeds; seed++ {
+	for try := range storySeeds {
+		seed := 1 + try*storyStride
 		output, _ = steadily(context.Background(), binary, "-test.run", planted.name, "-test.failfast", fmt.Sprint("-first=", seed))
 		if o.Verbose {
 			fmt.Print(output)
