@@ -21,6 +21,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
   `TestHinderedMendsEqualPrometheusOnTheFinalSamples` ignores all markers of a renamed group, and lifts every hindrance for its last 10 minutes. Both changes came after seeds had failed.
   `TestOwnersAndTheirRules` now turns the patience of its alert off. No reviewer has checked these.
 - **Runs against 0.5.0** in the testers' first minutes used a wrong binary, for six minutes.
+- **CI** took 2,397 s at aff3cf34, and failed in three tests. Two are mended: the probe of a silent bucket, and the seeds of a planted bug. The third is probably 31.25, and can recur.
 
 ## The ledger
 
