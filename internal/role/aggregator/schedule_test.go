@@ -2,11 +2,14 @@ package aggregator
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -61,4 +64,27 @@ func TestAllOfHistoryHasItsTurns(t *testing.T) {
 	require.Equal(t, historyCalls, running(schedule.History, swath))
 	require.Equal(t, historyCalls+stagedCalls, running(schedule.Background, swath))
 	require.Equal(t, stagedCalls, running(schedule.Background, query))
+}
+
+func TestHistoryYieldsToLiveCallsAndNotToTheirStragglers(t *testing.T) {
+	const hosts = 32
+	for slow, turns := range map[int]int{1: 0, hosts: 1} {
+		inWorld(t, func(w *world) {
+			for host := range hosts {
+				agent := w.agent(fmt.Sprint("agent", host))
+				agent.write(sample("x", fmt.Sprint(host), w.at, 1))
+				if host < slow {
+					agent.afterEvaluating = func() { time.Sleep(100 * time.Millisecond) }
+				}
+			}
+			w.round()
+			go func() {
+				_, _ = w.panes(schedule.With(w.Context(), schedule.Live), w.requestFor(w.plan.Summaries[0].Grid.Snap(pane.Span{From: w.at, To: w.at})))
+			}()
+			time.Sleep(50 * time.Millisecond)
+			require.Equal(t, turns, w.scheduler.Calls.Stats(schedule.Live).Running, "with %d slow agents", slow)
+			time.Sleep(time.Second)
+			require.Zero(t, w.scheduler.Calls.Stats(schedule.Live).Running)
+		})
+	}
 }
