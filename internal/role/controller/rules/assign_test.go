@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -134,4 +135,28 @@ func TestPlacingMovesOnlyTheShardsThatAHashHasCrowded(t *testing.T) {
 	for i, s := range before {
 		require.Equal(t, s.Aggregators[0], w.Catalog().Shards[i].Aggregators[0], "a new shard moves no other")
 	}
+}
+
+func TestALostRegionsShardsStayWhereTheEnginesWent(t *testing.T) {
+	w := regions(t)
+	refuges, taken := map[int]string{}, map[string]int{}
+	for i, s := range w.Catalog().Shards {
+		if s.Region == "east" {
+			refuges[i] = s.Aggregators[plan.ShardChoices-1]
+			taken[refuges[i]]++
+		}
+	}
+	require.Equal(t, slices.Repeat([]int{2}, 16), slices.Collect(maps.Values(taken)))
+	requireKept := func() {
+		for i, refuge := range refuges {
+			outside := slices.DeleteFunc(slices.Clone(w.Catalog().Shards[i].Aggregators), func(id string) bool { return strings.HasPrefix(id, "east") })
+			require.Equal(t, refuge, outside[0])
+		}
+	}
+	for i := range 8 { // Each falls silent at its own moment.
+		w.do(func(c *Change) { c.MarkDown(aggregator("east", i).ID) })
+		requireKept()
+	}
+	w.do(func(c *Change) { c.Register(aggregator("west", 8)) })
+	requireKept()
 }
