@@ -129,3 +129,18 @@ func TestEmptiedAgentsThatAreFetchingDoNotEachBringAStandIn(t *testing.T) {
 		require.Empty(w, w.late())
 	})
 }
+
+func TestACensusThatWaitsForAnAgentHoldsUpNoOtherCalls(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.agent("a")
+		a.write(sample("x", "h", w.at, 1))
+		progress, running := a.handlers[pull.AgentProgress.Name], -1
+		a.handlers[pull.AgentProgress.Name] = func(ctx context.Context, request []byte) ([]byte, error) {
+			time.Sleep(time.Second)
+			running = w.scheduler.Calls.Stats(schedule.Urgent).Running
+			return progress(ctx, request)
+		}
+		w.round()
+		require.Zero(w, running, "an urgent turn narrows the lanes of history")
+	})
+}
