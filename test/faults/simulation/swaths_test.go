@@ -65,7 +65,7 @@ func TestAnAgentIsCalledOnceForEachSwath(t *testing.T) {
 			switch {
 			case m.method == pull.AgentPrepare.Name && wire.Decoder.Unmarshal(m.body, &prepare) == nil && !prepare.DryRun:
 				prepared = time.Now()
-			case slices.ContainsFunc(pulled(m).Wants, isLong):
+			case m.method == pull.ShardBuild.Name || slices.ContainsFunc(pulled(m).Wants, isLong):
 				return fate{loseRequest: prepared.IsZero() || time.Since(prepared) < 5*time.Second}
 			case m.method == pull.AgentPanes.Name && wire.Decoder.Unmarshal(m.body, &request) == nil && slices.ContainsFunc(request.Wants, isLong):
 				calls = append(calls, request)

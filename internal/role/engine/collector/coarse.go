@@ -3,6 +3,7 @@ package collector
 import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 // A day's graph reads one pane in six. So a new generation builds its history twice: first at the coarse steps, on
@@ -31,7 +32,7 @@ func (c *Collector) stageOf(of *generation) stage {
 // firstPassSpans returns the part of span that the first pass is for: where no summary of the bundle has more than coarse panes,
 // or is being pulled whole. Anywhere else, that pass would replace some of a summary's panes and not the others.
 func (b *bundle) firstPassSpans(span pane.Span, stage stage) pane.Spans {
-	if stage == whole || !b.strand.hasCoarse {
+	if stage == whole || !b.strand.HasCoarse {
 		return nil
 	}
 	bare := pane.Set(span)
@@ -48,15 +49,9 @@ func (b *bundle) firstPassSpans(span pane.Span, stage stage) pane.Spans {
 	}
 	var trimmed []pane.Span
 	for _, s := range bare {
-		trimmed = append(trimmed, minutesWithin(s))
+		trimmed = append(trimmed, pull.MinutesWithin(s))
 	}
 	return pane.Set(trimmed...)
-}
-
-// minutesWithin returns the whole minutes of a span. They are a snapped span on every grid that has coarse steps.
-func minutesWithin(s pane.Span) pane.Span {
-	minutes := pane.Grid{pane.CoarseStep}
-	return pane.Span{From: minutes.Next(s.From-2) + 1, To: minutes.Floor(s.To)}
 }
 
 // wholeMinutes returns the minutes that some spans touch.

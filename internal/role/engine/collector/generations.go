@@ -35,7 +35,7 @@ type generation struct {
 	// minutesBegan is when the live lane of the class Minutes began the pull that it has under way, or zero.
 	minutesBegan time.Time
 	// strandOf has the strand of each of the plan's summaries, and strands those of which some bundle is held.
-	strandOf []*strand
+	strandOf []*pull.Strand
 	strands  []*heldStrand
 	// knowsUnfinished is unset by a round, and set by findUnfinished.
 	knowsUnfinished bool
@@ -60,7 +60,7 @@ func (c *Collector) applyCatalog(ctx context.Context, state catalog.State) {
 			listed, _ := state.Catalog.Numbered(number)
 			g = &generation{
 				plan: state.Plans[number], track: listed.Track, byKey: map[pane.Key]*ledger{}, dropped: map[pane.Key]*ledger{},
-				bundles: map[pull.Together]*bundle{}, classes: map[pull.Class][]*bundle{}, strandOf: strandsOf(state.Plans[number]),
+				bundles: map[pull.Together]*bundle{}, classes: map[pull.Class][]*bundle{}, strandOf: pull.StrandsOf(state.Plans[number]),
 			}
 			g.pulling, g.stop = context.WithCancel(ctx)
 		}
@@ -168,14 +168,14 @@ func (c *Collector) addLedger(g *generation, l *ledger) {
 }
 
 // holdStrand returns the generation's record of a strand, and sees that it is pulled. The caller holds the lock.
-func (c *Collector) holdStrand(g *generation, of *strand) *heldStrand {
-	if i := slices.IndexFunc(g.strands, func(s *heldStrand) bool { return s.strand == of }); i >= 0 {
+func (c *Collector) holdStrand(g *generation, of *pull.Strand) *heldStrand {
+	if i := slices.IndexFunc(g.strands, func(s *heldStrand) bool { return s.Strand == of }); i >= 0 {
 		return g.strands[i]
 	}
 	if len(g.strands) == 0 {
 		c.startPastPicker(g)
 	}
-	g.strands = append(g.strands, &heldStrand{strand: of})
+	g.strands = append(g.strands, &heldStrand{Strand: of})
 	return g.strands[len(g.strands)-1]
 }
 

@@ -59,7 +59,7 @@ func (l *lane) lacks(held *ledger, stage stage) pane.Spans {
 	// The first pass leaves the seconds after its last step. They go with the second, which spares every agent a call.
 	// But once repairs have replaced all of the first pass, a summary is ready only when it is whole, and the second waits for that.
 	var ends pane.Spans
-	if stage != whole && b.strand.hasCoarse && len(held.coarse)+len(firstPass) > 0 {
+	if stage != whole && b.strand.HasCoarse && len(held.coarse)+len(firstPass) > 0 {
 		ends = slices.DeleteFunc(slices.Clone(rest), hasCoarseStep).Subtract(held.outdated())
 	}
 	if l.age == fine {
@@ -71,7 +71,7 @@ func (l *lane) lacks(held *ledger, stage stage) pane.Spans {
 // outdated returns the panes that a repair brings: the stale ones, and those that a stale coarse pane stands for.
 func (l *ledger) outdated() pane.Spans {
 	stale := spansOf(l.stale)
-	if len(stale) == 0 || !l.bundle.strand.hasCoarse {
+	if len(stale) == 0 || !l.bundle.strand.HasCoarse {
 		return stale
 	}
 	return stale.Union(coarseMinutes(stale))
@@ -79,7 +79,7 @@ func (l *ledger) outdated() pane.Spans {
 
 // sharingMetrics returns the strand's bundles that read a metric of some lacking summary. The same writes have most likely
 // made them stale too. With any other, one team's late sample would have every agent called.
-func (s *strand) sharingMetrics(lacking lack) []*plan.Summary {
+func (s *heldStrand) sharingMetrics(lacking lack) []*plan.Summary {
 	metrics, own, bundles := map[string]bool{}, map[int]bool{}, map[int]bool{}
 	for l := range lacking.byLedger {
 		own[l.summary.Key.Summary] = true
@@ -90,10 +90,10 @@ func (s *strand) sharingMetrics(lacking lack) []*plan.Summary {
 	shares := func(summary *plan.Summary) bool {
 		return own[summary.Key.Summary] || slices.ContainsFunc(summary.Metrics, func(metric string) bool { return metrics[metric] })
 	}
-	for _, summary := range s.summaries {
+	for _, summary := range s.Summaries {
 		if summary.Bundle.Number != 0 && shares(summary) {
 			bundles[summary.Bundle.Number] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(s.summaries), func(summary *plan.Summary) bool { return !shares(summary) && !bundles[summary.Bundle.Number] })
+	return slices.DeleteFunc(slices.Clone(s.Summaries), func(summary *plan.Summary) bool { return !shares(summary) && !bundles[summary.Bundle.Number] })
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 // A staged generation has no second pass, and a summary with no coarse panes is ready only when it is whole.
 func TestTheFirstPassesLastSecondsArePulledOnceRepairsHaveReplacedIt(t *testing.T) {
 	hour := time.Hour.Milliseconds()
 	s := &plan.Summary{Kind: plan.Sum, Grid: pane.DefaultGrid(), History: 24 * hour}
-	b := &bundle{strand: &heldStrand{strand: &strand{hasCoarse: true}}}
+	b := &bundle{strand: &heldStrand{Strand: &pull.Strand{HasCoarse: true}}}
 	held := &ledger{summary: s, bundle: b}
 	b.ledgers = []*ledger{held}
 	l := &lane{Collector: &Collector{through: 100 * hour}, age: history}

@@ -67,16 +67,14 @@ type paneFetch struct {
 
 // history returns the panes that the summary should have when through is the newest time sealed.
 func (l *ledger) history(through int64) pane.Span {
-	from := max(through-l.summary.History, l.forgottenBefore+l.summary.Reach)
-	return l.summary.Grid.Snap(pane.Span{From: from, To: through})
+	return pull.Bounds{Through: through, ForgottenBefore: l.forgottenBefore}.History(l.summary)
 }
 
 // older returns the part of the history that is behind the live panes. The caller holds the lock for writing.
 func (l *ledger) older(through int64) pane.Span {
 	if l.olderAsOf != [...]int64{through, l.forgottenBefore} {
-		span := l.history(through)
-		span.To = min(span.To, l.summary.Grid.Floor(through-pull.Recent.Milliseconds()))
-		l.lastOlder, l.olderAsOf = span, [...]int64{through, l.forgottenBefore}
+		l.lastOlder = pull.Bounds{Through: through, ForgottenBefore: l.forgottenBefore}.Older(l.summary)
+		l.olderAsOf = [...]int64{through, l.forgottenBefore}
 	}
 	return l.lastOlder
 }

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -14,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
-// The panes behind the live ones are pulled swath by swath (strand.go), be they a new summary's history, a restore's or repairs.
+// The panes behind the live ones are pulled swath by swath (pull.Strand), be they a new summary's history, a restore's or repairs.
 
 // need is why a past pane is pulled. Each has places of its own, so a rollout never delays a repair.
 type need int
@@ -29,7 +28,6 @@ const (
 	// pastPulls is how many pulls of one generation are under way for each need.
 	pastPulls = 12
 	// strandPulls is how many of those one strand may have, so that a slow one leaves places for the rest.
-	// Agents then evaluate one swath while another is merged, and a third is sent.
 	strandPulls = 3
 	// repairSpans is in how many runs of panes a repair names the summaries of other engines.
 	repairSpans = 4
@@ -37,16 +35,15 @@ const (
 
 // heldStrand is the bundles that this engine holds of a strand. The collector's lock guards it.
 type heldStrand struct {
-	*strand
+	*pull.Strand
 	bundles []*bundle
 	// unfinished caches those that may lack history. See findUnfinished.
 	unfinished []*bundle
 	underWay   [needs]int
 	// repairsOldest alternates. Late samples keep adding to the newest stale panes, on a large fleet faster than a pull goes round.
 	repairsOldest bool
-	// wasEmpty means that the last missing swath had no value. What lies before it most likely has none either,
-	// as on a new fleet, so all of that is asked for at once.
-	wasEmpty bool
+	// named are the swaths that it lacked when it last had a place.
+	named []pull.Swath
 }
 
 // pastPicker decides which past panes of a generation to pull next. The collector's lock guards it.
@@ -57,7 +54,8 @@ type pastPicker struct {
 	byAge    [ages]*lane
 	underWay [needs]int
 	// turn is the index of the strand that was last offered a place.
-	turn [needs]int
+	turn   [needs]int
+	agenda agenda
 }
 
 // pastPull is one batch of past panes.
@@ -179,36 +177,48 @@ func (p *pastPicker) withPlaces(n need) iter.Seq[*heldStrand] {
 // pickSwath begins to pull the newest swath that some strand lacks. A strand's first pass goes before its second.
 //
 // Invariant 14 of docs/design.md: the first pass needs no pull of the second, and each holds back while live panes are late.
-func (p *pastPicker) pickSwath() *pastPull {
+func (p *pastPicker) pickSwath() (found *pastPull) {
+	defer p.nameSwaths()
 	stage := p.stageOf(p.generation)
 	for s := range p.withPlaces(missing) {
+		s.named = nil
 		for _, l := range p.byAge[history:] {
+			job := &pastPull{lane: l, need: missing, priority: l.pastPriority(stage)}
 			// The second pass would take the aggregators and the links from the first, on this engine or another.
 			if l.age == fine && stage == staged {
 				continue
 			}
-			job := &pastPull{lane: l, need: missing, priority: l.pastPriority(stage)}
 			lacking := l.lacking(s, missing, stage)
-			if len(lacking.all) > 0 && !l.holdsBack(job.priority) && !l.awaitsRepairs(job.priority) && job.takeSwath(s, lacking, stage) {
-				return job
+			if len(lacking.all) == 0 || l.holdsBack(job.priority) || l.awaitsRepairs(job.priority) {
+				continue
 			}
+			named, awaited := job.swathsOf(s, lacking, p.isReady)
+			s.named = append(s.named, named...)
+			if found == nil && job.takeSwath(s, lacking, awaited, p.oldest(), stage) {
+				found = job
+			}
+		}
+		if found != nil {
+			return found
 		}
 	}
 	return nil
 }
 
-// takeSwath begins the fetches for the newest swath of which something is lacking, and reports whether there were any.
-func (job *pastPull) takeSwath(s *heldStrand, lacking lack, stage stage) bool {
-	if s.wasEmpty {
+// takeSwath begins the fetches for the newest swath of which something is lacking and not awaited, and reports whether there were any.
+// What lies before the oldest sample is blank, as most of a young fleet's day is, and is asked for at once.
+func (job *pastPull) takeSwath(s *heldStrand, lacking lack, awaited pane.Spans, oldest int64, stage stage) bool {
+	if lacking.all.Hull().To < oldest {
 		return len(job.take(s, lacking, lacking.all.Hull())) > 0
 	}
+	lacking.all = lacking.all.Subtract(awaited)
 	swath, times := job.takeNewest(s, lacking)
 	switch {
-	case len(times) == 0 || job.isShortened(s, swath):
-	case job.age == history && s.hasCoarse && stage != whole: // These are what the first pass leaves at its edges.
-		job.along = job.swathOf(s.summaries, wholeMinutes(times))
+	case len(times) == 0 || job.isShortened(lacking, swath):
+	case job.age == history && s.HasCoarse && stage != whole: // These are what the first pass leaves at its edges.
+		job.along = job.swathOf(s.Summaries, wholeMinutes(times))
 	default:
-		job.along = job.swathOf(s.summaries, pane.Spans{swath})
+		job.along = job.swathOf(s.Summaries, pane.Spans{swath})
 	}
 	return len(times) > 0
 }
@@ -218,7 +228,7 @@ func (p *pastPicker) pickRepair() *pastPull {
 	l, stage := p.byAge[history], p.stageOf(p.generation)
 	job, size := &pastPull{lane: l, need: outdated, priority: l.pastPriority(stage)}, 0.0
 	for s := range p.withPlaces(outdated) {
-		if len(job.strands) > 0 && s.class != job.strands[0].class {
+		if len(job.strands) > 0 && s.Class != job.strands[0].Class {
 			continue
 		}
 		lacking := l.lacking(s, outdated, stage)
@@ -229,15 +239,15 @@ func (p *pastPicker) pickRepair() *pastPull {
 			return nil
 		}
 		if s.repairsOldest {
-			oldest := s.stretchAt(min(lacking.all[0].To, lacking.all[0].From+s.stretch), history)
+			oldest := s.StretchAt(min(lacking.all[0].To, lacking.all[0].From+s.Stretch), false)
 			lacking.all = lacking.all.Intersect(pane.Spans{{From: math.MinInt64, To: oldest.To}})
 		}
 		s.repairsOldest = !s.repairsOldest
 		swath, times := job.takeNewest(s, lacking)
-		if len(times) > 0 && !job.isShortened(s, swath) {
+		if len(times) > 0 && !job.isShortened(lacking, swath) {
 			job.along = append(job.along, job.swathOf(s.sharingMetrics(lacking), times.Coarsen(0, repairSpans))...)
 		}
-		size += float64(times.Length()) / float64(s.stretch)
+		size += float64(times.Length()) / float64(s.Stretch)
 		if size >= 1.0/2 {
 			break
 		}
@@ -252,7 +262,7 @@ func (p *pastPicker) pickRepair() *pastPull {
 func (job *pastPull) takeNewest(s *heldStrand, lacking lack) (swath pane.Span, times pane.Spans) {
 	// A swath may cut the span of a pane whose time lies in the next, and so lack nothing itself.
 	for all := lacking.all; len(all) > 0 && len(times) == 0; all = all.Subtract(pane.Spans{swath}) {
-		swath = s.stretchAt(all.Hull().To, job.age)
+		swath = s.StretchAt(all.Hull().To, job.age == coarse)
 		times = job.take(s, lacking, swath)
 	}
 	return swath, times
@@ -275,34 +285,18 @@ func (job *pastPull) take(s *heldStrand, lacking lack, window pane.Span) (times 
 }
 
 // isShortened reports whether a pull of the strand has lately been too much for some node. The whole swath would be so again.
-func (job *pastPull) isShortened(s *heldStrand, swath pane.Span) bool {
-	return slices.ContainsFunc(fetchesOf(job.batch), func(f *paneFetch) bool {
-		longest := f.ledger.longest[job.age]
-		return f.ledger.bundle.strand == s && longest > 0 && longest < job.gridOf(f.ledger).Count(swath)
-	})
+func (l *lane) isShortened(lacking lack, swath pane.Span) bool {
+	for held := range lacking.byLedger {
+		if longest := held.longest[l.age]; longest > 0 && longest < l.gridOf(held).Count(swath) {
+			return true
+		}
+	}
+	return false
 }
 
 // swathOf returns the wants for the past panes of some summaries at some times, whichever engines hold them.
-func (l *lane) swathOf(summaries []*plan.Summary, times pane.Spans) (wants []pull.Want) {
-	for _, s := range summaries {
-		if pull.ClassOf(s) == pull.Parted { // Agents have room for only a few of its partitions at once.
-			continue
-		}
-		// Another engine may be a round behind, and so need a little more of the oldest.
-		all := ledger{summary: s, forgottenBefore: l.forgottenBefore}
-		past := pane.Span{From: all.history(l.through - time.Minute.Milliseconds()).From, To: all.older(l.through).To}
-		for _, span := range times {
-			span = span.Intersect(past)
-			if l.age == coarse {
-				span = minutesWithin(span)
-			}
-			span = s.Grid.Snap(span)
-			if !span.Empty() {
-				wants = append(wants, pull.Want{Key: s.Key, Span: span, Coarse: l.age == coarse})
-			}
-		}
-	}
-	return wants
+func (l *lane) swathOf(summaries []*plan.Summary, times pane.Spans) []pull.Want {
+	return l.bounds().Wants(summaries, times, l.age == coarse)
 }
 
 // pastPriority returns that of a lane's pulls. The history of a generation that serves matters more than
@@ -323,18 +317,9 @@ func (l *lane) pastPriority(stage stage) schedule.Priority {
 func (p *pastPicker) pull(ctx context.Context, job *pastPull) {
 	var reflected pull.Reflected
 	job.bring(ctx, job.batch, job.along, job.priority, &reflected)
-	isEmpty := true
-	for _, c := range job.batch {
-		isEmpty = isEmpty && !slices.ContainsFunc(resultsOf(c.parts), func(r pull.Result) bool { return !r.Empty() })
-	}
 	job.land(job.batch, reflected.Positions(), func(f *paneFetch) bool {
 		return len(job.lacks(f.ledger, p.stageOf(p.generation))) == 0
 	})
 	p.store.Spill() // No lock is held, so live panes never wait for the disk.
-	p.update(func() {
-		p.count(job, -1)
-		if job.need == missing {
-			job.strands[0].wasEmpty = isEmpty
-		}
-	})
+	p.update(func() { p.count(job, -1) })
 }

@@ -1,4 +1,4 @@
-package collector
+package pull
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 // A strand is some summaries whose history is evaluated together, and a swath is a strand over one fixed stretch of time.
@@ -33,25 +32,26 @@ var stretches = [...]time.Duration{
 }
 
 // wantedStretch is what strands are cut down to fit. An agent reads a window before each swath, so long windows need long stretches.
-var wantedStretch = map[pull.Class]time.Duration{pull.Minutes: time.Hour, pull.Hours: 3 * time.Hour, pull.Day: 6 * time.Hour, pull.Parted: time.Hour}
+var wantedStretch = map[Class]time.Duration{Minutes: time.Hour, Hours: 3 * time.Hour, Day: 6 * time.Hour, Parted: time.Hour}
 
-// strand is whole bundles of one class. It is immutable.
-type strand struct {
-	// summaries are whole, and in the order of their metrics.
-	summaries []*plan.Summary
-	class     pull.Class
-	// hasCoarse is set if the coarse steps of all its summaries can go first, and are fewer than their panes.
-	hasCoarse bool
+// Strand is whole bundles of one class. It is immutable.
+type Strand struct {
+	// Summaries are whole, and in the order of their metrics.
+	Summaries []*plan.Summary
+	Class     Class
+	// HasCoarse is set if the coarse steps of all its summaries can go first, and are fewer than their panes.
+	HasCoarse bool
 	// ranksWindows is set if some summary ranks all the samples of each window. That is many times slower than any other kind.
 	ranksWindows bool
 	// These are the part of the largest swath that each millisecond takes, on an agent and on a shard.
 	agentFill, shardFill float64
-	stretch              int64
+	// Stretch is how many milliseconds one of its swaths has.
+	Stretch int64
 }
 
-// strandsOf returns the strand of each summary of a plan, by its index.
-func strandsOf(p *plan.Plan) []*strand {
-	var packed []*strand
+// StrandsOf returns the strand of each summary of a plan, by its index.
+func StrandsOf(p *plan.Plan) []*Strand {
+	var packed []*Strand
 	for _, family := range familiesOf(p) {
 		// An agent decodes a metric once for each strand that reads it, so a family that does not fit begins a new one.
 		if last := len(packed) - 1; last >= 0 && packed[last].hasRoomFor(joined(family...)) {
@@ -67,10 +67,10 @@ func strandsOf(p *plan.Plan) []*strand {
 			}
 		}
 	}
-	byIndex := make([]*strand, len(p.Summaries))
+	byIndex := make([]*Strand, len(p.Summaries))
 	for _, s := range packed {
-		s.stretch = s.longestStretch()
-		for _, summary := range s.summaries {
+		s.Stretch = s.longestStretch()
+		for _, summary := range s.Summaries {
 			byIndex[summary.Key.Summary] = s
 		}
 	}
@@ -78,27 +78,27 @@ func strandsOf(p *plan.Plan) []*strand {
 }
 
 // familiesOf returns each bundle of a plan as a strand, in groups that are alike and read the same metrics.
-func familiesOf(p *plan.Plan) (families [][]*strand) {
-	var wants []pull.Want
+func familiesOf(p *plan.Plan) (families [][]*Strand) {
+	var wants []Want
 	for _, s := range p.Summaries {
-		wants = append(wants, pull.Want{Key: s.Key})
+		wants = append(wants, Want{Key: s.Key})
 	}
-	var bundles []*strand
-	for _, indexes := range pull.Bundles(p, wants) {
-		bundles = append(bundles, strandOfBundle(pull.Pick(p.Summaries, indexes)))
+	var bundles []*Strand
+	for _, indexes := range Bundles(p, wants) {
+		bundles = append(bundles, strandOfBundle(Pick(p.Summaries, indexes)))
 	}
-	kinship := func(a, b *strand) int {
-		return cmp.Or(a.compareKind(b), slices.CompareFunc(a.summaries[0].Metrics, b.summaries[0].Metrics, strings.Compare))
+	kinship := func(a, b *Strand) int {
+		return cmp.Or(a.compareKind(b), slices.CompareFunc(a.Summaries[0].Metrics, b.Summaries[0].Metrics, strings.Compare))
 	}
 	// A summary follows the twin whose panes stand for its own.
-	place := func(s *strand) int {
-		first := s.summaries[0]
+	place := func(s *Strand) int {
+		first := s.Summaries[0]
 		if first.Twin != 0 {
 			return 2*(first.Twin-1) + 1
 		}
 		return 2 * first.Key.Summary
 	}
-	slices.SortStableFunc(bundles, func(a, b *strand) int { return cmp.Or(kinship(a, b), place(a)-place(b)) })
+	slices.SortStableFunc(bundles, func(a, b *Strand) int { return cmp.Or(kinship(a, b), place(a)-place(b)) })
 	for i, b := range bundles {
 		if i == 0 || kinship(bundles[i-1], b) != 0 {
 			families = append(families, nil)
@@ -108,26 +108,26 @@ func familiesOf(p *plan.Plan) (families [][]*strand) {
 	return families
 }
 
-func strandOfBundle(summaries []*plan.Summary) *strand {
-	s := &strand{summaries: summaries}
+func strandOfBundle(summaries []*plan.Summary) *Strand {
+	s := &Strand{Summaries: summaries}
 	allHaveCoarse, isFiner := true, false
 	for _, summary := range summaries {
-		s.class = max(s.class, pull.ClassOf(summary))
+		s.Class = max(s.Class, ClassOf(summary))
 		s.ranksWindows = s.ranksWindows || summary.Window > 0
 		allHaveCoarse = allHaveCoarse && summary.HasCoarse()
 		isFiner = isFiner || slices.Min(summary.Grid) < pane.CoarseStep
 		if summary.Twin == 0 {
-			s.agentFill += pull.HistoryDensity(summary, plan.Agent) / swathAgentBytes
-			s.shardFill += pull.HistoryDensity(summary, plan.Aggregator) / swathShardBytes
+			s.agentFill += HistoryDensity(summary, plan.Agent) / swathAgentBytes
+			s.shardFill += HistoryDensity(summary, plan.Aggregator) / swathShardBytes
 		}
 	}
-	s.hasCoarse = allHaveCoarse && isFiner
+	s.HasCoarse = allHaveCoarse && isFiner
 	return s
 }
 
 // compareKind is 0 for strands that may be joined.
-func (s *strand) compareKind(other *strand) int {
-	return cmp.Or(cmp.Compare(s.class, other.class), compareFlags(s.hasCoarse, other.hasCoarse), compareFlags(s.ranksWindows, other.ranksWindows))
+func (s *Strand) compareKind(other *Strand) int {
+	return cmp.Or(cmp.Compare(s.Class, other.Class), compareFlags(s.HasCoarse, other.HasCoarse), compareFlags(s.ranksWindows, other.ranksWindows))
 }
 
 func compareFlags(a, b bool) int {
@@ -140,10 +140,10 @@ func compareFlags(a, b bool) int {
 	return -1
 }
 
-func joined(all ...*strand) *strand {
-	sum := &strand{class: all[0].class, hasCoarse: all[0].hasCoarse, ranksWindows: all[0].ranksWindows}
+func joined(all ...*Strand) *Strand {
+	sum := &Strand{Class: all[0].Class, HasCoarse: all[0].HasCoarse, ranksWindows: all[0].ranksWindows}
 	for _, s := range all {
-		sum.summaries = append(sum.summaries, s.summaries...)
+		sum.Summaries = append(sum.Summaries, s.Summaries...)
 		sum.agentFill += s.agentFill
 		sum.shardFill += s.shardFill
 	}
@@ -151,27 +151,27 @@ func joined(all ...*strand) *strand {
 }
 
 // hasRoomFor reports whether two strands can be one. Twins take no room.
-func (s *strand) hasRoomFor(more *strand) bool {
+func (s *Strand) hasRoomFor(more *Strand) bool {
 	switch {
 	case s.compareKind(more) != 0:
 		return false
-	case s.class == pull.Parted: // These are so large that they take turns at one strand's places.
+	case s.Class == Parted: // These are so large that they take turns at one strand's places.
 		return true
-	case len(s.summaries)+len(more.summaries) > swathSummaries:
+	case len(s.Summaries)+len(more.Summaries) > swathSummaries:
 		return false
 	}
 	fill := max(s.agentFill+more.agentFill, s.shardFill+more.shardFill)
-	return more.agentFill == 0 || fill*float64(wantedStretch[s.class].Milliseconds()) <= 1
+	return more.agentFill == 0 || fill*float64(wantedStretch[s.Class].Milliseconds()) <= 1
 }
 
 // longestStretch returns the longest that makes a swath of no more than the largest size.
-func (s *strand) longestStretch() int64 {
+func (s *Strand) longestStretch() int64 {
 	most := min(1/s.agentFill, 1/s.shardFill)
-	for _, summary := range s.summaries {
+	for _, summary := range s.Summaries {
 		most = min(most, float64(swathSteps*slices.Min(summary.Grid)))
 	}
-	if s.class == pull.Parted { // Its calls are cut by partition, and not by time.
-		most = float64(wantedStretch[s.class].Milliseconds())
+	if s.Class == Parted { // Its calls are cut by partition, and not by time.
+		most = float64(wantedStretch[s.Class].Milliseconds())
 	}
 	longest := stretches[0].Milliseconds()
 	for _, stretch := range stretches {
@@ -182,10 +182,10 @@ func (s *strand) longestStretch() int64 {
 	return longest
 }
 
-// stretchAt returns the times of the swath that has some time.
-func (s *strand) stretchAt(t int64, a age) pane.Span {
-	length := s.stretch
-	if a == coarse {
+// StretchAt returns the times of the swath that has some time.
+func (s *Strand) StretchAt(t int64, isCoarse bool) pane.Span {
+	length := s.Stretch
+	if isCoarse {
 		length *= coarseStretches
 	}
 	end := pane.Grid{length}.Next(t - 1)

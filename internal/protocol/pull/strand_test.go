@@ -1,4 +1,4 @@
-package collector
+package pull
 
 import (
 	"fmt"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
 // sized returns a day's sum of which an agent sends so many bytes an hour.
@@ -22,7 +21,7 @@ func sized(metric string, reach time.Duration, bytes int64) *plan.Summary {
 	}
 }
 
-func planOf(summaries ...*plan.Summary) *plan.Plan {
+func planWith(summaries ...*plan.Summary) *plan.Plan {
 	p := &plan.Plan{Summaries: summaries}
 	p.SetGeneration(1)
 	return p
@@ -30,13 +29,13 @@ func planOf(summaries ...*plan.Summary) *plan.Plan {
 
 func TestStrandsKeepAMetricTogetherAndAreAsLongAsFits(t *testing.T) {
 	const tenth = swathAgentBytes / 10
-	strands := strandsOf(planOf(
+	strands := StrandsOf(planWith(
 		sized("b", time.Minute, 4*tenth), sized("a", time.Minute, 3*tenth), sized("b", time.Minute, 4*tenth),
 		sized("a", 24*time.Hour, tenth), sized("c", time.Minute, 15*tenth),
 	))
 	var described []string
 	for _, s := range strands {
-		described = append(described, fmt.Sprint(len(s.summaries), " over ", time.Duration(s.stretch)*time.Millisecond))
+		described = append(described, fmt.Sprint(len(s.Summaries), " over ", time.Duration(s.Stretch)*time.Millisecond))
 	}
 	require.Equal(t, []string{"2 over 1h0m0s", "1 over 3h0m0s", "2 over 1h0m0s", "1 over 6h0m0s", "1 over 30m0s"}, described)
 }
@@ -53,12 +52,12 @@ func TestAStrandHasWholeBundlesOfOneClassAndFitsOneCall(t *testing.T) {
 				summaries = append(summaries, s)
 			}
 		}
-		strands := strandsOf(planOf(summaries...))
+		strands := StrandsOf(planWith(summaries...))
 		for i, s := range strands {
-			require.True(t, slices.Contains(s.summaries, summaries[i]))
-			require.Equal(t, pull.ClassOf(summaries[i]), s.class)
-			require.LessOrEqual(t, len(s.summaries), swathSummaries)
-			require.LessOrEqual(t, s.agentFill*float64(s.stretch), 1.0)
+			require.True(t, slices.Contains(s.Summaries, summaries[i]))
+			require.Equal(t, ClassOf(summaries[i]), s.Class)
+			require.LessOrEqual(t, len(s.Summaries), swathSummaries)
+			require.LessOrEqual(t, s.agentFill*float64(s.Stretch), 1.0)
 			if i > 0 && summaries[i-1].Bundle == summaries[i].Bundle {
 				require.Same(t, strands[i-1], s)
 			}
