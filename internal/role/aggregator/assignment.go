@@ -24,8 +24,8 @@ type assignment struct {
 	selected plan.Selection
 	// metrics are the contributor's. Only an install sets them.
 	metrics pane.Metrics
-	// pending is nil if the agent's reply must be confirmed before it is used.
-	pending *confirmations
+	// place is the contributor's in the merge, or nil.
+	place *callPlace
 	// jointCalls are the contributor's. joint is set if the call to the agent is one of those.
 	jointCalls *jointCalls
 	joint      *jointCall

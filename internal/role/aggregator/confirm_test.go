@@ -115,3 +115,35 @@ func TestHistoryCallsEveryAgentWhileTheStoreConfirms(t *testing.T) {
 		require.EqualValues(w, agents, <-sum)
 	})
 }
+
+func TestOneConfirmationThatFailsHasNoAgentCalledAgain(t *testing.T) {
+	const agents = 2 * swathFanOut
+	for name, c := range map[string]struct {
+		spoil func(*world)
+		sum   float64
+	}{
+		"the copy is refused": {func(w *world) {
+			w.raw.Write(sample("x", "0", w.at, 2, "n", "2"))
+			w.round()
+		}, agents + 2},
+		"the store does not answer in time": {func(w *world) {
+			w.agents["0"].write(sample("x", "0", w.at+20*minute, 1))
+			time.AfterFunc(2*storeTimeout+time.Second, w.raw.Pause())
+		}, agents},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.at = pane.Grid{window}.Floor(w.at - 30*minute)
+				for i := range agents {
+					w.agent(strconv.Itoa(i)).write(sample("x", strconv.Itoa(i), w.at, 1))
+				}
+				w.round()
+				c.spoil(w)
+				require.Equal(w, c.sum, w.oldSum(schedule.History))
+				for id, a := range w.agents {
+					require.Equal(w, 1, a.callsOf(pull.AgentPanes.Name), id)
+				}
+			})
+		})
+	}
+}

@@ -69,7 +69,7 @@ func TestRace(t *testing.T) {
 				agents, began := &hedgeGroup{delay: liveHedgeDelay, yielding: await.NewGate(1)}, time.Now()
 				var races sync.WaitGroup
 				for range c.agents {
-					races.Go(func() { agents.race(t.Context(), &quiet, c.agent.attempt, c.standIn.attempt) })
+					races.Go(func() { agents.race(t.Context(), entrant{quiet: &quiet}, c.agent.attempt, c.standIn.attempt) })
 				}
 				races.Wait()
 				synctest.Wait()
@@ -113,7 +113,9 @@ func TestACrowdThatIsFetchingGetsOneStandInAtATime(t *testing.T) {
 				}
 				var races sync.WaitGroup
 				for range agents {
-					races.Go(func() { group.race(schedule.With(t.Context(), c.priority), new(silence), agent, standIn) })
+					races.Go(func() {
+						group.race(schedule.With(t.Context(), c.priority), entrant{quiet: new(silence)}, agent, standIn)
+					})
 				}
 				time.Sleep(fetchTime / 2)
 				var all int64

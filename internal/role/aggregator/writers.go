@@ -31,6 +31,7 @@ type agent struct {
 	address
 	region string
 	quiet  silence
+	lost   lostRace
 	// wrote is the time of its newest record by the store's clock, or 0 if that is unknown.
 	wrote int64
 	// lastActive is when a round last found a write of it, or first heard of it.
