@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -26,7 +25,7 @@ const (
 type reported struct {
 	at        time.Time
 	summaries controlapi.SummaryReports
-	// lag is that of the summary whose newest panes are furthest behind.
+	// lag is that of the summary that is furthest behind.
 	lag time.Duration
 }
 
@@ -91,16 +90,23 @@ func (c *Collector) reportSummary(l *ledger) controlapi.SummaryReport {
 	return report
 }
 
-// lagOf returns how far the newest answer from a summary is behind: by its as_of, or by the first pane that it lacks.
+// lagOf returns how far a graph of a summary's whole history is behind: by its stalest pane, or by the first pane that it lacks.
 // It is 0 for a summary that has never served, or has outgrown its room. The caller holds the lock.
 func (c *Collector) lagOf(l *ledger) time.Duration {
 	runs, problem := l.runs(c.asOf, c.through), l.lastProblem()
 	if len(runs) == 0 || problem != nil && problem.Code == wire.OverBudget {
 		return 0
 	}
-	newest := slices.MaxFunc(runs, func(a, b pane.Run) int { return cmp.Compare(a.Spans.Hull().To, b.Spans.Hull().To) })
-	lacked := l.summary.Grid.Next(newest.Spans.Hull().To)
-	return c.clock.Now().Sub(time.UnixMilli(min(cmp.Or(newest.AsOf, lacked), lacked)))
+	held := spansOf(runs)
+	reaches := held.Hull().To
+	if l.confirmation.wasWhole && l.damage == nil { // Otherwise its holes are history that is being built.
+		reaches = held[0].To
+	}
+	since := l.summary.Grid.Next(reaches)
+	for _, run := range runs {
+		since = min(since, cmp.Or(run.AsOf, since))
+	}
+	return c.clock.Now().Sub(time.UnixMilli(since))
 }
 
 // LaggingPanes returns the highest lagOf in the last reports of the installed generations that are active.
