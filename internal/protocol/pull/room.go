@@ -11,21 +11,23 @@ import (
 )
 
 // Room is the memory that all of a node's merges share. A merge may always have its summary's own bytes, and
-// borrows the rest by the rule of plan.Reservation. One that is refused fails, and none ever waits.
+// borrows the rest by the rule of plan.Reservation. One that is refused fails. Only slices of history wait, and before they begin.
 type Room struct {
 	tier      plan.Tier
 	limit     int64
 	processor *schedule.Queue
+	admission admission
 
-	mu   sync.Mutex
-	used int64
+	mu sync.Mutex
+	// sliced is the part of used that slices have.
+	used, sliced int64
 	// hold charges used to the node.
 	hold *memory.Hold
 }
 
 // NewRoom returns a room of limit bytes on a node of the tier. Its merges take turns at the processor.
 func NewRoom(tier plan.Tier, limit int64, processor *schedule.Queue) *Room {
-	return &Room{tier: tier, limit: limit, processor: processor}
+	return &Room{tier: tier, limit: limit, processor: processor, admission: admission{limit: limit / 4, running: map[line]int{}}}
 }
 
 // ChargeTo has merges compete with the node's other work for its memory. It is called before the first merge.
@@ -40,18 +42,46 @@ func (r *Room) Used() int64 {
 	return r.used
 }
 
-// resize lets m hold so many bytes, or says why not. History may have only half the room, so live panes find some.
+// roomUse says which share of the room a merge borrows from.
+type roomUse int
+
+const (
+	// forNewest may borrow all that is free.
+	forNewest roomUse = iota
+	// forOlder has half the room, so live panes find some.
+	forOlder
+	// forSlices has three eighths, apart from that half. A merger's slices then take nothing from its own shards, which they wait for.
+	// By the rule of borrowing, slices that fit the admission's quarter together are never refused.
+	forSlices
+)
+
+// errNoRoomForSlice is for a slice that has outgrown its reservation, or has been let in beside those of other lines.
+var errNoRoomForSlice = wire.Errorf(wire.NoRoom, "an aggregator has no room just now to merge a slice of history")
+
+// share returns the size of a use's share, and how much of it is taken. It needs mu.
+func (r *Room) share(use roomUse) (size, taken int64) {
+	switch use {
+	case forNewest:
+		return r.limit, r.used
+	case forSlices:
+		return r.limit / 8 * 3, r.sliced
+	default:
+		return r.limit / 2, r.used - r.sliced
+	}
+}
+
+// resize lets m hold so many bytes, or says why not.
 func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	room := plan.Reservation{Shared: r.limit}
-	if !m.live {
-		room.Shared /= 2
-	}
-	own := m.summary.Reserved[r.tier].Bytes
+	size, taken := r.share(m.use)
+	room, own := plan.Reservation{Shared: size}, m.summary.Reserved[r.tier].Bytes
 	switch {
-	case bytes <= max(m.held, own, room.Cap(r.used-m.held)):
+	case bytes <= max(m.held, own, room.Cap(taken-m.held)):
 		if r.hold.Add(bytes-m.held) == nil {
+			if m.use == forSlices {
+				r.sliced += bytes - m.held
+			}
 			r.used, m.held = r.used-m.held+bytes, bytes
 			return nil
 		}
@@ -59,6 +89,9 @@ func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 		return wire.ErrorOf(summary.OverBytes(m.summary, r.tier, max(own, room.Cap(0))))
 	case bytes > room.Cap(0):
 		return wire.Errorf(wire.TooLarge, "an %s cannot merge %d panes of %s at once", r.tier, len(m.times), m.summary.Input)
+	}
+	if m.use == forSlices {
+		return errNoRoomForSlice
 	}
 	return wire.Errorf(wire.NoRoom, "an %s has no room just now to merge %d panes of %s", r.tier, len(m.times), m.summary.Input)
 }

@@ -3,6 +3,7 @@ package pull
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -110,7 +111,7 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 			if len(roots) == 0 || stamps == nil {
 				return []Fetch{byRegions}
 			}
-			return []Fetch{g.explained(g.through(roots[:1], func() []Floor { return stamps }), roots[0]), byRegions}
+			return []Fetch{g.explained(g.through(roots[:min(2, len(roots))], func() []Floor { return stamps }), roots[0]), byRegions}
 		})
 	})
 }
@@ -157,7 +158,16 @@ func (u *Puller) partsOf(p *plan.Plan, request ShardPanesRequest) (parts []part)
 // fetchPart gets the panes of one part, from this aggregator if it can.
 func (u *Puller) fetchPart(ctx context.Context, p *plan.Plan, request ShardPanesRequest, mergers []string, local Local) (PanesReply, error) {
 	if len(mergers) > 0 {
-		return u.call(ctx, mergers, request)
+		return u.merger(ctx, mergers, request)
+	}
+	if floor := request.Floors[0]; request.insists && floor.withCursor().Cursor != nil {
+		reply, err := u.insistOnShard(ctx, request, func(ctx context.Context, request ShardPanesRequest) (PanesReply, error) {
+			return local(ctx, p, request)
+		})
+		if err != nil {
+			err = fmt.Errorf("shard %d: %w", floor.Shard, err)
+		}
+		return reply, err
 	}
 	if request.Floors[0].Aggregator == u.self {
 		if reply, err := local(ctx, p, request); err == nil {

@@ -2,12 +2,12 @@ package aggregator
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
@@ -30,32 +30,39 @@ func (a *Aggregator) regionPanes(ctx context.Context, p *plan.Plan, request pull
 	if schedule.PriorityOf(ctx).Newest() {
 		cache = r.newest
 	}
-	return cache.ShareMerged(ctx, p, request.Wants, request.Floors, merge)
+	return cache.ShareMerged(ctx, p, request.Wants, request.Floors, a.puller.ChangesBetween, merge)
 }
 
 func stamped(request pull.ShardPanesRequest) bool {
 	return !slices.ContainsFunc(request.Floors, func(f pull.Floor) bool { return f.Cursor != nil })
 }
 
-// region is the panes that this aggregator has merged from one view of each of some shards. It spares the second
-// engine that holds a summary the same merge. When a shard joins or moves, requests name other views, and get another region.
+// region is the panes that this aggregator has merged from some shards. It spares the second engine that holds a summary the same merge.
 type region struct {
 	asked         time.Time // guarded by Aggregator.mu
 	newest, older *pull.Cache
 }
 
 func (a *Aggregator) region(floors []pull.Floor) *region {
-	var views []byte
-	for _, floor := range floors {
-		views = binary.LittleEndian.AppendUint64(views, floor.Stamp.View)
-	}
+	name := pull.MergesOf(floors)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r := a.regions[string(views)]
+	r := a.regions[name]
 	if r == nil {
 		r = &region{newest: a.regional.NewCache(), older: a.merged.NewCache()}
-		a.regions[string(views)] = r
+		a.regions[name] = r
 	}
 	r.asked = time.Now()
 	return r
+}
+
+// servedShard is shard for a caller that is only looking for the aggregator to which a round has moved it.
+func (a *Aggregator) servedShard(ctx context.Context, id int) (*shard, error) {
+	a.mu.Lock()
+	isServed := a.shards[id] != nil
+	a.mu.Unlock()
+	if !isServed {
+		return nil, wire.Errorf(wire.Unavailable, "%s does not serve shard %d", a.self.ID, id)
+	}
+	return a.shard(ctx, id)
 }

@@ -1,0 +1,157 @@
+package pull
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
+)
+
+const (
+	ampleRoom  = 1 << 30
+	someSlices = 4
+	// lastShard is the slowest to answer, so a merge has the sum of all others by then.
+	lastShard = fleetShards - 1
+)
+
+func TestNoFailureCostsMoreThanOneShardsPartOfASlice(t *testing.T) {
+	isAggregator := func(id string) bool { return strings.HasPrefix(id, "a") }
+	for name, fault := range map[string]func(f *scriptedFleet){
+		"none": func(*scriptedFleet) {},
+		"an aggregator misses pings": func(f *scriptedFleet) {
+			silent := f.floors[lastShard].Aggregator
+			f.lose(time.Second, 8*time.Second, func(from, _ string) bool { return from == silent })
+		},
+		"the engine misses pings": func(f *scriptedFleet) {
+			f.lose(time.Second, 8*time.Second, func(from, _ string) bool { return from == "engine" })
+		},
+		"all aggregators miss pings": func(f *scriptedFleet) {
+			f.lose(time.Second, 8*time.Second, func(from, to string) bool { return isAggregator(from) && isAggregator(to) })
+		},
+		"a shard moves": func(f *scriptedFleet) {
+			time.AfterFunc(time.Second, func() { f.moveOn(lastShard) })
+		},
+		"an aggregator restarts": func(f *scriptedFleet) {
+			time.AfterFunc(time.Second, func() { f.move(lastShard, f.floors[lastShard].Aggregator) })
+		},
+		"an aggregator dies, and a round moves its shards": func(f *scriptedFleet) {
+			dead := f.floors[lastShard].Aggregator
+			f.lose(time.Second, time.Hour, func(from, _ string) bool { return from == dead })
+			time.AfterFunc(15*time.Second, func() {
+				for _, shard := range f.catalog.Shards {
+					if shard.Aggregators[0] == dead {
+						f.moveOn(shard.ID)
+					}
+				}
+			})
+		},
+		"a shard has no stamp": func(f *scriptedFleet) { f.floors[lastShard].Stamp = Stamp{} },
+		"a shard has no room for a while": func(f *scriptedFleet) {
+			began := time.Now()
+			f.answer = func(_ context.Context, shard int, _ []Want) error {
+				if shard == lastShard && time.Since(began) < 10*time.Second {
+					return wire.Errorf(wire.NoRoom, "no room")
+				}
+				return nil
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptedFleet(t, 40, ampleRoom)
+				fault(f)
+				rootless := f.pull(someSlices)
+				got, least := f.cost(), leastCost(someSlices)
+				t.Logf("%+v, %d without a root", got, rootless)
+				require.Zero(t, rootless)
+				require.Equal(t, least.merges, got.merges)
+				require.Zero(t, got.coldStarts)
+				for shard, sent := range f.sent { // A reply that a fault swallows is sent again.
+					require.LessOrEqual(t, sent, 2*someSlices, "shard %d", shard)
+				}
+				if !strings.HasPrefix(name, "all") {
+					require.LessOrEqual(t, got.sent, least.sent+3*someSlices, "an aggregator has three shards")
+				}
+			})
+		})
+	}
+}
+
+func TestSlicesWaitForRoomAtRootsAndMergers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Each aggregator is the root of some slices and a merger of others, and has room for about two.
+		const pulls, room = 12, 16 << 10
+		f := newScriptedFleet(t, 2, room)
+		var pulled sync.WaitGroup
+		results, wants := make([]Result, pulls), make([]Want, pulls)
+		for i := range pulls {
+			wants[i] = f.slicesWanted(i + 1)
+			wants[i].Span.From = int64(i)*minSlice + 1
+			pulled.Go(func() { results[i] = f.pullBy(f.newEngine(), wants[i]) })
+		}
+		pulled.Wait()
+		got := f.cost()
+		t.Logf("%+v", got)
+		for i := range pulls {
+			f.check(wants[i], results[i])
+		}
+		require.Equal(t, leastCost(pulls), got)
+	})
+}
+
+func TestASecondHolderTakesTheSameMerge(t *testing.T) {
+	all, first := pane.Span{From: 1, To: someSlices * minSlice}, pane.Span{From: scriptedStep, To: scriptedStep}
+	for name, c := range map[string]struct {
+		meanwhile func(f *scriptedFleet)
+		// again is how many slices have their root and one region merged again.
+		again int
+	}{
+		"ten minutes later":      {meanwhile: func(f *scriptedFleet) { f.sleep(10 * time.Minute) }},
+		"after a move":           {meanwhile: func(f *scriptedFleet) { f.moveOn(7) }},
+		"with a shard unstamped": {meanwhile: func(f *scriptedFleet) { f.floors[7].Stamp = Stamp{} }},
+		"after a move and a punctual write": {meanwhile: func(f *scriptedFleet) {
+			f.moveOn(7)
+			f.write(7, pane.Span{From: all.To + 1, To: all.To + 1})
+		}},
+		"but for a slice that a write has touched": {again: 1, meanwhile: func(f *scriptedFleet) {
+			f.moveOn(7)
+			f.write(7, first)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptedFleet(t, 40, ampleRoom)
+				f.pull(someSlices)
+				c.meanwhile(f)
+				rootless := f.pull(someSlices)
+				got := f.cost()
+				t.Logf("%+v, %d without a root", got, rootless)
+				require.Zero(t, rootless)
+				require.LessOrEqual(t, got.merges, leastCost(someSlices).merges+2*c.again)
+				require.Equal(t, someSlices+c.again, f.sent[7])
+			})
+		})
+	}
+}
+
+func TestAShardThatNoneCanReachCostsTheOthersLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptedFleet(t, 40, ampleRoom)
+		dead := f.floors[lastShard].Aggregator
+		f.lose(0, time.Hour, func(from, _ string) bool { return from == dead })
+		require.NotNil(t, f.pullBy(f.newEngine(), f.slicesWanted(1)).Err)
+		got := f.cost()
+		t.Logf("%+v", got)
+		require.Zero(t, got.coldStarts, "only rounds move a shard")
+		for shard, sent := range f.sent {
+			require.LessOrEqual(t, sent, 3, "shard %d", shard)
+		}
+	})
+}
