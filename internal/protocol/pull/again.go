@@ -16,7 +16,7 @@ import (
 // A merge of much history is too dear to begin again. So the node that calls a child is the one that asks it again, and
 // keeps its sum meanwhile. The levels above hear of a failure only once it has lasted.
 //
-// Invariant 20 of docs/design.md: a failure that passes costs at most one shard's part of a slice.
+// Invariant 21 of docs/design.md: a failure that passes costs at most one shard's part of a slice.
 
 const (
 	// shardPatience is enough for rounds to move the shard of an aggregator that has died.
