@@ -82,9 +82,9 @@ func BenchmarkShardMerge(b *testing.B) {
 				merger := summary.NewMerger(s, s.Grid.Times(pane.Span{From: end - hour + 1, To: end}), plan.Aggregator)
 				for _, reply := range replies {
 					if data := reply[s]; data != nil {
-						var block summary.Block
-						require.NoError(b, block.UnmarshalBinary(data))
-						require.NoError(b, merger.Add(&block))
+						block, err := summary.ReadBlock(data)
+						require.NoError(b, err)
+						require.NoError(b, merger.Add(block))
 						in += len(data)
 					}
 				}

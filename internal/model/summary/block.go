@@ -23,7 +23,9 @@ type Block struct {
 	kind  plan.Kind
 	scale int
 	keys  keyList
+	// A block has either panes or, if it was read and has many, coded. Use form or decoded to get at them.
 	panes []Pane
+	coded *codedPanes
 	// ranking is the grouping of a TopK or BottomK block that was made on this node. Only Size needs it.
 	ranking *grouper
 }
@@ -44,13 +46,30 @@ func (b *Block) Len() int { return b.keys.n }
 func (b *Block) GroupKey(i int) GroupKey { return b.keys.at(i) }
 
 // Pane returns the pane at Times[i].
-func (b *Block) Pane(i int) Pane { return b.panes[i] }
+func (b *Block) Pane(i int) Pane { return b.decoded()[i] }
 
-// Bytes returns the memory that b holds. A slice counts its own panes and all the keys.
+// EmptyPanes returns how many of the first panes are empty.
+func (b *Block) EmptyPanes() int {
+	code, panes := b.form()
+	if code != nil {
+		return code.emptyPanes
+	}
+	for i := range panes {
+		if !isEmpty(&panes[i]) {
+			return i
+		}
+	}
+	return len(panes)
+}
+
+// Bytes returns the memory that b holds, or will once it is decoded. A slice counts its own panes and all the keys.
 func (b *Block) Bytes() int64 {
 	n := int64(unsafe.Sizeof(*b)) + int64(b.keys.bytes()+8*len(b.Times))
-	for _, p := range b.panes {
-		n += p.Bytes()
+	if b.coded != nil {
+		return n + b.coded.bytes
+	}
+	for i := range b.panes {
+		n += b.panes[i].Bytes()
 	}
 	return n
 }
@@ -70,14 +89,16 @@ func (b *Block) Slice(span pane.Span) *Block {
 	}
 	to = max(from, to)
 	view := *b
-	view.Times, view.panes = b.Times[from:to:to], b.panes[from:to:to]
+	if to-from < len(b.Times) {
+		view.Times, view.panes, view.coded = b.Times[from:to:to], b.decoded()[from:to:to], nil
+	}
 	return &view
 }
 
 // Detached returns a copy of a slice that does not keep the other panes of its block alive.
 func (b *Block) Detached() *Block {
 	own := *b
-	own.Times, own.panes = slices.Clone(b.Times), slices.Clone(b.panes)
+	own.Times, own.panes, own.coded = slices.Clone(b.Times), slices.Clone(b.decoded()), nil
 	for i, p := range own.panes {
 		if len(p.values) < slabValues {
 			own.panes[i].values = slices.Clone(p.values)

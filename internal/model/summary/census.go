@@ -26,10 +26,10 @@ func (b *Block) census() Census {
 		counts Census
 		key    []byte
 	)
-	if len(b.panes) == 0 {
+	if len(b.Times) == 0 {
 		return nil
 	}
-	for i := range b.panes[0].Present() {
+	for i := range b.decoded()[0].Present() {
 		key = b.GroupKey(i).Regroup(key[:0], b.ranking.Grouping)
 		counts = append(counts, GroupCount{xxhash.Sum64(key), 1})
 	}

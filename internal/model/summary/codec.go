@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/histogram"
-
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
@@ -53,9 +51,13 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	if kind < 0 {
 		return nil, invalid("cannot encode a block of kind %q", b.kind)
 	}
-	size := 32 + b.keys.bytes()
-	for i := range b.panes {
-		p := &b.panes[i]
+	code, panes := b.form()
+	if code != nil && patch != nil {
+		code, panes = nil, b.decoded()
+	}
+	size := 32 + b.keys.bytes() + code.size()
+	for i := range panes {
+		p := &panes[i]
 		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells) + len(p.lone())
 	}
 	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
@@ -68,9 +70,12 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 		out = appendKeys(out, b.keys, 0, b.Len())
 	}
 	out = binary.AppendUvarint(out, uint64(len(b.Times)))
+	if code != nil {
+		return append(out, code.data...), nil
+	}
 	var before int64
 	var reference Pane
-	for i, p := range b.panes {
+	for i, p := range panes {
 		out, before = binary.AppendVarint(out, b.Times[i]-before), b.Times[i]
 		if p.undecided {
 			out = append(out, undecidedFlag)
@@ -112,6 +117,18 @@ func (p *Pane) readTerms(r *varint.Reader, flags int) {
 	if flags&loneFlag != 0 {
 		p.ownMarks().lone = slices.Clone(r.Bytes())
 	}
+}
+
+// readHead is the reverse of appendHead, for a pane with these flags. The marks that it returns share the input's memory.
+func readHead(r *varint.Reader, flags int) (terms table.Terms, lone table.Rows, holes []byte) {
+	terms = readTerms(r, flags)
+	if flags&loneFlag != 0 {
+		lone = r.Bytes()
+	}
+	if flags&holesFlag != 0 {
+		holes = r.Bytes()
+	}
+	return terms, lone, holes
 }
 
 func appendTerms(out []byte, flags byte, t table.Terms) []byte {
@@ -157,11 +174,12 @@ func appendKeys(out []byte, keys keyList, from, to int) []byte {
 }
 
 // ReadBlock is the reverse of AppendBinary. It checks all that later code relies on.
+// A block of many panes keeps data, which must not change afterwards, until Unshare.
 func ReadBlock(data []byte) (*Block, error) { return readBlock(data, nil) }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler, as ReadBlock does.
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It is ReadBlock on a copy of data.
 func (b *Block) UnmarshalBinary(data []byte) error {
-	read, err := ReadBlock(data)
+	read, err := ReadBlock(slices.Clone(data))
 	if err == nil {
 		*b = *read
 	}
@@ -185,26 +203,8 @@ func (b *Block) withPanes(n int) *Block {
 	return &one.Block
 }
 
-// decoder reads the panes of one block.
-type decoder struct {
-	varint.Reader
-	block *Block
-	// patch is nil unless the input is one.
-	patch *patcher
-	room  slab
-	// mostValues is how many floats a pane may have.
-	mostValues int
-	// reference is the last pane that was sent as decided. Copying a pane just after its fields were set stalls the processor.
-	reference *Pane
-	// cellRoom is what is left of a slab for the panes' cells.
-	cellRoom []byte
-	// foundUndecided is set once a pane that was sent as decided has proved not to be.
-	foundUndecided bool
-	histogram      histogram.FloatHistogram
-}
-
 func readBlock(data []byte, patch *patcher) (*Block, error) {
-	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch, reference: &Pane{}}
+	r := varint.Reader{Rest: data}
 	version := r.Uint()
 	if version < oldestVersion || version > blockVersion {
 		return nil, invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", version, oldestVersion, blockVersion)
@@ -213,30 +213,19 @@ func readBlock(data []byte, patch *patcher) (*Block, error) {
 	head.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
 	head.Key.Partition = r.UpTo(plan.MaxPartitions)
 	if patch != nil {
-		head.keys = patch.readKeys(&r.Reader)
+		head.keys = patch.readKeys(&r)
 	} else {
 		keys := newKeyListBuilder()
-		keys.read(&r.Reader)
+		keys.read(&r)
 		head.keys = keys.finish()
 	}
-	out := head.withPanes(r.Count())
-	r.block, r.room.columns = out, len(out.Times)
-	if dense(out.kind) {
-		r.mostValues = out.Len()
-	}
-	var before int64
-	for i := 0; i < len(out.Times) && !r.Bad; i++ {
-		t := before + r.Int()
-		if i > 0 && t <= before || t < -maxTime || t > maxTime {
-			r.Fail()
+	count := r.Count()
+	if !r.Bad {
+		if out, ok := head.withCode(r.Rest, count, patch); ok {
+			return out, nil
 		}
-		out.Times[i], before = t, t
-		r.readPane(&out.panes[i], t)
 	}
-	if !r.Done() {
-		return nil, invalid("block of %d bytes is malformed", len(data))
-	}
-	return out, nil
+	return nil, invalid("block of %d bytes is malformed", len(data))
 }
 
 // read adds the keys that appendKeys wrote.
@@ -252,97 +241,5 @@ func (b *keyListBuilder) read(r *varint.Reader) {
 		}
 		b.endKey()
 		last = start
-	}
-}
-
-// readPane fills an empty pane.
-func (r *decoder) readPane(p *Pane, t int64) {
-	flags := r.UpTo(allFlags)
-	if flags == undecidedFlag {
-		p.undecided = true
-		return
-	}
-	p.readTerms(&r.Reader, flags)
-	if flags&holesFlag != 0 {
-		*p = p.WithHoles(Holes(r.Bytes()))
-		if !p.Holes().Valid() {
-			r.Fail()
-			return
-		}
-	}
-	if r.patch != nil {
-		r.reference = new(r.patch.reference(t, *r.reference))
-	}
-	p.values = readColumn(&r.Reader, r.mostValues, r.reference.values, &r.room)
-	cells, decided := r.Bytes(), true
-	if len(cells) > 0 {
-		p.cells, decided = r.cells(cells)
-	}
-	// A patch could repeat, without its check, the cell that made an earlier pane undecided.
-	r.reference, r.foundUndecided = p, r.foundUndecided || !decided
-	if !decided || r.foundUndecided && r.patch != nil {
-		r.reference, *p = new(*p), Pane{undecided: true}
-	}
-}
-
-// cells checks a pane's cells as they were sent, and returns a copy of them. It reports whether the pane can be decided.
-func (r *decoder) cells(sent []byte) (_ []byte, decided bool) {
-	valid, decided := r.checkCells(sent)
-	if !valid {
-		r.Fail()
-		return nil, false
-	}
-	if r.patch != nil {
-		sent = r.patch.restore(&r.Reader, sent, *r.reference)
-	}
-	n := len(sent)
-	if n > len(r.cellRoom) {
-		r.cellRoom = make([]byte, n*max(1, min(r.room.columns+1, slabCellBytes/n)))
-	}
-	own := r.cellRoom[:n:n]
-	r.cellRoom = r.cellRoom[n:]
-	copy(own, sent)
-	return own, decided
-}
-
-// checkCells is checkCell for all the cells of a pane.
-func (r *decoder) checkCells(cells []byte) (valid, decided bool) {
-	decided = true
-	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
-		c.UpTo(r.block.Len() - 1)
-		valid, usable := true, true
-		if payload := c.Bytes(); len(payload) > 0 || r.patch == nil {
-			valid, usable = r.checkCell(payload)
-		}
-		decided = decided && usable
-		if c.Bad || !valid {
-			return false, false
-		}
-	}
-	return true, decided
-}
-
-// checkCell says whether a payload is well formed, and whether a pane that holds it can be decided.
-func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
-	switch r.block.kind {
-	case plan.Sum, plan.Series:
-		return checkHistogram(payload, &r.histogram)
-	case plan.TopK, plan.BottomK:
-		r := varint.Reader{Rest: payload}
-		readNumber(&r)
-		if len(r.Rest) > 0 { // Leaders may have bounds.
-			readNumber(&r)
-			readNumber(&r)
-		}
-		return r.Done(), true
-	case plan.Quantile, plan.Pooled:
-		return validSketch(payload, r.block.scale), true
-	case plan.Increase:
-		return validRises(payload), true
-	case plan.Stddev, plan.Stdvar:
-		_, valid := readMoments(payload)
-		return valid, true
-	default:
-		return false, false
 	}
 }

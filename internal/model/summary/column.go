@@ -37,8 +37,8 @@ var taggings = func() (all [16]tagging) {
 	return all
 }()
 
-func (t *tagging) value(payload []byte, reference float64) float64 {
-	return math.Float64frombits(binary.LittleEndian.Uint64(payload)&t.mask*t.scale ^ math.Float64bits(reference)&t.reference)
+func (t *tagging) value(payload uint64, reference float64) float64 {
+	return math.Float64frombits(payload&t.mask*t.scale ^ math.Float64bits(reference)&t.reference)
 }
 
 // tagOf returns the shorter way to send a value.
@@ -66,12 +66,15 @@ func widened(reference []float64, n int) []float64 {
 // maxColumnBytes is the room that appendColumn needs.
 func maxColumnBytes(values int) int { return binary.MaxVarintLen32 + (values+1)/2 + 8*values }
 
-// appendColumn, like readColumn, takes two values at a time: one byte of tags, and at most 16 of payload.
+// appendColumn, like decodeColumn, takes two values at a time: one byte of tags, and at most 16 of payload.
 func appendColumn(out []byte, values, reference []float64) []byte {
 	n := len(values)
 	out, reference = binary.AppendUvarint(slices.Grow(out, maxColumnBytes(n)), uint64(n)), widened(reference, n)
 	tags := out[len(out) : len(out)+(n+1)/2]
 	out, at := out[:cap(out)], len(out)+len(tags)
+	if hasVectors && n >= leastVector {
+		return out[:at+encodeColumnByVectors(&values[0], &reference[0], n, &tags[0], &out[at:][:8*n][0])]
+	}
 	for i := 1; i < n; i += 2 {
 		pair := out[at : at+16]
 		tag, length, payload := tagOf(values[i-1], reference[i-1])
@@ -88,28 +91,84 @@ func appendColumn(out []byte, values, reference []float64) []byte {
 	return out[:at]
 }
 
-// readColumn reads a column of at most so many values.
-func readColumn(r *varint.Reader, most int, reference []float64, room *slab) []float64 {
-	n := r.UpTo(most)
-	tags := r.Take((n + 1) / 2)
-	if r.Bad || n == 0 {
-		return room.take(0)
+// wordAt returns the eight bytes of data from an offset on. Those past its end are zero.
+func wordAt(data []byte, at int) uint64 {
+	if at+8 <= len(data) {
+		return binary.LittleEndian.Uint64(data[at:])
 	}
-	values, data := room.take(n)[:n], r.Rest
-	reference = widened(reference, n)[:n]
-	i, at := 0, 0
+	return lastWord(data, at)
+}
+
+//go:noinline
+func lastWord(data []byte, at int) uint64 {
+	var last [8]byte
+	copy(last[:], data[min(at, len(data)):])
+	return binary.LittleEndian.Uint64(last[:])
+}
+
+// columnEnd returns where a column of n values ends, given where its tags begin. That is past the end of data if it is cut short.
+func columnEnd(data []byte, tags, n int) int {
+	end := tags + (n+1)/2
+	for ; n > 16; n, tags = n-16, tags+8 {
+		end += payloadBytes(wordAt(data, tags))
+	}
+	return end + payloadBytes(wordAt(data, tags)&(1<<uint(4*n)-1))
+}
+
+// payloadBytes adds up the lengths that sixteen tags stand for.
+func payloadBytes(tags uint64) int {
+	const eachTag, eachByte = 0x1111111111111111, 0x0101010101010101
+	isHigh := tags >> 3 & (tags | tags>>1 | tags>>2) & eachTag
+	lengths := tags - firstHigh*isHigh
+	return int((lengths&(15*eachByte) + lengths>>4&(15*eachByte)) * eachByte >> 56)
+}
+
+// decodeColumns decodes the column of each frame, and pads it to width. It puts them in room, after the reference of the first.
+func decodeColumns(room []float64, width int, frames []frame, data []byte) {
+	if hasVectors {
+		decodeColumnsByVectors(&room[:(len(frames)+1)*width][0], width, &frames[0], len(frames), &data[0])
+		return
+	}
+	for j, f := range frames {
+		column := room[(j+1)*width:][:width]
+		decodeColumn(column[:f.width], room[j*width:], data[f.tags:])
+		if int(f.width) < width {
+			fillAbsent(column[f.width:])
+		}
+	}
+}
+
+// decodeColumn fills values from a column whose tags begin data, and whose end has been checked. The reference has at least as many.
+func decodeColumn(values, reference []float64, data []byte) {
+	if hasVectors && len(values) >= leastVector {
+		decodeColumnByVectors(&values[0], &reference[:len(values)][0], len(values), &data[0])
+		return
+	}
+	n := len(values)
+	tags, reference := data[:(n+1)/2], reference[:n]
+	i, at := 0, len(tags)
 	for ; i < n-1 && at+16 <= len(data); i += 2 {
 		pair, first, second := data[at:at+16:at+16], &taggings[tags[i>>1]&15], &taggings[tags[i>>1]>>4]
-		values[i], values[i+1] = first.value(pair, reference[i]), second.value(pair[first.length:], reference[i+1])
+		values[i] = first.value(binary.LittleEndian.Uint64(pair), reference[i])
+		values[i+1] = second.value(binary.LittleEndian.Uint64(pair[first.length:]), reference[i+1])
 		at += first.length + second.length
 	}
 	for ; i < n; i++ {
-		var last [8]byte
-		copy(last[:], data[min(at, len(data)):])
 		t := &taggings[tags[i>>1]>>(i&1*4)&15]
-		values[i], at = t.value(last[:], reference[i]), at+t.length
+		values[i], at = t.value(wordAt(data, at), reference[i]), at+t.length
 	}
-	r.Take(at)
+}
+
+// readColumn reads a column of at most so many values.
+func readColumn(r *varint.Reader, most int, reference []float64, room *slab) []float64 {
+	n := r.UpTo(most)
+	data := r.Rest
+	r.Take(columnEnd(data, 0, n))
+	if r.Bad || n == 0 {
+		return room.take(0)
+	}
+	values := room.take(n)
+	decodeColumn(values, widened(reference, n), data)
 	return values
 }
 
@@ -138,3 +197,6 @@ func (s *slab) take(n int) []float64 {
 	s.free = s.free[n:]
 	return column
 }
+
+// leastVector is the fewest floats for which a call to the loops of vectors_amd64.s pays.
+const leastVector = 4

@@ -42,7 +42,7 @@ func (b *Block) Leaders(s *plan.Summary) *Block {
 	}
 	groups := measurerOf(s, b)
 	return selectLeaders(s, b.Times, func(i int, offer func(leader)) (table.Terms, bool) {
-		return b.panes[i].terms, groups(b.panes[i], offer)
+		return b.decoded()[i].terms, groups(b.decoded()[i], offer)
 	})
 }
 

@@ -123,8 +123,7 @@ func (p *partials) Undecided(span pane.Span) bool { return p.panes[span.To].unde
 
 // ValidCells reports whether a column of Table.Cells that came from outside has well-formed cells of a kind.
 func ValidCells(kind plan.Kind, cells []byte, series int) bool {
-	r := decoder{block: &Block{kind: kind, scale: MaxScale, keys: keyList{n: series}}}
-	valid, _ := r.checkCells(cells)
+	valid, _ := (&cellChecker{kind: kind, scale: MaxScale, keys: series}).checkCells(cells)
 	return valid
 }
 

@@ -54,9 +54,9 @@ func (b *Block) Split(s *plan.Summary) ([]*Block, error) {
 		owner[i], place[i], keys[n] = uint8(n), int32(len(keys[n])), append(keys[n], key)
 	}
 	for n := range panes {
-		panes[n] = make([]Pane, len(b.panes))
+		panes[n] = make([]Pane, len(b.Times))
 	}
-	for at, whole := range b.panes {
+	for at, whole := range b.decoded() {
 		for i, v := range whole.values {
 			if p := &panes[owner[i]][at]; !table.IsAbsent(v) {
 				if p.values == nil {
@@ -125,7 +125,7 @@ func assemble(s *plan.Summary, pulled [][]*Block) (blocks []*Block, _ error) {
 				if len(own) > len(panes) {
 					panes = append(panes, nil)
 				}
-				panes[len(own)-1] = append(panes[len(own)-1], part{b, b.panes[i]})
+				panes[len(own)-1] = append(panes[len(own)-1], part{b, b.decoded()[i]})
 			}
 		}
 		if n > 0 && !slices.Equal(own, times) {

@@ -33,7 +33,7 @@ func (k Known) With(blocks []*Block, keep int64) Known {
 	panes := slices.Clone(k.panes)
 	for _, b := range blocks {
 		keys := xxhash.Sum64String(b.keys.text())
-		for i, p := range b.panes {
+		for i, p := range b.decoded() {
 			digest := xxhash.NewWithSeed(keys ^ uint64(b.Times[i]))
 			_, _ = digest.Write(binary.AppendUvarint(nil, uint64(len(p.values))))
 			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(p.values))), 8*len(p.values)))

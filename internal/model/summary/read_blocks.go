@@ -43,7 +43,7 @@ func (all Unstored) Read(r plan.Read, times []int64, room func(bytes int64) erro
 		if b == nil {
 			return nil, invalid("the pane of %s at %d was not evaluated", r.Summary.Input, t)
 		}
-		if holes := b.panes[all[t].Index].Holes(); holes != "" {
+		if holes := b.decoded()[all[t].Index].Holes(); holes != "" {
 			holed[t] = holes
 		}
 		if _, known := source.mappings[b.keys]; known {
@@ -78,7 +78,7 @@ type heldSource struct {
 
 func (s heldSource) Pane(t int64) (Pane, Mapping) {
 	held := s.panes[t]
-	return held.Block.panes[held.Index], s.mappings[held.Block.keys]
+	return held.Block.decoded()[held.Index], s.mappings[held.Block.keys]
 }
 
 func (s heldSource) Merge(after, through int64, f func(Pane, Mapping)) {

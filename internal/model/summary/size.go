@@ -88,12 +88,12 @@ func IsDense(kind plan.Kind) bool { return dense(kind) }
 
 func (b *Block) sizeCells(size *Size) {
 	items := 0
-	for _, p := range b.panes {
+	for _, p := range b.decoded() {
 		items += len(p.cells)
 	}
 	cells, rollUp := newDistinct(items), newDistinct(items)
 	var n, bytes, buckets int64
-	for i, p := range b.panes {
+	for i, p := range b.decoded() {
 		if len(p.cells) == 0 {
 			continue
 		}

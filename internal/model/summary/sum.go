@@ -89,9 +89,9 @@ func (t total) value() float64 {
 const (
 	// pageTotals is the least size of a page.
 	pageTotals = 16
-	// Rows are turned to and from columns through a stripe of this size, which stays in the cache. Each of the two
+	// Rows are turned into columns through a tile of this size, which stays in the cache. Each of the two
 	// loops then walks memory in runs, and is short enough for the processor to have many misses under way.
-	stripeRows, stripeTimes = 16, 192
+	tileRows, tileTimes = 16, 192
 )
 
 // sums accumulates Sum and Count, at all the times of a fold.
@@ -112,7 +112,7 @@ type sums struct {
 	terms []table.Terms
 	// histograms has a row for each group that has had one.
 	histograms [][]histogramTotal
-	stripe     [][stripeRows]float64
+	tile       [][tileRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
 	// onUndecided, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
@@ -212,64 +212,83 @@ func addPlain(row []total, terms []table.Terms, values []float64) int {
 	return len(values)
 }
 
-// mergeColumns adds the floats of panes[j] at the time at[j]. Their key i is the group to[i].
-func (a *sums) mergeColumns(at []int, panes []*Pane, to []int32) {
-	for first := 0; first < len(at); first += stripeTimes {
-		at := at[first:min(first+stripeTimes, len(at))]
-		panes := panes[first:][:len(at)]
-		stripe := a.stripeOf(len(at))
-		for from := 0; from < len(to); from += stripeRows {
-			for j := range panes {
-				column := panes[j].values
-				if n := copy(stripe[j][:], column[min(from, len(column)):]); n < stripeRows {
-					copy(stripe[j][n:], absentValues)
+// addStripe adds the floats of r at the times from at on. Its key i is the group to[i].
+func (a *sums) addStripe(r *stripe, at int, to []int32) {
+	// A total is lone if its first value is, and no other has come.
+	r.begun = r.begun[:0]
+	for j := 0; j < r.count && r.hasLone; j++ {
+		lone, values := r.lone(j), r.column(j)
+		for key, v := range values[:min(len(values), 8*len(lone))] {
+			if lone.Has(key) && !table.IsAbsent(v) {
+				if t := &a.row(int(to[key]))[at+j]; table.IsAbsent(t.sum) {
+					r.begun = append(r.begun, t)
 				}
 			}
-			for i, group := range to[from:min(from+stripeRows, len(to))] {
-				a.addDown(a.row(int(group)), at, stripe, panes, from+i)
-			}
 		}
 	}
+	r.cancelled = slices.Grow(r.cancelled[:0], (r.count+7)/8)[:(r.count+7)/8]
+	clear(r.cancelled)
+	next := a.row(int(to[0]))[at:][:r.count]
+	for key := range r.width {
+		row := next
+		next = a.row(int(to[min(key+1, r.width-1)]))[at:][:r.count]
+		addDown(row, next, r.values[key:], r.width, r.cancelled)
+	}
+	for i, some := range r.cancelled {
+		for ; some != 0; some &= some - 1 {
+			a.terms[at+8*i+bits.TrailingZeros8(some)].Cancelled = true
+		}
+	}
+	for _, t := range r.begun {
+		t.begin(t.sum, true)
+	}
+	clear(r.begun)
 }
 
-// addDown adds one key's values, which the stripe has from each of the panes.
-func (a *sums) addDown(row []total, at []int, stripe [][stripeRows]float64, panes []*Pane, key int) {
-	for j, at := range at[:len(stripe)] {
-		switch v, t := stripe[j][uint(key)%stripeRows], &row[at]; {
+// addDown adds to each total of a row every stride'th of values, which are sums themselves. It marks those that cancel.
+// The caller will come to the row next after this one.
+func addDown(row, next []total, values []float64, stride int, cancelled table.Rows) {
+	if hasVectors && len(row) >= leastVector {
+		_, _ = values[(len(row)-1)*stride], cancelled[(len(row)-1)/8]
+		addDownByVectors(&row[0], &next[0], len(row), &values[0], stride, &cancelled[0])
+		return
+	}
+	for j := range row {
+		switch v, t := values[j*stride], &row[j]; {
 		case table.IsAbsent(v):
 		case table.IsAbsent(t.sum):
-			t.begin(v, panes[j].lone().Has(key))
+			t.begin(v, false)
 		case t.addCancels(v):
-			a.terms[at].Cancelled = true
+			cancelled.Add(j)
 		}
 	}
 }
 
-func (a *sums) stripeOf(times int) [][stripeRows]float64 {
-	a.stripe = slices.Grow(a.stripe[:0], times)[:times]
-	return a.stripe
+func (a *sums) tileOf(times int) [][tileRows]float64 {
+	a.tile = slices.Grow(a.tile[:0], times)[:times]
+	return a.tile
 }
 
 // fillColumns sets the values of panes from the rows of some groups.
 func (a *sums) fillColumns(panes []Pane, groups []int32) {
 	room := slab{columns: len(panes)}
-	for first := 0; first < len(panes); first += stripeTimes {
-		panes := panes[first:min(first+stripeTimes, len(panes))]
-		stripe := a.stripeOf(len(panes))
+	for first := 0; first < len(panes); first += tileTimes {
+		panes := panes[first:min(first+tileTimes, len(panes))]
+		tile := a.tileOf(len(panes))
 		for j := range panes {
 			panes[j].values = room.take(len(groups))
 		}
-		for from := 0; from < len(groups); from += stripeRows {
-			for i, group := range groups[from:min(from+stripeRows, len(groups))] {
-				for j, t := range a.row(int(group))[first:][:len(stripe)] {
-					stripe[j][i%stripeRows] = t.value()
+		for from := 0; from < len(groups); from += tileRows {
+			for i, group := range groups[from:min(from+tileRows, len(groups))] {
+				for j, t := range a.row(int(group))[first:][:len(tile)] {
+					tile[j][i%tileRows] = t.value()
 					if a.hasBuckets && t.isLone() {
 						panes[j].ownMarks().lone.Add(from + i)
 					}
 				}
 			}
-			for j := range stripe {
-				copy(panes[j].values[from:], stripe[j][:])
+			for j := range tile {
+				copy(panes[j].values[from:], tile[j][:])
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func (all ResultList) MarshalBinary() ([]byte, error) {
 	return all.appendTo(nil, func(_ int, b *summary.Block, out []byte) ([]byte, error) { return b.AppendBinary(out) })
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+// UnmarshalBinary implements encoding.BinaryUnmarshaler, but that long blocks keep data: see summary.ReadBlock.
 func (all *ResultList) UnmarshalBinary(data []byte) (err error) {
 	*all, err = readResults(data, func(_ int, data []byte) (*summary.Block, error) { return summary.ReadBlock(data) })
 	return err

@@ -1,0 +1,59 @@
+package summary
+
+import (
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// cellChecker checks the cells that come from another node, so that their readers can trust them.
+type cellChecker struct {
+	kind        plan.Kind
+	scale, keys int
+	// mayElide allows the empty payloads of a patch.
+	mayElide  bool
+	histogram histogram.FloatHistogram
+}
+
+// checkCells is checkCell for all the cells of a pane.
+func (k *cellChecker) checkCells(cells []byte) (valid, decided bool) {
+	decided = true
+	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
+		c.UpTo(k.keys - 1)
+		valid, usable := true, true
+		if payload := c.Bytes(); len(payload) > 0 || !k.mayElide {
+			valid, usable = k.checkCell(payload)
+		}
+		decided = decided && usable
+		if c.Bad || !valid {
+			return false, false
+		}
+	}
+	return true, decided
+}
+
+// checkCell says whether a payload is well formed, and whether a pane that holds it can be decided.
+func (k *cellChecker) checkCell(payload []byte) (valid, usable bool) {
+	switch k.kind {
+	case plan.Sum, plan.Series:
+		return checkHistogram(payload, &k.histogram)
+	case plan.TopK, plan.BottomK:
+		r := varint.Reader{Rest: payload}
+		readNumber(&r)
+		if len(r.Rest) > 0 { // Leaders may have bounds.
+			readNumber(&r)
+			readNumber(&r)
+		}
+		return r.Done(), true
+	case plan.Quantile, plan.Pooled:
+		return validSketch(payload, k.scale), true
+	case plan.Increase:
+		return validRises(payload), true
+	case plan.Stddev, plan.Stdvar:
+		_, valid := readMoments(payload)
+		return valid, true
+	default:
+		return false, false
+	}
+}

@@ -1,0 +1,157 @@
+package summary
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// A stripe has so many values, which stay in the processor's cache. That of a wide block has more, up to mostStripeValues,
+// so that each row of totals is visited for leastStripeTimes at once.
+const stripeValues, mostStripeValues, leastStripeTimes = 32 << 10, 512 << 10, 32
+
+// stripe gives a Merger the panes of one block, a run of neighbours at a time, whether the block is coded or not.
+// It allocates nothing for a pane, so what it returns is good only until its next call.
+type stripe struct {
+	// The block has either code or panes.
+	code  *code
+	panes []Pane
+	keys  keyList
+	// most is how many panes may be loaded at once. Those from first on are, count of them.
+	most, first, count int
+	// values has a column for each of those, padded to width. hasLone is false if none of them marks any key as lone.
+	values  []float64
+	width   int
+	hasLone bool
+	// room has the column before those, which is the reference of the first, and then values.
+	room []float64
+
+	// places is the Merger's mapping of keys, as of its placesFor'th shedding.
+	places    []int32
+	placesFor int
+
+	scratch   Pane
+	marks     marks
+	begun     []*total
+	cancelled table.Rows
+}
+
+var stripes = sync.Pool{New: func() any { return new(stripe) }}
+
+func newStripe(b *Block) *stripe {
+	r, _ := stripes.Get().(*stripe)
+	r.keys = b.keys
+	r.code, r.panes = b.form()
+	if r.code != nil {
+		r.width = r.code.width
+	}
+	for i := range r.panes {
+		r.width = max(r.width, len(r.panes[i].values))
+	}
+	width := max(r.width, 1)
+	r.most = min(max(stripeValues/width, min(leastStripeTimes, mostStripeValues/width), 1), len(b.Times))
+	if r.code != nil || len(r.panes) > 1 {
+		r.room = slices.Grow(r.room, (1+r.most)*r.width)[:(1+r.most)*r.width]
+		fillAbsent(r.room[:r.width])
+	}
+	return r
+}
+
+// release ends the use of r.
+func (r *stripe) release() {
+	*r = stripe{room: r.room[:0], begun: r.begun[:0], cancelled: r.cancelled}
+	stripes.Put(r)
+}
+
+// load loads count panes, which lie after those loaded before.
+func (r *stripe) load(first, count int) {
+	if r.code == nil {
+		r.copyColumns(first, count)
+		return
+	}
+	// Each column is coded against the one before, so none can be passed over.
+	for next := r.first + r.count; next < first; next += r.count {
+		r.decodeColumns(next, min(r.most, first-next))
+	}
+	r.decodeColumns(first, count)
+}
+
+func (r *stripe) copyColumns(first, count int) {
+	panes := r.panes[first:][:count]
+	r.first, r.count, r.hasLone = first, count, false
+	for j := range panes {
+		r.hasLone = r.hasLone || panes[j].marks != nil
+	}
+	if len(r.panes) == 1 {
+		r.values = panes[0].values
+		return
+	}
+	r.values = r.room[r.width:]
+	for j := 0; j < count && r.width > 0; j++ {
+		column := r.column(j)
+		fillAbsent(column[copy(column, panes[j].values):])
+	}
+}
+
+func (r *stripe) decodeColumns(first, count int) {
+	copy(r.room[:r.width], r.room[r.count*r.width:])
+	r.first, r.count, r.values, r.hasLone = first, count, r.room[r.width:], false
+	frames := r.code.frames[first:][:count]
+	for j := range frames {
+		r.hasLone = r.hasLone || r.code.data[frames[j].flags]&loneFlag != 0
+	}
+	if r.width > 0 {
+		decodeColumns(r.room, r.width, frames, r.code.data)
+	}
+}
+
+// column returns the padded values of the stripe's pane j.
+func (r *stripe) column(j int) []float64 { return r.values[j*r.width:][:r.width] }
+
+// isEmpty reports whether pane j is Pane.Empty.
+func (r *stripe) isEmpty(j int) bool {
+	if r.code != nil && r.code.frames[r.first+j].width > 0 {
+		return false
+	}
+	return r.hasNothing(j)
+}
+
+func (r *stripe) hasNothing(j int) bool {
+	if r.code == nil {
+		return isEmpty(&r.panes[r.first+j])
+	}
+	return len(r.code.cellsOf(&r.code.frames[r.first+j])) == 0 && isEmpty(r.pane(j))
+}
+
+// onlyFloats returns the terms of pane j, if it has nothing else but floats. It may fail to tell.
+func (r *stripe) onlyFloats(j int) (_ table.Terms, ok bool) {
+	if r.code == nil {
+		return table.Terms{}, false
+	}
+	f := &r.code.frames[r.first+j]
+	flags := r.code.data[f.flags]
+	return table.Terms{Fractions: flags&fractionsFlag != 0}, flags&^(fractionsFlag|loneFlag) == 0 && r.code.data[f.cells] == 0
+}
+
+// lone returns the lone keys of pane j.
+func (r *stripe) lone(j int) table.Rows { return r.pane(j).lone() }
+
+// pane returns a copy of pane j.
+func (r *stripe) pane(j int) *Pane {
+	p := &r.scratch
+	if r.code == nil {
+		*p = r.panes[r.first+j]
+		return p
+	}
+	f := &r.code.frames[r.first+j]
+	p.values, p.cells, p.marks = r.column(j)[:f.width], r.code.cellsOf(f), nil
+	head := varint.Reader{Rest: r.code.data[f.flags:]}
+	terms, lone, holes := readHead(&head, int(head.Uint()))
+	p.terms = terms
+	if len(lone)+len(holes) > 0 {
+		r.marks, p.marks = marks{Holes(holes), lone}, &r.marks
+	}
+	return p
+}

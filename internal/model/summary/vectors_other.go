@@ -1,0 +1,14 @@
+//go:build !amd64 || purego
+
+package summary
+
+// hasVectors is never set here, so nothing calls the functions below. See vectors_amd64.go.
+var hasVectors = false
+
+func decodeColumnByVectors(_, _ *float64, _ int, _ *byte) {}
+
+func decodeColumnsByVectors(*float64, int, *frame, int, *byte) {}
+
+func encodeColumnByVectors(_, _ *float64, _ int, _, _ *byte) int { return 0 }
+
+func addDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
