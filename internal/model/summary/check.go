@@ -12,8 +12,10 @@ type cellChecker struct {
 	kind        plan.Kind
 	scale, keys int
 	// mayElide allows the empty payloads of a patch.
-	mayElide  bool
+	mayElide bool
+	// These are scratch. With usual, most histograms are checked faster.
 	histogram histogram.FloatHistogram
+	usual     *usualHistogram
 }
 
 // checkCells is checkCell for all the cells of a pane.
@@ -37,6 +39,9 @@ func (k *cellChecker) checkCells(cells []byte) (valid, decided bool) {
 func (k *cellChecker) checkCell(payload []byte) (valid, usable bool) {
 	switch k.kind {
 	case plan.Sum, plan.Series:
+		if k.usual != nil && k.usual.read(payload) {
+			return true, true
+		}
 		return checkHistogram(payload, &k.histogram)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}

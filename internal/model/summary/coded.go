@@ -101,6 +101,8 @@ func (b *Block) withCode(data []byte, count int, patch *patcher) (*Block, bool) 
 		c, out := code{data: data, frames: frames[:count]}, b.withPanes(count)
 		return out, s.scan(&c, out.Times) && c.decode(out.panes, out.Times, s.refused, patch)
 	}
+	s.cells.usual, _ = usualHistograms.Get().(*usualHistogram)
+	defer usualHistograms.Put(s.cells.usual)
 	c, out := &code{data: data, frames: make([]frame, count)}, new(*b)
 	out.Times = make([]int64, count)
 	if !s.scan(c, out.Times) {

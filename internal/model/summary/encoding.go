@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
@@ -28,15 +29,19 @@ func appendNumber(b []byte, v float64) []byte {
 }
 
 func appendNumbers(b []byte, list []float64) []byte {
+	const longest = 9
+	at := len(b)
+	b = slices.Grow(b, longest*len(list))[:at+longest*len(list)]
 	for _, v := range list {
 		// Most rates use their last bits, and no whole number below 2^48 does.
-		if raw := math.Float64bits(v); raw&31 != 0 && !table.IsAbsent(v) {
-			b = binary.LittleEndian.AppendUint64(append(b, floatTag), raw)
+		if raw, room := math.Float64bits(v), b[at:at+longest]; raw&31 != 0 && !table.IsAbsent(v) {
+			room[0], at = floatTag, at+longest
+			binary.LittleEndian.PutUint64(room[1:], raw)
 		} else {
-			b = appendNumber(b, v)
+			at += len(appendNumber(room[:0], v))
 		}
 	}
-	return b
+	return b[:at]
 }
 
 func uvarintLen(n int) int { return (bits.Len64(uint64(n)|1) + 6) / 7 }

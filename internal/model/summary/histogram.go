@@ -16,9 +16,7 @@ const hintBits = 2
 
 func appendHistogram(b []byte, h *histogram.FloatHistogram, merges native.Merges) []byte {
 	b = binary.AppendVarint(append(b, byte(merges)<<hintBits|byte(h.CounterResetHint)), int64(h.Schema))
-	for _, v := range []float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum} {
-		b = appendNumber(b, v)
-	}
+	b = appendNumbers(b, []float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum})
 	for _, spans := range [][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
 		b = binary.AppendUvarint(b, uint64(len(spans)))
 		for _, span := range spans {

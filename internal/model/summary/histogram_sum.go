@@ -21,7 +21,9 @@ type histogramTotal struct {
 	// undecided is set for a sum that only raw can give. Nothing else then counts, and its group becomes a hole.
 	begun, undecided bool
 	// several is set once the sum has more than one term.
-	several          bool
+	several bool
+	// paged is set while the buckets are in the group's pages, and not in the list below.
+	paged            bool
 	hint             histogram.CounterResetHint
 	merges           native.Merges
 	schema           int32
@@ -80,29 +82,39 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 		t.reset()
 		h, t.merges = sum, merges
 	}
+	t.several = several
+	a.addHead(t, h)
+	a.fresh = a.fresh[:0]
+	rest := a.addSide(t.buckets, 0, h.PositiveSpans, h.PositiveBuckets)
+	a.addSide(rest, negativePlaces, h.NegativeSpans, h.NegativeBuckets)
+	a.insertFresh(t)
+	return len(t.buckets) <= native.MaxBuckets && !t.nearlyCancels(term)
+}
+
+// addHead adds all but the buckets of a term that has the total's layout.
+func (a *histogramAdder) addHead(t *histogramTotal, h *histogram.FloatHistogram) {
 	switch {
 	case !t.begun:
 		t.begun = true
 		t.hint = h.CounterResetHint
 		t.schema = h.Schema
 		t.zeroThreshold = h.ZeroThreshold
-		t.bounds = extend(a.meter, t.bounds, len(h.CustomValues), 0)
-		copy(t.bounds, h.CustomValues)
+		if len(h.CustomValues) > 0 {
+			t.bounds = append(grow(a.meter, t.bounds, len(h.CustomValues)), h.CustomValues...)
+		}
 	case h.CounterResetHint == histogram.GaugeType:
 		t.hint = histogram.GaugeType
 	case h.CounterResetHint != t.hint && t.hint != histogram.GaugeType:
 		t.hint = histogram.UnknownCounterReset
 	}
-	t.several = several
 	t.zero.add(h.ZeroCount)
 	t.count.add(h.Count)
 	t.sum.add(h.Sum)
-	a.fresh = a.fresh[:0]
-	rest := a.addSide(t.buckets, 0, h.PositiveSpans, h.PositiveBuckets)
-	a.addSide(rest, negativePlaces, h.NegativeSpans, h.NegativeBuckets)
-	a.insertFresh(t)
-	// Panes carry no compensation, so a sum of observations that all but cancels may have lost what is left.
-	return len(t.buckets) <= native.MaxBuckets && !(math.Abs(t.sum.sum) < 1e-9*math.Abs(term))
+}
+
+// nearlyCancels reports whether the last term has all but cancelled the sum of observations. Panes carry no compensation, so what is left may be lost.
+func (t *histogramTotal) nearlyCancels(term float64) bool {
+	return math.Abs(t.sum.sum) < 1e-9*math.Abs(term)
 }
 
 // clearOfZeroThreshold reports whether no bucket of h would reach down to a zero threshold, at any schema that a sum may come to have.

@@ -115,6 +115,10 @@ type sums struct {
 	tile       [][tileRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
+	// usual is nil unless buckets may go in pages. bucketRows then has those of each group, while the meter is within mostPagedBytes.
+	usual          *usualHistogram
+	bucketRows     []pageRows
+	mostPagedBytes int64
 	// onUndecided, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
 	onUndecided func(group, at int)
 }
@@ -295,9 +299,9 @@ func (a *sums) fillColumns(panes []Pane, groups []int32) {
 }
 
 func (a *sums) histogramAt(group, at int) *histogramTotal {
-	a.histograms = extend(a.meter, a.histograms, group+1, nil)
-	if a.histograms[group] == nil {
-		a.histograms[group] = extend(a.meter, nil, a.times, histogramTotal{})
+	if group >= len(a.histograms) || a.histograms[group] == nil {
+		a.histograms = extend(a.meter, a.histograms, group+1, nil)
+		a.histograms[group] = grow(a.meter, a.histograms[group], a.times)[:a.times]
 	}
 	return &a.histograms[group][at]
 }
@@ -331,7 +335,7 @@ func (a *sums) fill(panes []Pane, order []int32) {
 			total := &a.histograms[group][at]
 			switch {
 			case !total.undecided && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
-				payload = appendHistogram(payload[:0], a.adder.resultOf(total), total.merges)
+				payload = a.appendTotal(payload[:0], total, group, at)
 				cells = appendCell(cells, key, payload)
 				if !total.several {
 					p.ownMarks().lone.Add(key)
@@ -391,19 +395,26 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 			a.terms[a.at].Cancelled = true
 		}
 	}
-	var lone table.Rows
-	if len(p.cells) > 0 {
-		lone = m.rows(p.lone())
-	}
-	for group, payload := range m.cells(p.cells) {
-		t := a.histogramAt(group, a.at)
-		merges := readHistogram(&varint.Reader{Rest: payload}, &a.term)
-		if !t.undecided && !a.adder.add(t, &a.term, merges) {
-			t.markUndecided()
+	for rest := p.cells; len(rest) > 0; {
+		key, payload, next := nextCell(rest)
+		rest = next
+		if group := m.group(key); group >= 0 {
+			a.mergeHistogram(group, payload, p.lone().Has(key))
 		}
-		t.several = t.several || !lone.Has(group)
 	}
 	return true
+}
+
+func (a *sumsAt) mergeHistogram(group int, payload []byte, lone bool) {
+	t := a.histogramAt(group, a.at)
+	if !t.undecided && !a.addUsual(t, group, a.at, payload) {
+		a.unpage(t, group, a.at)
+		merges := readHistogram(&varint.Reader{Rest: payload}, &a.term)
+		if !a.adder.add(t, &a.term, merges) {
+			t.markUndecided()
+		}
+	}
+	t.several = t.several || !lone
 }
 
 // pane is for sums of one time. A fold of many calls fill.

@@ -30,3 +30,13 @@ func encodeColumnByVectors(values, reference *float64, n int, tags, payload *byt
 //
 //go:noescape
 func addDownByVectors(row, next *total, n int, values *float64, stride int, cancelled *byte)
+
+// addPagesByVectors is addPages for n rows, at least one.
+//
+//go:noescape
+func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64)
+
+// packByVectors is bucketPage.pack.
+//
+//go:noescape
+func packByVectors(p *bucketPage, into *[pageBuckets]float64) byte

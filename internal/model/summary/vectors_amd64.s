@@ -309,6 +309,23 @@ DATA shuffled<>+112(SB)/8, $7
 DATA shuffled<>+120(SB)/8, $15
 GLOBL shuffled<>(SB), RODATA|NOPTR, $128
 
+// TWO_SUM adds the values Z23 to the sums Z24, as total.add does. It leaves the new sums in Z26, and their rounding errors in Z28.
+#define TWO_SUM \
+	VADDPD Z23, Z24, Z26 \
+	VSUBPD Z24, Z26, Z27 \
+	VSUBPD Z27, Z26, Z28 \
+	VSUBPD Z28, Z24, Z28 \
+	VSUBPD Z27, Z23, Z27 \
+	VADDPD Z27, Z28, Z28
+
+// VALUES turns the sums Z24 into their total.value, given their compensations Z25 and zeros in Z22.
+// The last step drops the sign of a zero, which only a lone total can have.
+#define VALUES \
+	VSUBPD Z24, Z24, Z27      \
+	VCMPPD $0, Z22, Z27, K7   \
+	VADDPD Z25, Z24, K7, Z24  \
+	VADDPD Z22, Z24, K7, Z24
+
 // func addDownByVectors(row, next *total, n int, values *float64, stride int, cancelled *byte)
 TEXT ·addDownByVectors(SB), NOSPLIT, $0-48
 	MOVQ         row+0(FP), DI
@@ -346,12 +363,7 @@ eight:
 	VPCMPQ $4, Z21, Z24, K4, K5
 	KXORB  K4, K5, K6
 
-	VADDPD  Z23, Z24, Z26
-	VSUBPD  Z24, Z26, Z27
-	VSUBPD  Z27, Z26, Z28
-	VSUBPD  Z28, Z24, Z28
-	VSUBPD  Z27, Z23, Z27
-	VADDPD  Z27, Z28, Z28
+	TWO_SUM
 	VADDPD  Z28, Z25, K5, Z25
 	VMOVAPD Z26, K5, Z24
 	VMOVAPD Z23, K6, Z24
@@ -378,4 +390,46 @@ eight:
 	JGE   eight
 	TESTQ CX, CX
 	JGT   lanes
+	RET
+
+// func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64)
+TEXT ·addPagesByVectors(SB), NOSPLIT, $0-32
+	MOVQ   rows+0(FP), BX
+	MOVQ   n+8(FP), CX
+	MOVQ   at+16(FP), DX
+	MOVQ   counts+24(FP), SI
+	IMUL3Q $bucketPage__size, DX, DX
+
+page:
+	MOVQ       (BX), DI
+	ADDQ       DX, DI
+	PREFETCHT0 (2*bucketPage__size+bucketPage_sums)(DI)
+	PREFETCHT0 (2*bucketPage__size+bucketPage_compensations)(DI)
+	VMOVUPD    (SI), Z23
+	VMOVUPD    bucketPage_sums(DI), Z24
+	TWO_SUM
+	VADDPD     bucketPage_compensations(DI), Z28, Z28
+	VMOVUPD    Z26, bucketPage_sums(DI)
+	VMOVUPD    Z28, bucketPage_compensations(DI)
+	ADDQ       $24, BX
+	ADDQ       $64, SI
+	DECQ       CX
+	JNZ        page
+	RET
+
+// func packByVectors(p *bucketPage, into *[8]float64) byte
+TEXT ·packByVectors(SB), NOSPLIT, $0-17
+	MOVQ          p+0(FP), SI
+	MOVQ          into+8(FP), DI
+	PREFETCHT1    (bucketPage__size+bucketPage_sums)(SI)
+	PREFETCHT1    (bucketPage__size+bucketPage_compensations)(SI)
+	VPXORQ        Z22, Z22, Z22
+	VMOVUPD       bucketPage_sums(SI), Z24
+	VMOVUPD       bucketPage_compensations(SI), Z25
+	VALUES
+	VCMPPD        $4, Z22, Z24, K1
+	VCOMPRESSPD.Z Z24, K1, Z24
+	VMOVUPD       Z24, (DI)
+	KMOVB         K1, AX
+	MOVB          AX, ret+16(FP)
 	RET

@@ -1,0 +1,168 @@
+package summary
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// A merge of history adds millions of histograms, and a list of buckets for each group and time costs it a search, an allocation and
+// a dozen cache misses for each. So while all the terms of a total are usual, its buckets lie in pages that the group's times share.
+// A total that meets any other term moves its buckets to its list, and goes on there. Both ways give the same bits.
+
+// A page has the buckets whose indexes differ only in their last pageShift bits.
+const pageShift, pageBuckets = 3, 8
+
+// bucketPage is a total for each bucket of a page, at one time.
+type bucketPage struct{ sums, compensations [pageBuckets]float64 }
+
+// pageRows has a row of times for each of a group's pages from first on. Those that no term has needed are nil.
+type pageRows struct {
+	first int
+	rows  [][]bucketPage
+	// made counts the rows that are not nil, and mostBuckets those of the largest term.
+	made, mostBuckets int
+}
+
+// addUsual adds a histogram's cell to the total of a group at a time. It reports false, and adds nothing, if that cannot be done in pages.
+func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
+	h := a.usual
+	if h == nil || t.begun && !t.paged || !h.read(payload) || t.begun && (h.head.Schema != t.schema || h.head.ZeroThreshold != t.zeroThreshold) {
+		return false
+	}
+	rows, ok := a.rowsFor(group, h)
+	if !ok {
+		return false
+	}
+	addPages(rows, at, h.counts[:])
+	t.paged, t.several, t.merges = true, t.begun, t.merges|h.merges
+	a.adder.addHead(t, &h.head)
+	if t.nearlyCancels(h.head.Sum) {
+		t.markUndecided()
+	}
+	return true
+}
+
+// rowsFor returns a group's rows for the pages of h. It makes none that would take much more memory than lists, or much of the merge's cap.
+func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool) {
+	if group >= len(a.bucketRows) {
+		a.bucketRows = extend(a.meter, a.bucketRows, group+1, pageRows{})
+	}
+	p := &a.bucketRows[group]
+	from, lacking := h.firstPage-p.first, 0
+	for i := from; i < from+h.pages; i++ {
+		if uint(i) >= uint(len(p.rows)) || p.rows[i] == nil {
+			lacking++
+		}
+	}
+	p.mostBuckets = max(p.mostBuckets, h.buckets)
+	switch {
+	case h.pages == 0:
+		return nil, true
+	case lacking == 0:
+		return p.rows[from:][:h.pages], true
+	case p.made == 0:
+		p.first, from = h.firstPage, 0
+	}
+	bytes := int64(lacking*a.times) * int64(unsafe.Sizeof(bucketPage{}))
+	width := max(len(p.rows), from+h.pages) - min(from, 0)
+	if p.made+lacking > 3+2*p.mostBuckets/pageBuckets || width > 2*usualPages || a.bytes+bytes > a.mostPagedBytes {
+		return nil, false
+	}
+	p.rows = extend(a.meter, p.rows, width, nil)
+	if from < 0 {
+		copy(p.rows[-from:], p.rows)
+		clear(p.rows[:-from])
+		p.first, from = h.firstPage, 0
+	}
+	rows := p.rows[from:][:h.pages]
+	for i := range rows {
+		if rows[i] == nil {
+			rows[i] = make([]bucketPage, a.times)
+		}
+	}
+	p.made, a.bytes = p.made+lacking, a.bytes+bytes
+	return rows, true
+}
+
+// addPages adds counts to the page of each row at a time.
+func addPages(rows [][]bucketPage, at int, counts []float64) {
+	if hasVectors && len(rows) > 0 {
+		_ = rows[0][at] // All are as long.
+		addPagesByVectors(&rows[0], len(rows), at, &counts[:len(rows)*pageBuckets][0])
+		return
+	}
+	for i, row := range rows {
+		page := &row[at]
+		for b, count := range counts[i*pageBuckets:][:pageBuckets] {
+			t := total{page.sums[b], page.compensations[b]}
+			t.add(count)
+			page.sums[b], page.compensations[b] = t.sum, t.compensation
+		}
+	}
+}
+
+// unpage moves the buckets of a group's total to its list.
+func (a *sums) unpage(t *histogramTotal, group, at int) {
+	if !t.paged {
+		return
+	}
+	p, fresh := &a.bucketRows[group], a.adder.fresh[:0]
+	for i, row := range p.rows {
+		for b := 0; b < pageBuckets && row != nil; b++ {
+			if held := (total{row[at].sums[b], row[at].compensations[b]}); held != (total{}) {
+				fresh = append(fresh, bucketTotal{int64((p.first+i)*pageBuckets + b), held})
+			}
+		}
+	}
+	t.paged, a.adder.fresh = false, fresh
+	a.adder.insertFresh(t)
+}
+
+// appendTotal appends the payload of a group's total at a time.
+func (a *sums) appendTotal(out []byte, t *histogramTotal, group, at int) []byte {
+	h := a.adder.resultOf(t)
+	if t.paged {
+		h.PositiveSpans, h.PositiveBuckets = a.bucketRows[group].appendSide(h.PositiveSpans, h.PositiveBuckets, at)
+	}
+	return appendHistogram(out, h, t.merges)
+}
+
+// appendSide appends the buckets at a time that are not empty.
+func (p *pageRows) appendSide(spans []histogram.Span, counts []float64, at int) ([]histogram.Span, []float64) {
+	next := 0
+	counts = slices.Grow(counts, pageBuckets*p.made)
+	for i, row := range p.rows {
+		if row == nil {
+			continue
+		}
+		used := uint(row[at].pack((*[pageBuckets]float64)(counts[len(counts):cap(counts)])))
+		counts = counts[:len(counts)+bits.OnesCount(used)]
+		for used != 0 {
+			skipped := bits.TrailingZeros(used)
+			length := bits.TrailingZeros(^(used >> skipped))
+			index := (p.first+i)*pageBuckets + skipped
+			if len(spans) == 0 || index != next {
+				spans = append(spans, histogram.Span{Offset: int32(index - next)})
+			}
+			spans[len(spans)-1].Length += uint32(length)
+			used, next = used>>(skipped+length)<<(skipped+length), index+length
+		}
+	}
+	return spans, counts
+}
+
+// pack puts the values that are not zero at the start of into, and returns a bit for each.
+func (p *bucketPage) pack(into *[pageBuckets]float64) (used byte) {
+	if hasVectors {
+		return packByVectors(p, into)
+	}
+	for b := range pageBuckets {
+		if v := (total{p.sums[b], p.compensations[b]}).value(); v != 0 {
+			into[bits.OnesCount8(used)], used = v, used|1<<b
+		}
+	}
+	return used
+}
