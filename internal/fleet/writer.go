@@ -203,6 +203,14 @@ func (w *Writer) Hold(host int, until time.Time) {
 	w.senders[host-w.config.From].heldUntil.Store(until.UnixMilli())
 }
 
+// HasWritten reports whether every scrape of one of this writer's hosts up to a Unix millisecond has been acknowledged.
+func (w *Writer) HasWritten(host int, until int64) bool {
+	s := w.senders[host-w.config.From]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.record.AckedBefore(math.MaxInt64) >= s.host.Scrape(until)
+}
+
 // Record returns a copy of what has been sent and acknowledged so far.
 func (w *Writer) Record() *Record {
 	r := &Record{Version: recordVersion, Model: w.config.Model, Refused: w.refused.Load()}

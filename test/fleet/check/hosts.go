@@ -64,7 +64,7 @@ func (c *compiler) evaluateHost(ctx context.Context, h *hostEvaluator) error {
 			continue
 		}
 		for _, r := range f.runs {
-			if err := h.fill(ctx, f, r); err != nil {
+			if err := h.fill(ctx, f, r, c.copies[h.record.Host]); err != nil {
 				return fmt.Errorf("evaluating %s on %s: %w", f.text, fleet.HostName(h.record.Host), err)
 			}
 		}
@@ -77,7 +77,7 @@ type cuts struct{ first, last int64 }
 
 // fill adds the host to the moments of a run: folded in where every answer had to see the same of it,
 // and otherwise with a variant for each number of scrapes that some answer may have seen.
-func (h *hostEvaluator) fill(ctx context.Context, f *fragment, r run) error {
+func (h *hostEvaluator) fill(ctx context.Context, f *fragment, r run, copies int) error {
 	// A host has no results before its first scrape.
 	for len(r.own) > 0 && r.start < h.data.Time(h.data.first) {
 		r.start, r.own = r.start+r.step, r.own[1:]
@@ -107,6 +107,7 @@ func (h *hostEvaluator) fill(ctx context.Context, f *fragment, r run) error {
 	pass := func(part run, skip int, cut int64) error {
 		return h.evaluate(ctx, f, part, cut, func(l *leaf, i int, m *moment, entries []entry) {
 			s, at := seen[skip+i], place{l, m}
+			entries = l.fold.repeat(entries, copies)
 			if s.first == s.last {
 				m.fold(l.fold, entries)
 				return

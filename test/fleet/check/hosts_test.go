@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -235,5 +236,37 @@ func benchmarkExactAnswers(b *testing.B, record *fleet.Record, o Options, phases
 		b.ReportMetric(float64(fitted.stride), "stride")
 		b.ReportMetric(float64(len(results)), "answers")
 		b.ReportMetric(float64(checked.Load()), "checked")
+	}
+}
+
+func TestCopiedHostsCountAsOftenAsTheyAreCopied(t *testing.T) {
+	record := newPrometheus(t, end).writer.Record()
+	copied := record.Hosts[0].Host
+	withCopies := func(copies int) source {
+		return func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+			all := acknowledged(record, math.MaxInt64)(from, to, matchers)
+			for _, s := range slices.Clone(all) {
+				for n := 1; n < copies && s.Metric.Get("host") == fleet.HostName(copied); n++ {
+					all = append(all, promql.Series{Metric: labels.NewBuilder(s.Metric).Set("host", fmt.Sprint("copy-", n)).Labels(), Floats: s.Floats, Histograms: s.Histograms})
+				}
+			}
+			return all
+		}
+	}
+	o := DefaultOptions()
+	o.Copies = map[int]int{copied: 3}
+	var answers []*exchange
+	for _, r := range dashboard(5 * time.Minute) {
+		answers = append(answers, ask(t, withCopies(3), r))
+	}
+	report := checkAll(t, record, o, answers...)
+	require.True(t, report.AllRight(), report)
+	for _, r := range report.Results {
+		require.True(t, r.Checked || !r.Total, r.Panel)
+	}
+	require.Equal(t, 42, report.Checked, "all but the 8 panels that rank or pool single series")
+	for _, copies := range []int{2, 4} {
+		report := checkAll(t, record, o, ask(t, withCopies(copies), load.Instant(total, end)))
+		require.Equal(t, Wrong, report.Results[0].Verdict, "%d copies", copies)
 	}
 }

@@ -36,6 +36,18 @@ func (f fold) combine(a, b float64) float64 {
 	return a
 }
 
+// repeat returns the fold of some copies of one host's entries.
+func (f fold) repeat(entries []entry, copies int) []entry {
+	if copies <= 1 || f == foldMin || f == foldMax {
+		return entries
+	}
+	entries = slices.Clone(entries)
+	for i := range entries {
+		entries[i].value *= float64(copies)
+	}
+	return entries
+}
+
 // view is what one answer had to see and could see: the writes acknowledged before must,
 // and those sent before may. Both are in Unix microseconds.
 type view struct{ must, may int64 }

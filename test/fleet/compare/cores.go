@@ -4,9 +4,12 @@ package main
 
 import (
 	"errors"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // cores divides the machine. The process under test has a quarter to itself, and so has the query driver.
@@ -53,4 +56,21 @@ func usage(pids ...int) (seconds float64, private uint64) {
 		}
 	}
 	return seconds, private
+}
+
+// list returns the numbers of all the cores.
+func (c cores) list() (all rig.Cores) {
+	for cpu := 0; len(all) < c.all.Count(); cpu++ {
+		if c.all.IsSet(cpu) {
+			all = append(all, cpu)
+		}
+	}
+	return all
+}
+
+// processorTime is the exact time that a process has used so far.
+func processorTime(pid int) (time.Duration, error) {
+	var used unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|2), &used) // This is the clock that clock_getcpuclockid(3) returns.
+	return time.Duration(used.Nano()), err
 }

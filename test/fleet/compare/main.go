@@ -24,12 +24,15 @@ import (
 )
 
 type options struct {
-	Rows        []string      `arg:"" optional:"" enum:"day,raw,store,logs,hosts,top,cost,scrape,incident,links,far,scaled" help:"Rows to run: day, raw, store, logs, hosts, top, cost, scrape, incident, links, far or scaled. The default is all but the last three, which need root."`
+	Rows        []string      `arg:"" optional:"" enum:"day,raw,store,logs,hosts,top,cost,scrape,incident,links,far,scaled,fleet" help:"Rows to run: day, raw, store, logs, hosts, top, cost, scrape, incident, links, far, scaled or fleet. The default is all but the last four, which need root."`
 	Hosts       int           `default:"250" help:"Hosts in the fleet."`
 	RegionHosts int           `default:"12" help:"Real hosts in each region of the scaled row."`
-	Rollouts    []string      `default:"rollout" enum:"rollout,busy,killed" help:"Rollouts of the far and scaled rows: a first one, one beside dashboards, or one in which an aggregator is killed."`
-	Bucket      bool          `help:"Keep the store of the far and scaled rows in a bucket. It needs minio on the PATH."`
-	Day         time.Duration `default:"24h" help:"Longest range and window of the day, far and scaled rows."`
+	Rollouts    []string      `default:"rollout" enum:"rollout,busy,killed" help:"Rollouts of the far, scaled and fleet rows: a first one, one beside dashboards, or one in which an aggregator is killed."`
+	FirstPass   bool          `help:"End each rollout once it serves day graphs."`
+	GiveUp      time.Duration `default:"30m" help:"How long a rollout may take. Its figures so far are then printed, and the row fails."`
+	Size        fleetSize     `embed:""`
+	Bucket      bool          `help:"Keep the store of the far, scaled and fleet rows in a bucket. It needs minio on the PATH."`
+	Day         time.Duration `default:"24h" help:"Longest range and window of the day, far, scaled and fleet rows."`
 	History     time.Duration `default:"30m" help:"History of the cost row's hosts."`
 	Scraped     int           `default:"15000" help:"Series of the scrape row's target."`
 	Phase       time.Duration `default:"10s" help:"How long each load is timed."`
@@ -47,7 +50,7 @@ type options struct {
 	Loads       []string      `default:"10g,faults,uncached,500,silent" enum:"uncached,faults,500,silent,10g,calm,steady,rollout,moves" help:"Loads of the links row."`
 	EngineFlags []string      `placeholder:"NAME: VALUE" help:"Flags for the first binary's engines in the links row."`
 	Full        bool          `help:"Give the links row full hosts, and not thin ones."`
-	Profiles    string        `type:"existingdir" help:"Folder for a CPU profile of the engine, and its latency by panel, in each timed load."`
+	Profiles    string        `type:"existingdir" help:"Folder for a CPU profile of the engine, and its latency by panel, in each timed load. It gets those of aggregators during a rollout too."`
 	Dir         string        `help:"Where to make the temporary folder. It is kept after a failure."`
 }
 
@@ -76,10 +79,13 @@ var rows = []struct {
 	{"day", (*bench).day}, {"raw", (*bench).raw}, {"store", (*bench).store}, {"logs", (*bench).logs},
 	{"hosts", (*bench).hosts}, {"top", (*bench).top}, {"cost", (*bench).cost}, {"scrape", (*bench).scrape},
 	{"incident", (*bench).incident}, {linksRow, (*bench).links}, {farRow, (*bench).far}, {scaledRow, (*bench).scaled},
+	{fleetRow, (*bench).fleet},
 }
 
 // needsRoot reports whether a row runs in network namespaces.
-func needsRoot(row string) bool { return row == linksRow || row == farRow || row == scaledRow }
+func needsRoot(row string) bool {
+	return slices.Contains([]string{linksRow, farRow, scaledRow, fleetRow}, row)
+}
 
 func (o options) Run(ctx context.Context) error {
 	if o.Hosts < 1 || o.Rounds < 1 || o.Repeats < 1 || o.Phase <= 0 || o.Streams < time.Hour || o.Day < o.Streams {
@@ -87,6 +93,9 @@ func (o options) Run(ctx context.Context) error {
 	}
 	if o.RegionHosts < 1 || o.RegionHosts >= regionAgents {
 		return fmt.Errorf("--region-hosts must be from 1 to %d", regionAgents-1)
+	}
+	if err := o.Size.check(); err != nil {
+		return err
 	}
 	if o.Seed == 0 {
 		o.Seed = 1 + rand.Uint64N(1e6)

@@ -7,11 +7,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,19 +29,24 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-const (
-	// regionAgents is how many agents one aggregator has on the whole fleet, if it serves three shards.
-	regionAgents   = 375
-	centralEngines = 12
-)
+// regionAgents is how many agents one aggregator has on the whole fleet, if it serves three shards.
+const regionAgents = 375
 
-// shape is a fleet in small. The store, the controller and all engines are at the centre. Each region has one aggregator
-// with its full number of agents, most of which are simulated.
+// shape is a fleet in small. The store, the controller and all engines are at the centre. Each region has aggregators
+// with their full number of agents, most of which are simulated.
 type shape struct {
-	// hosts is the number of real agents in each region, each with a full host.
-	regions, hosts int
-	engineFlags    string
+	regions, centralEngines int
+	// These are of each region. hosts counts those of its agents that are real.
+	aggregators, agents, hosts int
+	engineFlags                string
+	// If copied is above 0, the simulated hosts are copies of that many originals, and history is thinned. Otherwise they are blank.
+	copied int
+	// slow is how many of the simulated agents are slow at history, if there are originals.
+	slow int
 }
+
+// simulated returns the number of simulated agents in each region.
+func (s shape) simulated() int { return s.agents - s.hosts }
 
 // spreadSystem is a running shape.
 type spreadSystem struct {
@@ -54,6 +61,10 @@ type spreadSystem struct {
 	simulators []*rig.Child
 	// installed is the last query file.
 	installed []byte
+	// aggregatorCores are those of each region's aggregators, if they are pinned.
+	aggregatorCores []rig.Cores
+	// carried has, by id, the last counters of the processes that were killed.
+	carried sync.Map
 }
 
 // spread starts a shape as an operator would, with mutual TLS, and loads a day of history.
@@ -82,8 +93,15 @@ func (b *bench) spread(ctx context.Context, shape shape, hosts fleet.Model) (_ *
 	}
 	start := time.Now().Add(-b.Day - 30*time.Minute)
 	// The real agents write first, and so are dealt evenly to the shards.
-	if err := b.feed(ctx, s.system, hosts, shape.regions*shape.hosts, start); err != nil {
+	written := fleet.WriterConfig{Model: hosts, To: shape.regions * shape.hosts, Start: start, Thin: shape.copied > 0}
+	if err := b.feedHosts(ctx, s.system, written); err != nil {
 		return nil, err
+	}
+	if shape.copied > 0 {
+		s.originals, err = b.startOriginals(ctx, shape, written)
+		if err != nil {
+			return nil, err
+		}
 	}
 	b.cleanups = append(b.cleanups, s.stopSimulators)
 	if err := s.startSimulators(ctx, start); err != nil {
@@ -104,9 +122,9 @@ func (s *spreadSystem) startNodes(ctx context.Context) error {
   engine: {flags: {disk: 64GiB, %s}, env: {GOMAXPROCS: "4"}}
 machines:
   - {name: centre, address: %s, run: {raw: 1, controller: 1, engine: %d}}
-`, s.engineFlags, rig.CentreAddress, centralEngines)
+`, s.engineFlags, rig.CentreAddress, s.centralEngines)
 	for i, m := range s.wan.Regions {
-		file = fmt.Appendf(file, "  - {name: %[1]s, region: %[1]s, address: %s, run: {aggregator: 1, agent: %d}}\n", fleet.Regions[i], m.Address, s.hosts)
+		file = fmt.Appendf(file, "  - {name: %[1]s, region: %[1]s, address: %s, run: {aggregator: %d, agent: %d}}\n", fleet.Regions[i], m.Address, s.aggregators, s.hosts)
 	}
 	if s.bucket != "" {
 		file = fmt.Appendf(file, "store: {bucket: %q, logs: 1}\n", s.bucket)
@@ -146,7 +164,7 @@ func (s *spreadSystem) startSimulators(ctx context.Context, start time.Time) err
 		return err
 	}
 	for i, m := range s.wan.Regions {
-		region, identities := fleet.Regions[i], make([]wire.Identity, regionAgents-s.hosts)
+		region, identities := fleet.Regions[i], make([]wire.Identity, s.simulated())
 		for n := range identities {
 			identities[n] = simulatedIdentity(region, n)
 		}
@@ -157,6 +175,9 @@ func (s *spreadSystem) startSimulators(ctx context.Context, start time.Time) err
 		command := exec.CommandContext(context.WithoutCancel(ctx), "/proc/self/exe", "simulate", "--agents", fmt.Sprint(len(identities)),
 			"--region", region, "--address", m.Address, "--certs", s.certs(name), "--metrics", strings.Join(metrics, ","), "--start", start.Format(time.RFC3339),
 			"--store", fmt.Sprintf("https://%s:%d", rig.CentreAddress, node.DefaultPorts[wire.Raw].Peer))
+		if o := s.originals; o != nil {
+			command.Args = append(command.Args, "--originals", o.socket, "--first", fmt.Sprint(i*s.simulated()), "--slow", fmt.Sprint(s.slow), "--all", fmt.Sprint(s.regions*s.simulated()))
+		}
 		if err := m.Inside(func() error {
 			child, err := rig.Cores{}.Spawn(command, filepath.Join(s.dir, name+".log"))
 			if err == nil {
@@ -214,18 +235,13 @@ func (s *spreadSystem) historyCalls(ctx context.Context) (float64, error) {
 		}
 		calls += counts.HistoryCalls
 	}
-	return float64(calls) / float64(s.regions*(regionAgents-s.hosts)), nil
+	return float64(calls) / float64(s.regions*s.simulated()), nil
 }
 
-// coreSeconds returns the processor time that all nodes of a role have used.
-func (s *spreadSystem) coreSeconds(role string) (seconds float64) {
-	for _, c := range s.clusters {
-		seconds += coreSecondsOf(c, role)
+// clientAt returns a client that is at the place of one of the clusters, whose nodes may listen on loopback alone.
+func (s *spreadSystem) clientAt(cluster int) *http.Client {
+	if cluster == 0 {
+		return client
 	}
-	return seconds
-}
-
-func coreSecondsOf(c *rig.Cluster, role string) float64 {
-	seconds, _ := usage(pidsOf(c, role)...)
-	return seconds
+	return &http.Client{Transport: &http.Transport{DialContext: s.wan.Regions[cluster-1].Dial, DisableKeepAlives: true}}
 }

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ import (
 //
 // Its source has each metric of the plan, so it is asked for every summary. Those series have only staleness markers,
 // so its blank panes are right, and answers can be checked against the real hosts' samples alone.
+// If there are originals it gives the panes of one of those instead, as originals.go describes.
 
 const (
 	// A call for history takes callTime, and its share of planTime. That is about what a full host, with a core to itself,
@@ -53,10 +55,19 @@ const (
 	simulatedMemory = 48 << 20
 	// countsPort is where the process tells its simulatedCounts, once all its agents have written.
 	countsPort = 7000
+	// Among copies, one agent in lateOneIn writes leastDelay to mostDelay late, as the hosts of fleet.DefaultModel do.
+	lateOneIn             = 100
+	leastDelay, mostDelay = 30 * time.Second, 2 * time.Minute
+	// A copy's markers are copyAhead of the clock, so its aggregator never takes a pane that the original has samples in for blank.
+	copyAhead = 2 * simulatedInterval
+	// slowCall is how long a slow agent takes over each call for history. Its aggregator stands in for it before then.
+	slowCall = 45 * time.Second
+	// startingAtOnce is how many agents of a process make their first write together.
+	startingAtOnce = 16
 )
 
 // panesMethods are the names that a call for panes has had since release 0.4.1. A blank reply is the same in all.
-var panesMethods = map[string]bool{"agent/panes5": true, pull.AgentPanes.Name: true}
+var panesMethods = slices.Compact([]string{"agent/panes5", "agent/panes6", pull.AgentPanes.Name})
 
 // simulateCommand runs the simulated agents of one region.
 type simulateCommand struct {
@@ -67,6 +78,9 @@ type simulateCommand struct {
 	Certs   string    `required:""`
 	Metrics []string  `required:""`
 	Start   time.Time `required:""`
+	// Originals is their socket, if there are any. The fleet has All simulated agents, of which these are numbered from First.
+	Originals        string
+	First, All, Slow int
 }
 
 // simulatedCounts is what the agents of one process have done.
@@ -81,13 +95,30 @@ func simulatedIdentity(region string, n int) wire.Identity {
 
 func (c simulateCommand) Run(ctx context.Context) error {
 	var historyCalls atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
+	var starting errgroup.Group
+	starting.SetLimit(startingAtOnce)
+	toOriginals := dialOriginals(c.Originals)
 	for n := range c.Agents {
-		a := &simulatedAgent{historyCalls: &historyCalls, plans: map[uint64]*pricedPlan{}}
-		if err := a.start(ctx, c, simulatedIdentity(c.Region, n)); err != nil {
-			return err
+		a := &simulatedAgent{historyCalls: &historyCalls, plans: map[uint64]*pricedPlan{}, liveMetrics: []string{"simulated"}}
+		switch number := c.First + n; {
+		case c.Originals == "":
+		case isSlow(number, c.Slow, c.All):
+			a.isSlow = true
+		case isLate(number):
+			a.liveMetrics, a.delay = c.Metrics, leastDelay+rand.N(mostDelay-leastDelay)
+		default:
+			a.original, a.liveMetrics, a.delay = &copier{toOriginals, number}, c.Metrics, -copyAhead
 		}
-		group.Go(func() error { a.writeLive(ctx); return nil })
+		starting.Go(func() error {
+			err := a.start(ctx, c, simulatedIdentity(c.Region, n))
+			if err == nil {
+				go a.writeLive(ctx)
+			}
+			return err
+		})
+	}
+	if err := starting.Wait(); err != nil {
+		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", fmt.Sprint(c.Address, ":", countsPort))
 	if err != nil {
@@ -96,8 +127,14 @@ func (c simulateCommand) Run(ctx context.Context) error {
 	serveUntilDone(ctx, listener, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(simulatedCounts{historyCalls.Load()}) // The caller sees a failure.
 	})
-	return group.Wait()
+	<-ctx.Done()
+	return nil
 }
+
+func isLate(number int) bool { return number%lateOneIn == lateOneIn/2 }
+
+// isSlow spaces some slow agents evenly among all.
+func isSlow(number, slow, all int) bool { return (number+1)*slow/all > number*slow/all }
 
 func serveUntilDone(ctx context.Context, listener net.Listener, handler http.HandlerFunc) {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
@@ -110,6 +147,12 @@ type simulatedAgent struct {
 	store        *storeapi.Client
 	finder       *directory.Finder
 	historyCalls *atomic.Int64
+	// original is nil if its panes are blank. Those of a slow or a late agent are, since they must be true to the store.
+	original *copier
+	isSlow   bool
+	// Each live write has liveMetrics, and is late by delay.
+	liveMetrics []string
+	delay       time.Duration
 
 	// writing is held during a write, so that a reply can wait for its receipt as a real agent's does.
 	writing sync.Mutex
@@ -136,15 +179,13 @@ func (a *simulatedAgent) start(ctx context.Context, c simulateCommand, identity 
 	a.writer = header.Writer{ID: identity.ID, Address: "https://" + listener.Addr().String(), Region: c.Region}
 	methods := wire.HTTPServer{Mux: http.NewServeMux()}
 	wire.ServePing(methods)
-	for name := range panesMethods {
-		wire.Method[pull.PanesRequest, pull.PanesReply]{Name: name}.Handle(methods, a.panes)
+	for _, name := range panesMethods {
+		methods.Serve(name, func(ctx context.Context, body []byte) ([]byte, error) { return a.panes(ctx, name, body) })
 	}
-	pull.AgentPrepare.Handle(methods, a.prepare)
+	methods.Serve(pull.AgentPrepare.Name, a.prepare)
+	methods.Serve(pull.AgentMeasure.Name, a.measure)
 	pull.AgentProgress.Handle(methods, func(context.Context, pull.ProgressRequest) (pull.ProgressReply, error) {
 		return pull.ProgressReply{Budget: simulatedMemory}, nil
-	})
-	pull.AgentMeasure.Handle(methods, func(_ context.Context, request pull.MeasureRequest) (pull.MeasureReply, error) {
-		return pull.MeasureReply{Sizes: make([]summary.Size, len(request.Summaries)), AgentBudget: simulatedMemory}, nil
 	})
 	dialer := &uplink.Dialer{Self: wire.Peer{ID: a.writer.ID, URL: a.writer.Address}, Credential: credential, Handler: methods.Mux, Log: slog.Default()}
 	// Releases up to 0.4.1 have no directory, and connect to their agents.
@@ -155,7 +196,14 @@ func (a *simulatedAgent) start(ctx context.Context, c simulateCommand, identity 
 	serveUntilDone(ctx, tls.NewListener(listener, credential.Server()), func(w http.ResponseWriter, r *http.Request) {
 		methods.Mux.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), certs.PeerOf(r.TLS))))
 	})
-	return a.write(ctx, c.Start, c.Metrics...)
+	if err := a.write(ctx, c.Start, c.Metrics...); err != nil {
+		return err
+	}
+	return a.writeNow(ctx)
+}
+
+func (a *simulatedAgent) writeNow(ctx context.Context) error {
+	return a.write(ctx, time.Now().Add(-a.delay), a.liveMetrics...)
 }
 
 // write stores a staleness marker of each of some metrics.
@@ -185,7 +233,7 @@ func (a *simulatedAgent) write(ctx context.Context, at time.Time, metrics ...str
 
 func (a *simulatedAgent) writeLive(ctx context.Context) {
 	for pause := rand.N(simulatedInterval); await.Sleep(ctx, pause); pause = simulatedInterval {
-		_ = a.write(ctx, time.Now(), "simulated") // If the store has the write after all, it refuses this agent's replies until the next.
+		_ = a.writeNow(ctx) // If the store has the write after all, it refuses this agent's replies until the next.
 	}
 }
 
@@ -200,13 +248,36 @@ func weightOf(s *plan.Summary, span pane.Span) float64 {
 	return float64(s.Grid.Count(span) * max(1, s.Reserved[plan.Agent].Groups))
 }
 
-func (a *simulatedAgent) prepare(_ context.Context, request pull.PrepareRequest) (wire.Empty, error) {
-	if request.DryRun {
-		return wire.Empty{}, nil
+func (a *simulatedAgent) measure(ctx context.Context, body []byte) ([]byte, error) {
+	if a.original != nil {
+		return a.original.call(ctx, pull.AgentMeasure.Name, body)
 	}
+	var request pull.MeasureRequest
+	if err := wire.Decoder.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	return wire.Marshal(pull.MeasureReply{Sizes: make([]summary.Size, len(request.Summaries)), AgentBudget: simulatedMemory})
+}
+
+func (a *simulatedAgent) prepare(ctx context.Context, body []byte) ([]byte, error) {
+	var request pull.PrepareRequest
+	err := wire.Decoder.Unmarshal(body, &request)
+	if err == nil && a.original != nil {
+		_, err = a.original.call(ctx, pull.AgentPrepare.Name, body)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !request.DryRun {
+		a.learn(request.Plan)
+	}
+	return wire.Marshal(wire.Empty{})
+}
+
+func (a *simulatedAgent) learn(excerpt *plan.Plan) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	p := &pricedPlan{Plan: request.Plan}
+	p := &pricedPlan{Plan: excerpt}
 	if known := a.plans[p.ID]; known != nil {
 		p.Plan = known.Join(p.Plan)
 	}
@@ -216,10 +287,13 @@ func (a *simulatedAgent) prepare(_ context.Context, request pull.PrepareRequest)
 		}
 	}
 	a.plans[p.ID] = p
-	return wire.Empty{}, nil
 }
 
-func (a *simulatedAgent) panes(ctx context.Context, request pull.PanesRequest) (pull.PanesReply, error) {
+func (a *simulatedAgent) panes(ctx context.Context, method string, body []byte) (reply []byte, err error) {
+	var request pull.PanesRequest
+	if err := wire.Decoder.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
 	a.mu.Lock()
 	p, whole := a.plans[request.PlanID], a.newest
 	a.mu.Unlock()
@@ -228,19 +302,36 @@ func (a *simulatedAgent) panes(ctx context.Context, request pull.PanesRequest) (
 		whole = a.newest
 		a.writing.Unlock()
 	}
-	var weight float64
-	for _, want := range request.Wants {
-		if p == nil || want.Summary(p.Plan) == nil {
-			return pull.PanesReply{}, wire.Errorf(wire.UnknownPlan, "this agent lacks the plan")
-		}
-		weight += weightOf(want.Summary(p.Plan), want.Span)
+	if p == nil || slices.ContainsFunc(request.Wants, func(want pull.Want) bool { return want.Summary(p.Plan) == nil }) {
+		return nil, wire.Errorf(wire.UnknownPlan, "this agent lacks the plan")
 	}
 	if !schedule.PriorityOf(ctx).Newest() {
 		a.historyCalls.Add(1)
-		await.Sleep(ctx, callTime+time.Duration(float64(planTime)*weight/p.total))
+	}
+	if a.original != nil {
+		reply, err = a.original.call(ctx, method, body)
+	} else {
+		reply, err = a.blank(ctx, p, request.Wants)
+	}
+	if err != nil {
+		return nil, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	copies := []storeapi.Copy{{Source: request.Sources[0].Source, Whole: whole, Newest: a.newest}}
-	return pull.PanesReply{Results: pull.Blank(request.Wants), Copies: copies, HidesBeats: true}, nil
+	return withField(reply, copiesField, []storeapi.Copy{{Source: request.Sources[0].Source, Whole: whole, Newest: a.newest}})
+}
+
+// blank returns a reply that lacks only its copies. For history it first waits as long as a host would compute.
+func (a *simulatedAgent) blank(ctx context.Context, p *pricedPlan, wants []pull.Want) ([]byte, error) {
+	var weight float64
+	for _, want := range wants {
+		weight += weightOf(want.Summary(p.Plan), want.Span)
+	}
+	switch priority := schedule.PriorityOf(ctx); {
+	case a.isSlow && priority.Unhurried():
+		await.Sleep(ctx, slowCall)
+	case !priority.Newest():
+		await.Sleep(ctx, callTime+time.Duration(float64(planTime)*weight/p.total))
+	}
+	return wire.Marshal(pull.PanesReply{Results: pull.Blank(wants), HidesBeats: true})
 }

@@ -40,6 +40,8 @@ type system struct {
 	check   func(context.Context, []*load.Log) (*check.Report, error)
 	cluster *rig.Cluster
 	writer  *fleet.Writer
+	// originals, if it has any, are the hosts of which its simulated ones are copies.
+	originals *originals
 	// engines, if they have machines of their own, are not in cluster. The first is at query.
 	engines  []*rig.Cluster
 	machines []*rig.Machine
@@ -95,9 +97,12 @@ func (b *bench) addTerrace(s *system, clusters ...*rig.Cluster) (*system, error)
 		return pids
 	}
 	s.check = func(ctx context.Context, logs []*load.Log) (*check.Report, error) {
-		rules := check.DefaultOptions()
+		rules, record := check.DefaultOptions(), s.writer.Record()
 		rules.Old = slices.Contains(b.Old, s.name)
-		return check.Check(ctx, s.writer.Record(), logs, rules)
+		if s.originals != nil {
+			record.Hosts, rules.Copies = append(record.Hosts, s.originals.writer.Record().Hosts...), s.originals.copies()
+		}
+		return check.Check(ctx, record, logs, rules)
 	}
 	return b.add(s)
 }
@@ -213,7 +218,16 @@ func (b *bench) victoriaOn(ctx context.Context, m *rig.Machine, name string, fla
 
 // feed loads a fleet's history into a system, and then writes live until the row ends.
 func (b *bench) feed(ctx context.Context, s *system, model fleet.Model, hosts int, start time.Time) error {
-	err := b.load(ctx, s, model, hosts, start)
+	return b.feedHosts(ctx, s, fleet.WriterConfig{Model: model, To: hosts, Start: start})
+}
+
+// feedHosts is feed for any hosts. If their history is thinned, what they write live is whole.
+func (b *bench) feedHosts(ctx context.Context, s *system, hosts fleet.WriterConfig) error {
+	err := s.loadHosts(ctx, hosts)
+	if err == nil && hosts.Thin {
+		hosts.Thin, hosts.After, hosts.Start = false, s.writer.Record(), time.Now()
+		err = s.loadHosts(ctx, hosts)
+	}
 	if err == nil {
 		b.background.Go(func() error { return s.writer.Live(ctx) })
 	}
@@ -221,9 +235,14 @@ func (b *bench) feed(ctx context.Context, s *system, model fleet.Model, hosts in
 }
 
 // load writes a fleet's history up to now.
-func (b *bench) load(ctx context.Context, s *system, model fleet.Model, hosts int, start time.Time) (err error) {
+func (b *bench) load(ctx context.Context, s *system, model fleet.Model, hosts int, start time.Time) error {
+	return s.loadHosts(ctx, fleet.WriterConfig{Model: model, To: hosts, Start: start})
+}
+
+func (s *system) loadHosts(ctx context.Context, hosts fleet.WriterConfig) (err error) {
 	// Version 1 is what every peer takes.
-	s.writer, err = fleet.NewWriter(fleet.WriterConfig{Model: model, To: hosts, URLs: s.writes, Protocol: fleet.V1, Start: start, Once: s.cluster == nil})
+	hosts.URLs, hosts.Protocol, hosts.Once = s.writes, fleet.V1, s.cluster == nil
+	s.writer, err = fleet.NewWriter(hosts)
 	began := time.Now()
 	for i := 0; i < 2 && err == nil; i++ {
 		err = s.writer.Load(ctx, time.Now())
@@ -249,12 +268,14 @@ func together(steps ...func() error) error {
 
 var client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
 
-func get(ctx context.Context, url string) ([]byte, error) {
+func get(ctx context.Context, url string) ([]byte, error) { return getBy(ctx, client, url) }
+
+func getBy(ctx context.Context, client *http.Client, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	return send(request)
+	return sendBy(client, request)
 }
 
 func send(request *http.Request) ([]byte, error) { return sendBy(client, request) }
