@@ -157,7 +157,7 @@ func (w *rows) compute(i int, l *line, past *past) (present, done bool) {
 			return false, true
 		}
 	}
-	m.evaluate(t.pipeline, run, g, t.times, &t.cadence)
+	m.evaluate(t.pipeline, run, g, t.times)
 	if m.unsure || m.constant || slices.Contains(m.states[m.from:m.to], isUndecided) {
 		return false, false
 	}
