@@ -7,6 +7,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
+// minPlateau is the fewest times that are quicker to add as one constant.
+const minPlateau = 32
+
 // beat is a window with two floats or more. Lo and hi index the floats of its rhythm, and at the task's times.
 type beat struct {
 	stretch
@@ -30,6 +33,20 @@ func (m *machine) extrapolateAll(p *pipeline, times []int64) {
 		}
 		beats = beats[alike:]
 	}
+	m.level(r.plateau)
+}
+
+// findPlateau returns the times whose windows have all the floats of one that was just reset, and have them too far
+// from their edges for the distance to count. It returns none if those are few.
+func (m *machine) findPlateau(times []int64) plateau {
+	w := &m.window
+	first, last := w.run.T[w.lo], w.run.T[w.hi-1]
+	far := (last-first)/int64(w.count()-1)*9/8 + 4 // safely past the threshold of setStretch
+	p := plateau{max(m.from, search(times, last+far+w.offset)), min(m.to, search(times, first-far+w.length+w.offset))}
+	if p.to-p.from < minPlateau {
+		return plateau{}
+	}
+	return p
 }
 
 // countAlike returns how many beats have the falls that the window has, which is that of the first. Their indexes count from base.
@@ -81,17 +98,29 @@ func (m *machine) extrapolateFalling(beats []beat, base int, falls []int) {
 	}
 }
 
-// appendBeats appends those of a window that was just reset. Their indexes count from base.
-func (m *machine) appendBeats(beats []beat, p *pipeline, times []int64, base int) []beat {
-	w, t := &m.window, m.window.run.T
-	for i := range m.windows(p, times) {
-		if w.count() < 2 {
-			continue
+// appendBeats appends those of the times with the indexes from up to to. The beats' indexes count from base.
+func (w *window) appendBeats(beats []beat, times []int64, from, to, base int) []beat {
+	if from == to {
+		return beats
+	}
+	beats = slices.Grow(beats, to-from)
+	t := w.run.T
+	lo, hi := search(t, times[from]-w.offset-w.length), search(t, times[from]-w.offset)
+	for i := from; i < to; i++ {
+		w.end = times[i] - w.offset
+		w.start = w.end - w.length
+		for hi < len(t) && t[hi] <= w.end {
+			hi++
 		}
-		beats = slices.Grow(beats, 1)[:len(beats)+1]
-		b := &beats[len(beats)-1]
-		b.at, b.lo, b.hi = int32(i), int32(w.lo-base), int32(w.hi-base)
-		w.setStretch(&b.stretch, t[w.lo], t[w.hi-1], w.count())
+		for lo < hi && t[lo] <= w.start {
+			lo++
+		}
+		if count := hi - lo + w.omitted; count >= 2 && lo < hi {
+			beats = beats[:len(beats)+1]
+			b := &beats[len(beats)-1]
+			b.at, b.lo, b.hi = int32(i), int32(lo-base), int32(hi-base)
+			w.setStretch(&b.stretch, t[lo], t[hi-1], count)
+		}
 	}
 	return beats
 }
@@ -99,10 +128,9 @@ func (m *machine) appendBeats(beats []beat, p *pipeline, times []int64, base int
 // beatsOf returns the beats of a run that needs only times. It reports false if evaluate might find the column constant.
 func (m *machine) beatsOf(p *pipeline, run *samples.Run, times []int64) (_ []beat, varies bool) {
 	span := p.reads(times[0], times[len(times)-1])
-	m.from, m.to = 0, len(times)
 	m.window.place(p, run, times, search(run.T, span.From), search(run.T, span.To+1))
 	if len(times) > 2 && m.inCore(p, times) {
 		return nil, false
 	}
-	return m.appendBeats(nil, p, times, 0), true
+	return m.window.appendBeats(nil, times, 0, len(times), 0), true
 }

@@ -54,7 +54,9 @@ type rhythm struct {
 	key rhythmKey
 	// times are those of the floats in any window.
 	times []int64
-	beats []beat
+	// Of a plateau, beats have only the first time.
+	beats   []beat
+	plateau plateau
 }
 
 func (r *rhythm) size() int { return rhythmBytes(cap(r.times), cap(r.beats)) }
@@ -95,7 +97,13 @@ func (m *machine) rhythmOf(p *pipeline, times []int64) *rhythm {
 	}
 	c.bytes -= r.size()
 	r.times = r.times[:0] // A rhythm that a panic leaves half made matches no series.
-	r.beats = m.appendBeats(slices.Grow(r.beats[:0], m.to-m.from), p, times, w.lo)
+	r.plateau = m.findPlateau(times)
+	if r.plateau.empty() {
+		r.beats = w.appendBeats(r.beats[:0], times, m.from, m.to, w.lo)
+	} else {
+		r.beats = w.appendBeats(r.beats[:0], times, m.from, r.plateau.from+1, w.lo)
+		r.beats = w.appendBeats(r.beats, times, r.plateau.to, m.to, w.lo)
+	}
 	r.times = append(r.times, floats...)
 	c.bytes += r.size()
 	return r

@@ -9,3 +9,6 @@ func (e *Evaluator) PanesInRounds(place int) (panes int) {
 	}
 	return panes
 }
+
+// SetCadenceBytes sets how much memory the stretches of one call may take.
+func (e *Evaluator) SetCadenceBytes(bytes int) { e.cadenceBytes = bytes }

@@ -158,7 +158,7 @@ func (w *rows) compute(i int, l *line, past *past) (present, done bool) {
 		}
 	}
 	m.evaluate(t.pipeline, run, g, t.times)
-	if m.unsure || m.constant || slices.Contains(m.states[m.from:m.to], isUndecided) {
+	if m.unsure || !m.plateau.empty() || slices.Contains(m.states[m.from:m.to], isUndecided) {
 		return false, false
 	}
 	for at := m.from; at < m.to; at++ {
