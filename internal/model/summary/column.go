@@ -185,6 +185,17 @@ type slab struct {
 	free    []float64
 }
 
+// clone is take for a copy of a column. One that has an allocation to itself need not be cleared first.
+func (s *slab) clone(column []float64) []float64 {
+	if len(column) > slabValues/2 {
+		s.columns--
+		return slices.Clip(slices.Clone(column))
+	}
+	own := s.take(len(column))
+	copy(own, column)
+	return own
+}
+
 func (s *slab) take(n int) []float64 {
 	s.columns--
 	if n == 0 {

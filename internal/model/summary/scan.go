@@ -18,6 +18,18 @@ type scanner struct {
 	hasUndecided bool
 	// contentBytes is what the panes will point to once they are decoded.
 	contentBytes int64
+	// fetched is the offset up to which data has been prefetched.
+	fetched int
+}
+
+// A scan hops from pane to pane, and each hop depends on the last. It has the bytes that lie so far ahead loaded meanwhile.
+const prefetchAhead, prefetchBytes = 4 << 10, 1 << 10
+
+// fetchAhead has the processor load the data that follows an offset.
+func (s *scanner) fetchAhead(data []byte, at int) {
+	for s.fetched = max(s.fetched, at); s.fetched < min(at+prefetchAhead, len(data)); s.fetched += prefetchBytes {
+		prefetch(&data[s.fetched])
+	}
 }
 
 // paneHead is what lies between the time of a pane and its tags.
@@ -39,6 +51,7 @@ func (s *scanner) scan(c *code, times []int64) bool {
 	}
 	head, at, before := paneHead{bits: 1}, 0, int64(0)
 	for i := 0; i < len(frames); i++ {
+		s.fetchAhead(data, at)
 		r := varint.Reader{Rest: data[at:]}
 		t := before + r.Int()
 		if r.Bad || i > 0 && t <= before || t < -maxTime || t > maxTime {
@@ -63,7 +76,7 @@ func (s *scanner) scan(c *code, times []int64) bool {
 		f.cells, c.width = uint32(at), max(c.width, head.width)
 		cellBytes, alike := 0, 0
 		if data[at] == 0 {
-			alike, at = scanAlike(data, at+1, &head, frames[i+1:], times[i:])
+			alike, at = s.scanAlike(data, at+1, &head, frames[i+1:], times[i:])
 		} else {
 			cellBytes, at = s.scanCells(data, at, i)
 		}
@@ -82,7 +95,7 @@ func (s *scanner) scan(c *code, times []int64) bool {
 
 // scanAlike is scan's loop for as long as panes have one head, no cells, and steps of two or three bytes, which is mostly to the end of a block.
 // The first of times is that of the pane before. It returns how many panes it took, and where they end.
-func scanAlike(data []byte, at int, head *paneHead, frames []frame, times []int64) (n, end int) {
+func (s *scanner) scanAlike(data []byte, at int, head *paneHead, frames []frame, times []int64) (n, end int) {
 	t, times := times[0], times[1:][:len(frames)]
 	for ; n < len(frames) && at+24 <= len(data); n++ {
 		start := (*[24]byte)(data[at:])
@@ -99,6 +112,7 @@ func scanAlike(data []byte, at int, head *paneHead, frames []frame, times []int6
 		if head.width <= 16 {
 			cells = tags + (head.width+1)>>1 + payloadBytes(binary.LittleEndian.Uint64(start[(flags+head.length)&15:])&head.tagMask)
 		} else {
+			s.fetchAhead(data, at)
 			cells = columnEnd(data, tags, head.width)
 		}
 		if cells >= len(data) || data[cells] != 0 {

@@ -10,7 +10,7 @@ import (
 
 // A stripe has so many values, which stay in the processor's cache. That of a wide block has more, up to mostStripeValues,
 // so that each row of totals is visited for leastStripeTimes at once.
-const stripeValues, mostStripeValues, leastStripeTimes = 32 << 10, 512 << 10, 32
+const stripeValues, mostStripeValues, leastStripeTimes = 32 << 10, 128 << 10, 32
 
 // stripe gives a Merger the panes of one block, a run of neighbours at a time, whether the block is coded or not.
 // It allocates nothing for a pane, so what it returns is good only until its next call.
@@ -32,16 +32,31 @@ type stripe struct {
 	places    []int32
 	placesFor int
 
-	scratch   Pane
-	marks     marks
-	begun     []*total
-	cancelled table.Rows
+	// The rest is scratch, for the stripe itself and for the sums that take it or that fill panes.
+	scratch Pane
+	marks   marks
+	begun   []*total
+	marked  table.Rows
+	payload []byte
+	cells   [cellTimes][]byte
 }
 
 var stripes = sync.Pool{New: func() any { return new(stripe) }}
 
-func newStripe(b *Block) *stripe {
+// stripeTimes returns how many columns of a width a stripe has.
+func stripeTimes(width int) int {
+	width = max(width, 1)
+	return max(stripeValues/width, min(leastStripeTimes, mostStripeValues/width), 1)
+}
+
+// takeStripe returns a stripe of no block.
+func takeStripe() *stripe {
 	r, _ := stripes.Get().(*stripe)
+	return r
+}
+
+func newStripe(b *Block) *stripe {
+	r := takeStripe()
 	r.keys = b.keys
 	r.code, r.panes = b.form()
 	if r.code != nil {
@@ -50,10 +65,9 @@ func newStripe(b *Block) *stripe {
 	for i := range r.panes {
 		r.width = max(r.width, len(r.panes[i].values))
 	}
-	width := max(r.width, 1)
-	r.most = min(max(stripeValues/width, min(leastStripeTimes, mostStripeValues/width), 1), len(b.Times))
+	r.most = min(stripeTimes(r.width), len(b.Times))
 	if r.code != nil || len(r.panes) > 1 {
-		r.room = slices.Grow(r.room, (1+r.most)*r.width)[:(1+r.most)*r.width]
+		r.room = slices.Grow(r.room[:0], (1+r.most)*r.width)[:(1+r.most)*r.width]
 		fillAbsent(r.room[:r.width])
 	}
 	return r
@@ -61,8 +75,17 @@ func newStripe(b *Block) *stripe {
 
 // release ends the use of r.
 func (r *stripe) release() {
-	*r = stripe{room: r.room[:0], begun: r.begun[:0], cancelled: r.cancelled}
+	r.code, r.panes, r.keys, r.values, r.places = nil, nil, keyList{}, nil, nil
+	r.first, r.count, r.width = 0, 0, 0
+	r.scratch, r.marks = Pane{}, marks{}
 	stripes.Put(r)
+}
+
+// clearMarked returns an empty set with room for so many times.
+func (r *stripe) clearMarked(times int) table.Rows {
+	r.marked = slices.Grow(r.marked[:0], (times+7)/8)[:(times+7)/8]
+	clear(r.marked)
+	return r.marked
 }
 
 // load loads count panes, which lie after those loaded before.

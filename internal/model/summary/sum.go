@@ -86,13 +86,8 @@ func (t total) value() float64 {
 	return t.sum + t.compensation
 }
 
-const (
-	// pageTotals is the least size of a page.
-	pageTotals = 16
-	// Rows are turned into columns through a tile of this size, which stays in the cache. Each of the two
-	// loops then walks memory in runs, and is short enough for the processor to have many misses under way.
-	tileRows, tileTimes = 16, 192
-)
+// pageTotals is the least size of a page.
+const pageTotals = 16
 
 // sums accumulates Sum and Count, at all the times of a fold.
 //
@@ -112,7 +107,6 @@ type sums struct {
 	terms []table.Terms
 	// histograms has a row for each group that has had one.
 	histograms [][]histogramTotal
-	tile       [][tileRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
 	// usual is nil unless buckets may go in pages. bucketRows then has those of each group, while the meter is within mostPagedBytes.
@@ -230,15 +224,14 @@ func (a *sums) addStripe(r *stripe, at int, to []int32) {
 			}
 		}
 	}
-	r.cancelled = slices.Grow(r.cancelled[:0], (r.count+7)/8)[:(r.count+7)/8]
-	clear(r.cancelled)
+	cancelled := r.clearMarked(r.count)
 	next := a.row(int(to[0]))[at:][:r.count]
 	for key := range r.width {
 		row := next
 		next = a.row(int(to[min(key+1, r.width-1)]))[at:][:r.count]
-		addDown(row, next, r.values[key:], r.width, r.cancelled)
+		addDown(row, next, r.values[key:], r.width, cancelled)
 	}
-	for i, some := range r.cancelled {
+	for i, some := range cancelled {
 		for ; some != 0; some &= some - 1 {
 			a.terms[at+8*i+bits.TrailingZeros8(some)].Cancelled = true
 		}
@@ -268,36 +261,6 @@ func addDown(row, next []total, values []float64, stride int, cancelled table.Ro
 	}
 }
 
-func (a *sums) tileOf(times int) [][tileRows]float64 {
-	a.tile = slices.Grow(a.tile[:0], times)[:times]
-	return a.tile
-}
-
-// fillColumns sets the values of panes from the rows of some groups.
-func (a *sums) fillColumns(panes []Pane, groups []int32) {
-	room := slab{columns: len(panes)}
-	for first := 0; first < len(panes); first += tileTimes {
-		panes := panes[first:min(first+tileTimes, len(panes))]
-		tile := a.tileOf(len(panes))
-		for j := range panes {
-			panes[j].values = room.take(len(groups))
-		}
-		for from := 0; from < len(groups); from += tileRows {
-			for i, group := range groups[from:min(from+tileRows, len(groups))] {
-				for j, t := range a.row(int(group))[first:][:len(tile)] {
-					tile[j][i%tileRows] = t.value()
-					if a.hasBuckets && t.isLone() {
-						panes[j].ownMarks().lone.Add(from + i)
-					}
-				}
-			}
-			for j := range tile {
-				copy(panes[j].values[from:], tile[j][:])
-			}
-		}
-	}
-}
-
 func (a *sums) histogramAt(group, at int) *histogramTotal {
 	if group >= len(a.histograms) || a.histograms[group] == nil {
 		a.histograms = extend(a.meter, a.histograms, group+1, nil)
@@ -313,46 +276,6 @@ func (a *sums) has(group, at int) bool {
 
 func (a *sums) hasHistogram(group, at int) bool {
 	return group < len(a.histograms) && a.histograms[group] != nil && a.histograms[group][at].begun
-}
-
-// fill sets the decided panes, one for each time. Their key i is the group order[i].
-func (a *sums) fill(panes []Pane, order []int32) {
-	// A summary of histograms has no use for columns.
-	width := len(order)
-	for width > 0 && !slices.ContainsFunc(a.row(int(order[width-1])), func(t total) bool { return !table.IsAbsent(t.sum) }) {
-		width--
-	}
-	a.fillColumns(panes, order[:width])
-	var cells, payload []byte
-	for at := range panes {
-		p := &panes[at]
-		p.terms, cells = a.terms[at], cells[:0]
-		for key := 0; key < len(order) && len(a.histograms) > 0; key++ {
-			group := int(order[key])
-			if !a.hasHistogram(group, at) {
-				continue
-			}
-			total := &a.histograms[group][at]
-			switch {
-			case !total.undecided && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
-				payload = a.appendTotal(payload[:0], total, group, at)
-				cells = appendCell(cells, key, payload)
-				if !total.several {
-					p.ownMarks().lone.Add(key)
-				}
-			case a.onUndecided != nil:
-				a.onUndecided(group, at)
-			default:
-				p.undecided = true
-			}
-		}
-		p.values = trimAbsent(p.values)
-		if p.undecided {
-			*p = Pane{undecided: true}
-		} else if len(cells) > 0 {
-			p.cells = slices.Clone(cells)
-		}
-	}
 }
 
 // trimAbsent cuts the absent values off the end of a column.

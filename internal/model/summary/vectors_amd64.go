@@ -40,3 +40,13 @@ func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64)
 //
 //go:noescape
 func packByVectors(p *bucketPage, into *[pageBuckets]float64) byte
+
+// valuesDownByVectors is valuesDown for n totals, at least one.
+//
+//go:noescape
+func valuesDownByVectors(row, next *total, n int, values *float64, stride int, lone *byte)
+
+// prefetch starts to load the prefetchBytes at an address into the cache. Any processor can, and any address will do.
+//
+//go:noescape
+func prefetch(from *byte)

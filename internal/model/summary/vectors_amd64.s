@@ -433,3 +433,53 @@ TEXT ·packByVectors(SB), NOSPLIT, $0-17
 	KMOVB         K1, AX
 	MOVB          AX, ret+16(FP)
 	RET
+
+// func valuesDownByVectors(row, next *total, n int, values *float64, stride int, lone *byte)
+TEXT ·valuesDownByVectors(SB), NOSPLIT, $0-48
+	MOVQ         row+0(FP), SI
+	MOVQ         next+8(FP), R9
+	MOVQ         n+16(FP), CX
+	MOVQ         values+24(FP), DI
+	MOVQ         stride+32(FP), DX
+	MOVQ         lone+40(FP), BX
+	START_TOTALS
+	VPBROADCASTQ DX, Z20
+	VPMULLQ      lanes<>(SB), Z20, Z20
+	SHLQ         $6, DX
+	MOVQ         $const_loneMark, AX
+	VPBROADCASTQ AX, Z21
+	VPXORQ       Z22, Z22, Z22
+
+eight:
+	LANES(CX, K1)
+	TOTALS_OF_LANES(K2, K3)
+	PREFETCHT0  (R9)
+	PREFETCHT0  64(R9)
+	VMOVUPD.Z   (SI), K2, Z24
+	VMOVUPD.Z   64(SI), K3, Z26
+	VMOVAPD     Z24, Z25
+	VPERMT2PD   Z26, Z16, Z24
+	VPERMT2PD   Z26, Z17, Z25
+	VPCMPQ      $0, Z21, Z25, K4
+	KMOVB       K4, (BX)
+	VALUES
+	VSCATTERQPD Z24, K1, (DI)(Z20*8)
+	ADDQ        DX, DI
+	ADDQ        $128, SI
+	ADDQ        $128, R9
+	INCQ        BX
+	SUBQ        $8, CX
+	JGT         eight
+	RET
+
+// func prefetch(from *byte)
+TEXT ·prefetch(SB), NOSPLIT, $0-8
+	MOVQ from+0(FP), SI
+	LEAQ const_prefetchBytes(SI), DI
+
+line:
+	PREFETCHT1 (SI)
+	ADDQ       $64, SI
+	CMPQ       SI, DI
+	JLT        line
+	RET

@@ -2,7 +2,7 @@
 
 package summary
 
-// hasVectors is never set here, so nothing calls the functions below. See vectors_amd64.go.
+// hasVectors is never set here, so nothing calls the loops below. See vectors_amd64.go.
 var hasVectors = false
 
 func decodeColumnByVectors(_, _ *float64, _ int, _ *byte) {}
@@ -16,3 +16,7 @@ func addDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
 func addPagesByVectors(_ *[]bucketPage, _, _ int, _ *float64) {}
 
 func packByVectors(*bucketPage, *[pageBuckets]float64) byte { return 0 }
+
+func valuesDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
+
+func prefetch(*byte) {}

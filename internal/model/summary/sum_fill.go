@@ -1,0 +1,106 @@
+package summary
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/table"
+)
+
+// Sums lie in rows by group, and panes are columns. Turning one into the other a few times at once keeps both in the processor's cache.
+
+// cellTimes is how many panes get their cells together.
+const cellTimes = 16
+
+// fill sets the decided panes, one for each time. Their key i is the group order[i].
+func (a *sums) fill(panes []Pane, order []int32) {
+	// A summary of histograms has no use for columns.
+	width := len(order)
+	for width > 0 && !slices.ContainsFunc(a.row(int(order[width-1])), func(t total) bool { return !table.IsAbsent(t.sum) }) {
+		width--
+	}
+	r := takeStripe()
+	defer r.release()
+	room := slab{columns: len(panes)}
+	for first, most := 0, stripeTimes(width); first < len(panes) && width > 0; first += most {
+		a.fillColumns(r, &room, panes[first:min(first+most, len(panes))], first, order[:width])
+	}
+	for first := 0; first < len(panes) && len(a.histograms) > 0; first += cellTimes {
+		a.fillCells(r, panes[first:min(first+cellTimes, len(panes))], first, order)
+	}
+	for at := range panes {
+		p := &panes[at]
+		p.terms, p.values = a.terms[at], trimAbsent(p.values)
+		if p.undecided {
+			*p = Pane{undecided: true}
+		}
+	}
+}
+
+// fillColumns sets the values of the panes from a time on, from the rows of some groups. It uses r as scratch.
+func (a *sums) fillColumns(r *stripe, room *slab, panes []Pane, first int, groups []int32) {
+	width, count := len(groups), len(panes)
+	r.room = slices.Grow(r.room[:0], width*count)[:width*count]
+	lone := r.clearMarked(count)
+	next := a.row(int(groups[0]))[first:][:count]
+	for key := range groups {
+		row := next
+		next = a.row(int(groups[min(key+1, width-1)]))[first:][:count]
+		valuesDown(row, next, r.room[key:], width, lone)
+		for i := 0; i < len(lone) && a.hasBuckets; i++ {
+			for some := lone[i]; some != 0; some &= some - 1 {
+				panes[8*i+bits.TrailingZeros8(some)].ownMarks().lone.Add(key)
+			}
+		}
+	}
+	for j := range panes {
+		panes[j].values = room.clone(r.room[j*width:][:width])
+	}
+}
+
+// valuesDown sets every stride'th of values from a row, and has lone mark just the totals that are.
+// The caller will come to the row next after this one.
+func valuesDown(row, next []total, values []float64, stride int, lone table.Rows) {
+	if hasVectors && len(row) >= leastVector {
+		_, _ = values[(len(row)-1)*stride], lone[(len(row)-1)/8]
+		valuesDownByVectors(&row[0], &next[0], len(row), &values[0], stride, &lone[0])
+		return
+	}
+	clear(lone)
+	for j, t := range row {
+		values[j*stride] = t.value()
+		if t.isLone() {
+			lone.Add(j)
+		}
+	}
+}
+
+// fillCells sets the cells of at most cellTimes panes from a time on, which have their values. It uses r as scratch.
+func (a *sums) fillCells(r *stripe, panes []Pane, first int, order []int32) {
+	for key, group := range order {
+		if int(group) >= len(a.histograms) || a.histograms[group] == nil {
+			continue
+		}
+		row := a.histograms[group][first:][:len(panes)]
+		for j := range row {
+			switch total, p := &row[j], &panes[j]; {
+			case !total.begun:
+			case !total.undecided && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
+				r.payload = a.appendTotal(r.payload[:0], total, int(group), first+j)
+				r.cells[j] = appendCell(r.cells[j], key, r.payload)
+				if !total.several {
+					p.ownMarks().lone.Add(key)
+				}
+			case a.onUndecided != nil:
+				a.onUndecided(int(group), first+j)
+			default:
+				p.undecided = true
+			}
+		}
+	}
+	for j := range panes {
+		if len(r.cells[j]) > 0 {
+			panes[j].cells, r.cells[j] = slices.Clone(r.cells[j]), r.cells[j][:0]
+		}
+	}
+}
