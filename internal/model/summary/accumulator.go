@@ -19,6 +19,8 @@ type accumulator interface {
 	// add and addHistogram take the value of one input series.
 	add(group int, v float64) bool
 	addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool
+	// addCell takes one checked cell of a pane whose marks and terms need no attention.
+	addCell(group int, payload []byte) bool
 	// merge takes a decided pane.
 	merge(p Pane, m Mapping) bool
 	// pane returns the result so far, indexed by group.
@@ -49,22 +51,34 @@ func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 }
 
 // meter counts the bytes that accumulators hold.
-type meter struct{ bytes int64 }
+type meter struct {
+	bytes int64
+	// ample is the bytes up to which they may take more memory than they need, to save time.
+	ample int64
+}
 
 // extend returns s with length n, or longer if it already was. New elements are set to fill.
 func extend[T any](m *meter, s []T, n int, fill T) []T {
-	for s = grow(m, s, n); len(s) < n; {
+	if n > cap(s) {
+		s = grow(m, s, n)
+	}
+	for len(s) < n {
 		s = append(s, fill)
 	}
 	return s
 }
 
 // grow returns s with room for n. Capacity grows by a quarter, so that the byte formulas can be close without being under.
+// While memory is ample it doubles.
 func grow[T any](m *meter, s []T, n int) []T {
 	if n <= cap(s) {
 		return s
 	}
-	grown := make([]T, len(s), max(n, cap(s)+cap(s)/4+1))
+	more := cap(s)/4 + 1
+	if m.bytes < m.ample {
+		more = max(cap(s), 2)
+	}
+	grown := make([]T, len(s), max(n, cap(s)+more))
 	copy(grown, s)
 	m.bytes += int64(cap(grown)-cap(s)) * int64(unsafe.Sizeof(s[0]))
 	return grown

@@ -21,15 +21,21 @@ type cellChecker struct {
 // checkCells is checkCell for all the cells of a pane.
 func (k *cellChecker) checkCells(cells []byte) (valid, decided bool) {
 	decided = true
-	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
-		c.UpTo(k.keys - 1)
-		valid, usable := true, true
-		if payload := c.Bytes(); len(payload) > 0 || !k.mayElide {
-			valid, usable = k.checkCell(payload)
-		}
-		decided = decided && usable
-		if c.Bad || !valid {
+	for at := 0; at < len(cells); {
+		var key, length uint64
+		key, at = checkedUvarintAt(cells, at)
+		length, at = checkedUvarintAt(cells, at)
+		if at > len(cells) || key >= uint64(k.keys) || length > uint64(len(cells)-at) {
 			return false, false
+		}
+		payload := cells[at : at+int(length)]
+		at += len(payload)
+		if len(payload) > 0 || !k.mayElide {
+			valid, usable := k.checkCell(payload)
+			if !valid {
+				return false, false
+			}
+			decided = decided && usable
 		}
 	}
 	return true, decided
@@ -44,6 +50,9 @@ func (k *cellChecker) checkCell(payload []byte) (valid, usable bool) {
 		}
 		return checkHistogram(payload, &k.histogram)
 	case plan.TopK, plan.BottomK:
+		if len(payload) == 9 && payload[0] == floatTag {
+			return true, true
+		}
 		r := varint.Reader{Rest: payload}
 		readNumber(&r)
 		if len(r.Rest) > 0 { // Leaders may have bounds.

@@ -74,3 +74,72 @@ func readNumber(r *varint.Reader) float64 {
 		return float64(tag - wholeBase)
 	}
 }
+
+// firstNumber reads the number that begins checked input.
+func firstNumber(b []byte) float64 {
+	switch tag, at := uvarintAt(b, 0); tag {
+	case absentTag:
+		return table.Absent()
+	case floatTag:
+		return math.Float64frombits(binary.LittleEndian.Uint64(b[at:]))
+	default:
+		return float64(tag - wholeBase)
+	}
+}
+
+// beyond is an offset that no payload reaches. The readers below return it at a fault, and pass it on.
+const beyond = math.MaxInt32
+
+// shortUvarintAt reads a number of one or two bytes. At a fault it returns 0.
+func shortUvarintAt(b []byte, at int) (v, next int) {
+	switch {
+	case at+1 >= len(b):
+	case b[at] < 0x80:
+		return int(b[at]), at + 1
+	case b[at+1] < 0x80:
+		return int(b[at]&0x7f) | int(b[at+1])<<7, at + 2
+	}
+	return 0, beyond
+}
+
+// checkedUvarintAt reads what binary.AppendUvarint wrote, from input that may be malformed.
+func checkedUvarintAt(b []byte, at int) (v uint64, next int) {
+	for shift := uint(0); at < len(b); shift += 7 {
+		c := b[at]
+		at++
+		v |= uint64(c&0x7f) << (shift & 63)
+		if c < 0x80 && (shift < 63 || shift == 63 && c < 2) {
+			return v, at
+		}
+	}
+	return 0, beyond
+}
+
+// numbersAt fills list with numbers, of which none may be absent.
+func numbersAt(b []byte, at int, list []float64) (next int) {
+	for i := range list {
+		if uint(at) >= uint(len(b)) {
+			return beyond
+		}
+		switch rest := b[at:]; {
+		case rest[0] == floatTag && len(rest) > 8:
+			list[i], at = math.Float64frombits(binary.LittleEndian.Uint64(rest[1:9])), at+9
+		case rest[0]-wholeBase < 0x80-wholeBase:
+			list[i], at = float64(rest[0]-wholeBase), at+1
+		default:
+			list[i], at = longWholeAt(b, at)
+			if at == beyond {
+				return beyond
+			}
+		}
+	}
+	return at
+}
+
+func longWholeAt(b []byte, at int) (_ float64, next int) {
+	tag, n := binary.Uvarint(b[at:])
+	if n <= 0 || tag < wholeBase {
+		return 0, beyond
+	}
+	return float64(tag - wholeBase), at + n
+}

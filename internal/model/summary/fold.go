@@ -50,6 +50,9 @@ type fold struct {
 	groups  map[GroupKey]int32
 	groupOf []int32
 	sums    dialect.Sums
+	// seen and floats are scratch for their panes.
+	seen   []bool
+	floats []candidate
 }
 
 func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
@@ -100,6 +103,7 @@ func (f *fold) fail(err error) {
 	f.index = nil
 	f.groups = nil
 	f.groupOf = nil
+	f.seen, f.floats = nil, nil
 	f.totals = nil
 	f.bytes = 0
 	clear(f.panes)

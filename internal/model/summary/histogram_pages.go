@@ -28,8 +28,14 @@ type pageRows struct {
 
 // addUsual adds a histogram's cell to the total of a group at a time. It reports false, and adds nothing, if that cannot be done in pages.
 func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
+	if a.ample == 0 || t.begun && !t.paged {
+		return false
+	}
+	if a.usual == nil {
+		a.usual = new(usualHistogram)
+	}
 	h := a.usual
-	if h == nil || t.begun && !t.paged || !h.read(payload) || t.begun && (h.head.Schema != t.schema || h.head.ZeroThreshold != t.zeroThreshold) {
+	if !h.read(payload) || t.begun && (h.head.Schema != t.schema || h.head.ZeroThreshold != t.zeroThreshold) {
 		return false
 	}
 	rows, ok := a.rowsFor(group, h)
@@ -45,7 +51,7 @@ func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
 	return true
 }
 
-// rowsFor returns a group's rows for the pages of h. It makes none that would take much more memory than lists, or much of the merge's cap.
+// rowsFor returns a group's rows for the pages of h. It makes none that would take much more memory than lists, or more than is ample.
 func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool) {
 	if group >= len(a.bucketRows) {
 		a.bucketRows = extend(a.meter, a.bucketRows, group+1, pageRows{})
@@ -68,7 +74,7 @@ func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool)
 	}
 	bytes := int64(lacking*a.times) * int64(unsafe.Sizeof(bucketPage{}))
 	width := max(len(p.rows), from+h.pages) - min(from, 0)
-	if p.made+lacking > 3+2*p.mostBuckets/pageBuckets || width > 2*usualPages || a.bytes+bytes > a.mostPagedBytes {
+	if p.made+lacking > 3+2*p.mostBuckets/pageBuckets || width > 2*usualPages || a.bytes+bytes > a.ample {
 		return nil, false
 	}
 	p.rows = extend(a.meter, p.rows, width, nil)

@@ -277,8 +277,13 @@ func (*increases) addHistogram(int, *histogram.FloatHistogram, native.Merges) bo
 
 func (a *increases) merge(p Pane, m Mapping) bool {
 	for group, payload := range m.cells(p.cells) {
-		a.groups[group].addPayload(payload, false)
+		a.addCell(group, payload)
 	}
+	return true
+}
+
+func (a *increases) addCell(group int, payload []byte) bool {
+	a.groups[group].addPayload(payload, false)
 	return true
 }
 

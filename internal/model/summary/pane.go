@@ -38,7 +38,7 @@ type marks struct {
 }
 
 // lone returns the keys whose bucket or native histogram has only one term.
-func (p Pane) lone() table.Rows {
+func (p *Pane) lone() table.Rows {
 	if p.marks == nil {
 		return nil
 	}

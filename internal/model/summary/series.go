@@ -32,10 +32,10 @@ func (a *series) add(i int, v float64) bool {
 }
 
 func (a *series) addHistogram(i int, h *histogram.FloatHistogram, merges native.Merges) bool {
-	return native.Check(h) == nil && a.keep(i, appendHistogram(nil, h, merges))
+	return native.Check(h) == nil && a.addCell(i, appendHistogram(nil, h, merges))
 }
 
-func (a *series) keep(i int, payload []byte) bool {
+func (a *series) addCell(i int, payload []byte) bool {
 	free := a.free(i)
 	a.histograms = extend(a.meter, a.histograms, i+1, nil)
 	a.histograms[i] = slices.Clone(payload)
@@ -50,7 +50,7 @@ func (a *series) merge(p Pane, m Mapping) bool {
 		}
 	}
 	for i, payload := range m.cells(p.cells) {
-		if !a.keep(i, payload) {
+		if !a.addCell(i, payload) {
 			return false
 		}
 	}

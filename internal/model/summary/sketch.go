@@ -3,7 +3,6 @@ package summary
 import (
 	"encoding/binary"
 	"math"
-	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -101,9 +100,19 @@ type sketch []bin
 // add counts values in a bucket that lies at or after position from, and returns the position after it.
 func (s *sketch) add(m *meter, from int, bucket int32, count int64) int {
 	bins := *s
-	at := from + sort.Search(len(bins)-from, func(i int) bool { return bins[from+i].bucket >= bucket })
+	at := from
+	for n := len(bins) - from; n > 0; {
+		half := n >> 1
+		if bins[at+half].bucket < bucket {
+			at += n - half
+		}
+		n = half
+	}
 	if at == len(bins) || bins[at].bucket != bucket {
-		bins = extend(m, bins, len(bins)+1, bin{})
+		if len(bins) == cap(bins) {
+			bins = grow(m, bins, len(bins)+1)
+		}
+		bins = bins[:len(bins)+1]
 		copy(bins[at+1:], bins[at:])
 		bins[at], *s = bin{bucket: bucket}, bins
 	}
@@ -235,7 +244,16 @@ func (a *sketches) mergeSigned(p Pane, m Mapping, sign int64) {
 	}
 }
 
+func (a *sketches) addCell(group int, payload []byte) bool {
+	a.addPayload(group, payload, 1)
+	return true
+}
+
 func (a *sketches) addPayload(group int, payload []byte, sign int64) {
+	if payload[0] == 0 { // It has no plain values.
+		a.groups[group].addBins(a.meter, payload[1:], sign)
+		return
+	}
 	r := varint.Reader{Rest: payload}
 	for range r.Count() {
 		if v := readNumber(&r); a.plain {
@@ -278,18 +296,28 @@ func (a *sketches) pane() Pane {
 const maxCount = 1 << 50
 
 func validSketch(payload []byte, scale int) bool {
-	r := varint.Reader{Rest: payload}
-	for range r.Count() {
-		readNumber(&r)
+	at := 1
+	if len(payload) == 0 || payload[0] != 0 {
+		r := varint.Reader{Rest: payload}
+		for range r.Count() {
+			readNumber(&r)
+		}
+		if r.Bad {
+			return false
+		}
+		at = len(payload) - len(r.Rest)
 	}
+	lowest, highest := int64(nanBucket(scale)), int64(infiniteBucket(scale))
 	var bucket int64
-	for first := true; len(r.Rest) > 0; first = false {
-		delta, count := r.Int(), r.Uint()
+	for first := true; at < len(payload); first = false {
+		var zigzag, count uint64
+		zigzag, at = checkedUvarintAt(payload, at)
+		count, at = checkedUvarintAt(payload, at)
+		delta := varint.Unzigzag(zigzag)
 		bucket += delta
-		if !first && delta <= 0 || count == 0 || count > maxCount ||
-			bucket < int64(nanBucket(scale)) || bucket > int64(infiniteBucket(scale)) {
+		if !first && delta <= 0 || count == 0 || count > maxCount || bucket < lowest || bucket > highest {
 			return false
 		}
 	}
-	return !r.Bad
+	return true
 }

@@ -57,9 +57,14 @@ func (*variances) addHistogram(int, *histogram.FloatHistogram, native.Merges) bo
 
 func (a *variances) merge(p Pane, m Mapping) bool {
 	for group, payload := range m.cells(p.cells) {
-		s, _ := readMoments(payload)
-		a.groups[group].join(s)
+		a.addCell(group, payload)
 	}
+	return true
+}
+
+func (a *variances) addCell(group int, payload []byte) bool {
+	s, _ := readMoments(payload)
+	a.groups[group].join(s)
 	return true
 }
 

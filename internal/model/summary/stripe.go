@@ -133,48 +133,46 @@ func (r *stripe) decodeColumns(first, count int) {
 // column returns the padded values of the stripe's pane j.
 func (r *stripe) column(j int) []float64 { return r.values[j*r.width:][:r.width] }
 
-// isEmpty reports whether pane j is Pane.Empty.
-func (r *stripe) isEmpty(j int) bool {
-	if r.code != nil && r.code.frames[r.first+j].width > 0 {
-		return false
-	}
-	return r.hasNothing(j)
-}
-
-func (r *stripe) hasNothing(j int) bool {
+// joinTerms joins to terms those of the panes from j on, for as long as they have only floats and the usual flags. It returns how many did.
+func (r *stripe) joinTerms(j int, terms []table.Terms) int {
 	if r.code == nil {
-		return isEmpty(&r.panes[r.first+j])
+		return 0
 	}
-	return len(r.code.cellsOf(&r.code.frames[r.first+j])) == 0 && isEmpty(r.pane(j))
-}
-
-// onlyFloats returns the terms of pane j, if it has nothing else but floats. It may fail to tell.
-func (r *stripe) onlyFloats(j int) (_ table.Terms, ok bool) {
-	if r.code == nil {
-		return table.Terms{}, false
+	data, frames := r.code.data, r.code.frames[r.first+j:r.first+r.count]
+	terms = terms[:len(frames)]
+	for n := range frames {
+		flags := data[frames[n].flags]
+		if flags&^(fractionsFlag|loneFlag)|data[frames[n].cells] != 0 || frames[n].width == 0 {
+			return n
+		}
+		if flags&fractionsFlag != 0 {
+			terms[n].Fractions = true
+		}
 	}
-	f := &r.code.frames[r.first+j]
-	flags := r.code.data[f.flags]
-	return table.Terms{Fractions: flags&fractionsFlag != 0}, flags&^(fractionsFlag|loneFlag) == 0 && r.code.data[f.cells] == 0
+	return len(frames)
 }
 
 // lone returns the lone keys of pane j.
 func (r *stripe) lone(j int) table.Rows { return r.pane(j).lone() }
 
-// pane returns a copy of pane j.
+// pane returns pane j, which must not be changed.
 func (r *stripe) pane(j int) *Pane {
-	p := &r.scratch
 	if r.code == nil {
-		*p = r.panes[r.first+j]
-		return p
+		return &r.panes[r.first+j]
 	}
-	f := &r.code.frames[r.first+j]
-	p.values, p.cells, p.marks = r.column(j)[:f.width], r.code.cellsOf(f), nil
-	head := varint.Reader{Rest: r.code.data[f.flags:]}
-	terms, lone, holes := readHead(&head, int(head.Uint()))
-	p.terms = terms
-	if len(lone)+len(holes) > 0 {
-		r.marks, p.marks = marks{Holes(holes), lone}, &r.marks
+	p, f := &r.scratch, &r.code.frames[r.first+j]
+	p.values, p.cells, p.terms, p.marks = r.column(j)[:f.width], r.code.cellsOf(f), table.Terms{}, nil
+	if r.code.data[f.flags] != 0 {
+		r.readHead(f)
 	}
 	return p
+}
+
+func (r *stripe) readHead(f *frame) {
+	head := varint.Reader{Rest: r.code.data[f.flags:]}
+	terms, lone, holes := readHead(&head, int(head.Uint()))
+	r.scratch.terms = terms
+	if len(lone)+len(holes) > 0 {
+		r.marks.holes, r.marks.lone, r.scratch.marks = Holes(holes), lone, &r.marks
+	}
 }

@@ -109,10 +109,9 @@ type sums struct {
 	histograms [][]histogramTotal
 	term       histogram.FloatHistogram
 	adder      histogramAdder
-	// usual is nil unless buckets may go in pages. bucketRows then has those of each group, while the meter is within mostPagedBytes.
-	usual          *usualHistogram
-	bucketRows     []pageRows
-	mostPagedBytes int64
+	// bucketRows has the pages of each group, and usual is scratch for them.
+	bucketRows []pageRows
+	usual      *usualHistogram
 	// onUndecided, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
 	onUndecided func(group, at int)
 }
@@ -308,7 +307,6 @@ func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges nat
 }
 
 func (a *sumsAt) merge(p Pane, m Mapping) bool {
-	a.terms[a.at] = a.terms[a.at].Join(p.terms)
 	for key, group := range m.kept(len(p.values)) {
 		switch v, t := p.values[key], &a.row(int(group))[a.at]; {
 		case table.IsAbsent(v):
@@ -318,20 +316,32 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 			a.terms[a.at].Cancelled = true
 		}
 	}
+	a.mergeCells(a.at, &p, &m)
+	return true
+}
+
+func (a *sumsAt) addCell(group int, payload []byte) bool {
+	a.mergeHistogram(group, a.at, payload, false)
+	return true
+}
+
+// mergeCells adds all of a pane but its floats at a time.
+func (a *sums) mergeCells(at int, p *Pane, m *Mapping) {
+	a.terms[at] = a.terms[at].Join(p.terms)
+	lone := p.lone()
 	for rest := p.cells; len(rest) > 0; {
 		key, payload, next := nextCell(rest)
 		rest = next
 		if group := m.group(key); group >= 0 {
-			a.mergeHistogram(group, payload, p.lone().Has(key))
+			a.mergeHistogram(group, at, payload, lone.Has(key))
 		}
 	}
-	return true
 }
 
-func (a *sumsAt) mergeHistogram(group int, payload []byte, lone bool) {
-	t := a.histogramAt(group, a.at)
-	if !t.undecided && !a.addUsual(t, group, a.at, payload) {
-		a.unpage(t, group, a.at)
+func (a *sums) mergeHistogram(group, at int, payload []byte, lone bool) {
+	t := a.histogramAt(group, at)
+	if !t.undecided && !a.addUsual(t, group, at, payload) {
+		a.unpage(t, group, at)
 		merges := readHistogram(&varint.Reader{Rest: payload}, &a.term)
 		if !a.adder.add(t, &a.term, merges) {
 			t.markUndecided()

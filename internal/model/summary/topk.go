@@ -9,7 +9,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
 func ranked(kind plan.Kind) bool { return kind == plan.TopK || kind == plan.BottomK }
@@ -43,7 +42,10 @@ func (*ranking) resize(int) {}
 func (a *ranking) reset() { a.candidates = a.candidates[:0] }
 
 func (a *ranking) add(i int, v float64) bool {
-	a.candidates = extend(a.meter, a.candidates, len(a.candidates)+1, candidate{series: int32(i), value: v})
+	if len(a.candidates) == cap(a.candidates) {
+		a.candidates = grow(a.meter, a.candidates, len(a.candidates)+1)
+	}
+	a.candidates = append(a.candidates, candidate{series: int32(i), value: v})
 	return true
 }
 
@@ -54,14 +56,18 @@ func (a *ranking) addHistogram(i int, _ *histogram.FloatHistogram, _ native.Merg
 
 func (a *ranking) merge(p Pane, m Mapping) bool {
 	for i, payload := range m.cells(p.cells) {
-		a.add(i, readNumber(&varint.Reader{Rest: payload}))
+		a.addCell(i, payload)
 	}
 	return true
 }
 
+func (a *ranking) addCell(i int, payload []byte) bool { return a.add(i, firstNumber(payload)) }
+
 func (a *ranking) pane() Pane {
-	seen := make([]bool, len(a.of.keys))
-	floats := make([]candidate, 0, len(a.candidates))
+	seen := slices.Grow(a.of.seen[:0], len(a.of.keys))[:len(a.of.keys)]
+	floats := slices.Grow(a.of.floats[:0], len(a.candidates))
+	a.of.seen, a.of.floats = seen, floats
+	clear(seen)
 	for _, c := range a.candidates {
 		if seen[c.series] {
 			return Pane{undecided: true}
@@ -101,7 +107,14 @@ func (a *ranking) best(all []candidate) []candidate {
 	}
 	kept := all[:k]
 	slices.SortFunc(kept, a.compare)
+	sign := 1.0
+	if a.of.summary.Kind == plan.BottomK {
+		sign = -1
+	}
 	for _, c := range all[k:] {
+		if worst := kept[k-1].value; sign*c.value < sign*worst && !dialect.BarelyDiffer(worst, c.value) {
+			continue
+		}
 		if a.compare(c, kept[k-1]) < 0 {
 			at, _ := slices.BinarySearchFunc(kept, c, a.compare)
 			copy(kept[at+1:], kept[at:])
