@@ -155,3 +155,25 @@ func TestAShardThatNoneCanReachCostsTheOthersLittle(t *testing.T) {
 		}
 	})
 }
+
+func TestASliceThatFailsSparesTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptedFleet(t, 40, ampleRoom)
+		f.answer = func(_ context.Context, shard int, wants []Want) error {
+			if shard == lastShard && wants[0].Span.To == 2*minSlice {
+				return errUnderWay
+			}
+			return nil
+		}
+		want := f.slicesWanted(someSlices)
+		result := f.pullBy(f.newEngine(), want)
+		require.Equal(t, wire.NotReady, result.Err.Code)
+		var ends []int64
+		for _, slice := range result.Spared {
+			want.Span, ends = slice.Span, append(ends, slice.Span.To/minSlice)
+			f.check(want, slice.Result)
+		}
+		require.Equal(t, []int64{1, 4}, ends)
+		require.Equal(t, leastCost(someSlices).merges, f.cost().merges)
+	})
+}

@@ -48,10 +48,32 @@ func (g *pulling) fromRoots(ctx context.Context, p *plan.Plan, wants []Want) []R
 		if s := p.Summary(want.Key); summary.FoldedByEngines(s) {
 			results[i] = g.gather(ctx, p, wants[i:i+1], []Fetch{func(context.Context, *plan.Plan, []Want) []Result { return results[i : i+1] }})[0]
 		} else {
+			spared := completedSlices(p, want, results[i].Spared)
 			results[i] = results[i].completed(s, want.Span, want.Times(p))
+			results[i].Spared = spared
 		}
 	}
 	return results
+}
+
+// completedSlices joins those of a want's slices that are neighbours, and returns the runs that can be completed.
+func completedSlices(p *plan.Plan, want Want, all []Spared) (good []Spared) {
+	var runs []Spared
+	for _, slice := range all {
+		if last := len(runs) - 1; last >= 0 && runs[last].Span.To+1 == slice.Span.From {
+			runs[last].Span.To = slice.Span.To
+			runs[last].Append(slice.Result)
+		} else {
+			runs = append(runs, slice)
+		}
+	}
+	for _, slice := range runs {
+		want.Span = slice.Span
+		if result := slice.completed(p.Summary(want.Key), want.Span, want.Times(p)); result.Err == nil {
+			good = append(good, Spared{slice.Span, result})
+		}
+	}
+	return good
 }
 
 // completed returns a result that is blank, or has each of the panes at times in a block. It fails unless r has each exactly once.
