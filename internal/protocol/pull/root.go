@@ -115,7 +115,8 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 		all[i] = i
 	}
 	if len(regions) == 1 { // Its mergers are the roots.
-		return g.merged(all, only(regions[0]), liveMergers)(ctx, p, wants)
+		results := g.merged(all, only(regions[0]), liveMergers)(ctx, p, wants)
+		return g.charged(ctx, wants, results)
 	}
 	for _, region := range regions {
 		mergers = max(mergers, len(g.dealt(0, only(region))))
@@ -128,13 +129,14 @@ func (g *pulling) rooted(ctx context.Context, p *plan.Plan, wants []Want) []Resu
 		return g.gather(ctx, p, wants, g.children(inRegions))
 	}
 	return fetchPortions(len(wants), g.dealer.deal(p, wants, mergers, true), func(merger int, wants []Want) []Result {
-		return g.firstOfWays(ctx, p, wants, all, func() []Fetch {
+		results := g.firstOfWays(ctx, p, wants, all, func() []Fetch {
 			roots, stamps := g.healthyFirst(g.dealt(merger, only(regions[(turn+merger)%len(regions)]))), g.stamps(p, wants, all)
 			if len(roots) == 0 || stamps == nil {
 				return []Fetch{byRegions}
 			}
 			return []Fetch{g.explained(g.through(roots[:min(2, len(roots))], func() []Floor { return stamps }), roots[0]), byRegions}
 		})
+		return g.charged(ctx, wants, results)
 	})
 }
 

@@ -281,14 +281,17 @@ func (f *scriptedFleet) slicesWanted(count int) Want {
 	return Want{Key: f.plan.Summaries[0].Key, Span: pane.Span{From: 1, To: int64(count) * minSlice}}
 }
 
-// pullBy has an engine pull a want at the floors of now.
-func (f *scriptedFleet) pullBy(engine *Puller, want Want) Result {
+// known returns what a round would tell an engine now.
+func (f *scriptedFleet) known() Shards {
 	f.mu.Lock()
-	shards := Shards{Floors: append([]Floor(nil), f.floors...), News: make([][]News, fleetShards), MergeFrom: 3}
-	f.mu.Unlock()
+	defer f.mu.Unlock()
+	return Shards{Floors: append([]Floor(nil), f.floors...), News: make([][]News, fleetShards), MergeFrom: 3}
+}
+
+func (f *scriptedFleet) pullBy(engine *Puller, want Want) Result {
 	ctx, cancel := context.WithTimeout(schedule.With(f.t.Context(), schedule.History), Timeout(schedule.History))
 	defer cancel()
-	return engine.Pull(ctx, f.plan, ShardPanesRequest{Wants: []Want{want}}, shards).Results[0]
+	return engine.Pull(ctx, f.plan, ShardPanesRequest{Wants: []Want{want}}, f.known()).Results[0]
 }
 
 func (f *scriptedFleet) newEngine() *Puller {

@@ -71,6 +71,7 @@ type Collector struct {
 	id          string
 	follower    *catalog.Follower
 	puller      *pull.Puller
+	account     *memory.Account
 	raw         *storeapi.Client
 	store       *columns.Store
 	self        plan.Node
@@ -167,6 +168,7 @@ func New(env Env, cfg Config) *Collector {
 		eraBegan:         time.Now(),
 		forgottenBefore:  math.MinInt64,
 		batchBytes:       min(env.Self.Budget/256, maxBatchBytes),
+		account:          env.Memory,
 		censusRoom:       newCensusRoom(env.Memory),
 		budget:           env.Self.Budget,
 		disk:             diskBudget{given: cfg.Disk},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
@@ -316,7 +317,9 @@ func (l *lane) pastPriority(stage stage) schedule.Priority {
 // pull brings a batch in, and ends its fetches.
 func (p *pastPicker) pull(ctx context.Context, job *pastPull) {
 	var reflected pull.Reflected
-	job.bring(ctx, job.batch, job.along, job.priority, &reflected)
+	hold := p.account.Open(memory.Upkeep, func(error) {}) // The account stops only queries.
+	defer hold.Close()
+	job.bring(memory.With(ctx, hold), job.batch, job.along, job.priority, &reflected)
 	job.land(job.batch, reflected.Positions(), func(f *paneFetch) bool {
 		return len(job.lacks(f.ledger, p.stageOf(p.generation))) == 0
 	})
