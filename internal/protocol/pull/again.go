@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
@@ -167,4 +169,25 @@ func (u *Puller) insistOnMerger(ctx context.Context, mergers []string, request S
 		return u.call(ctx, mergers[1:], request)
 	}
 	return reply, err
+}
+
+// ifAllAnswer returns a Fetch that first asks some shards whether they have the wants. Another way to merge them mends a merger's fault.
+// If the fault is a shard's, each way would only have all the others send their parts again.
+func (g *pulling) ifAllAnswer(shards []int, fetch Fetch) Fetch {
+	return func(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+		probes, probing := errgroup.WithContext(ctx)
+		for _, floor := range g.cursors(shards) {
+			probes.Go(func() error {
+				request := g.batch.narrow(p, wants, []Floor{floor})
+				request.isProbe = true
+				_, err := g.shard(probing, request)
+				return err
+			})
+		}
+		err := probes.Wait()
+		if err != nil {
+			return Failed(wants, err)
+		}
+		return fetch(ctx, p, wants)
+	}
 }

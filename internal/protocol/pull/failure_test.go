@@ -141,7 +141,7 @@ func TestASecondHolderTakesTheSameMerge(t *testing.T) {
 	}
 }
 
-func TestAShardThatNoneCanReachCostsTheOthersLittle(t *testing.T) {
+func TestAShardThatNoneCanReachHasNoOtherSendItsPartTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newScriptedFleet(t, 40, ampleRoom)
 		dead := f.floors[lastShard].Aggregator
@@ -151,7 +151,7 @@ func TestAShardThatNoneCanReachCostsTheOthersLittle(t *testing.T) {
 		t.Logf("%+v", got)
 		require.Zero(t, got.coldStarts, "only rounds move a shard")
 		for shard, sent := range f.sent {
-			require.LessOrEqual(t, sent, 3, "shard %d", shard)
+			require.LessOrEqual(t, sent, 1, "shard %d", shard)
 		}
 	})
 }
@@ -175,5 +175,21 @@ func TestASliceThatFailsSparesTheOthers(t *testing.T) {
 		}
 		require.Equal(t, []int64{1, 4}, ends)
 		require.Equal(t, leastCost(someSlices).merges, f.cost().merges)
+	})
+}
+
+func TestOnlyTheFirstSlicesWaitForALinkThatStaysCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptedFleet(t, 1, ampleRoom)
+		f.lose(0, time.Hour, func(from, to string) bool { return from != "engine" && to != "engine" })
+		engine, took := f.newEngine(), make([]time.Duration, 2)
+		for i := range took {
+			want, began := f.slicesWanted(i+1), time.Now()
+			want.Span.From = int64(i)*minSlice + 1
+			f.check(want, f.pullBy(engine, want))
+			took[i] = time.Since(began)
+		}
+		require.Greater(t, took[0]-took[1], mergerPatience/2)
+		require.Zero(t, f.cost().coldStarts)
 	})
 }

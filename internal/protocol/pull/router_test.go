@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 )
 
@@ -37,5 +38,19 @@ func TestShardsWithNoAggregatorLeftSpreadOverTheOthers(t *testing.T) {
 	}
 	for id, shards := range served {
 		require.Equal(t, 3, shards, id)
+	}
+}
+
+func TestARoundThatTheStoreSendsAwayTriesNoOtherAggregator(t *testing.T) {
+	catalog := &plan.Catalog{Nodes: []plan.Node{{ID: "a", Tier: plan.Aggregator}, {ID: "b", Tier: plan.Aggregator}}}
+	for code, want := range map[wire.Code]int{wire.Busy: 1, wire.Unavailable: 2} {
+		aggregators, calls := served{}, 0
+		ShardChanges.Handle(aggregators, func(context.Context, ShardChangesRequest) (ShardChangesReply, error) {
+			calls++
+			return ShardChangesReply{}, wire.Errorf(code, "no")
+		})
+		_, _, err := NewRouter(aggregators, func() *plan.Catalog { return catalog }).Changes(schedule.With(t.Context(), schedule.Urgent), ShardChangesRequest{})
+		require.True(t, wire.Is(err, code))
+		require.Equal(t, want, calls, code)
 	}
 }
