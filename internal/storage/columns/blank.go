@@ -15,7 +15,7 @@ func (st *Store) PutBlank(s *plan.Summary, span pane.Span) {
 	st.loaded(s).putBlank(span, pane.Spans.Union)
 }
 
-// PutCoarseBlank is PutBlank for the coarse steps alone. It forgets the panes between them, and is not saved.
+// PutCoarseBlank is PutBlank for the coarse steps alone. It forgets the panes between them.
 func (st *Store) PutCoarseBlank(s *plan.Summary, span pane.Span) {
 	st.loaded(s).putBlank(span, pane.Spans.Subtract)
 }
@@ -24,6 +24,12 @@ func (st *Store) PutCoarseBlank(s *plan.Summary, span pane.Span) {
 func (p Panes) Blank() pane.Spans {
 	snap := p.snapshot()
 	return snap.blank.Intersect(snap.held)
+}
+
+// CoarseBlank returns the spans whose coarse steps are blank, and whose other panes are not held.
+func (p Panes) CoarseBlank() pane.Spans {
+	snap := p.snapshot()
+	return snap.blank.Subtract(snap.held)
 }
 
 // putBlank makes a span blank. hold adds it to what is held, or takes it away.

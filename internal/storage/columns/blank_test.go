@@ -7,6 +7,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable/memdir"
 )
 
 func TestABlankDayTakesNoRoom(t *testing.T) {
@@ -23,13 +24,17 @@ func TestABlankDayTakesNoRoom(t *testing.T) {
 }
 
 func TestACoarseBlankSaysNothingOfOtherSteps(t *testing.T) {
-	st, s := inMemory(t), newSummary(plan.Sum, by())
+	dir, s := memdir.New(), newSummary(plan.Sum, by())
 	s.Grid = pane.DefaultGrid()
-	st.PutCoarseBlank(s, ending(epoch, hour))
-	tb, err := st.Read(whole(s), minutes(-59, 0))
-	require.NoError(t, err)
-	require.Empty(t, tb.Series)
-	_, err = st.Read(whole(s), []int64{epoch - 15_000})
-	require.ErrorContains(t, err, "lacks a pane")
-	require.Empty(t, st.Load(s))
+	first := openDir(t, dir)
+	first.PutCoarseBlank(s, ending(epoch, hour))
+	require.NoError(t, first.Flush())
+	for _, st := range []*Store{first, openDir(t, dir.Survivor())} {
+		require.Empty(t, st.Load(s))
+		tb, err := st.Read(whole(s), minutes(-59, 0))
+		require.NoError(t, err)
+		require.Empty(t, tb.Series)
+		_, err = st.Read(whole(s), []int64{epoch - 15_000})
+		require.ErrorContains(t, err, "lacks a pane")
+	}
 }

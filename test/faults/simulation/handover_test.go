@@ -18,8 +18,12 @@ import (
 
 // graph judges every engine's graph of the last ten hours, from summaries, and returns the generation that they name.
 func (s *story) graph(of shape, step time.Duration) (generation uint64) {
+	return s.graphOver(10*time.Hour, of, step)
+}
+
+func (s *story) graphOver(length time.Duration, of shape, step time.Duration) (generation uint64) {
 	end := time.Now().Add(-30 * time.Second).Truncate(time.Minute).UnixMilli()
-	r := query.Request{Query: of.expr, Start: end - 10*3600_000, End: end, Step: step.Milliseconds(), MaxLag: time.Minute, Origin: query.FromSummary}
+	r := query.Request{Query: of.expr, Start: end - length.Milliseconds(), End: end, Step: step.Milliseconds(), MaxLag: time.Minute, Origin: query.FromSummary}
 	for i, m := range s.all("engine") {
 		require.NoError(s.t, s.answer(m, of, r, s.sent))
 		_, _, engine := s.process(m)

@@ -55,7 +55,9 @@ type Held struct {
 	Key pane.Key
 	// Spans are the fresh panes.
 	Spans pane.Spans
-	Stale []pane.Run `cbor:",omitempty"`
+	// Coarse are the spans of which only the coarse steps are held, and fresh. Release 0.5.0 ignores them, and pulls them again.
+	Coarse pane.Spans `cbor:",omitempty"`
+	Stale  []pane.Run `cbor:",omitempty"`
 	// Landings are those that no round has confirmed.
 	Landings []pane.Landing `cbor:",omitempty"`
 }
@@ -141,7 +143,7 @@ func (c *Collector) beginCheckpoint() *draftCheckpoint {
 	oldest := c.asOf
 	for l := range c.ledgers {
 		draft.ledgers = append(draft.ledgers, l)
-		draft.Fresh = append(draft.Fresh, Held{Key: l.summary.Key, Spans: l.fresh, Stale: slices.Clone(l.stale)})
+		draft.Fresh = append(draft.Fresh, Held{Key: l.summary.Key, Spans: l.fresh, Coarse: l.coarse, Stale: slices.Clone(l.stale)})
 		oldest = l.oldest(oldest)
 	}
 	draft.censuses = slices.DeleteFunc(slices.Clone(c.censuses), func(kept DatedCensus) bool { return kept.AsOf < oldest })

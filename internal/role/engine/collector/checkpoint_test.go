@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/summary"
+	"github.com/pellucid-freight/terrace/internal/platform/durable/memdir"
 	"github.com/pellucid-freight/terrace/internal/role/engine/clock"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -116,4 +118,45 @@ func TestSavedPanesThatMayCountBeatsAreBuiltAgain(t *testing.T) {
 			require.Equal(t, isKept || hidesBeats, len(c.load(s).fresh) > 0, input)
 		}
 	}
+}
+
+// restoredCoarse returns a restarted engine's ledger. It had saved three hours at the coarse steps: the first blank, and
+// the last without its first pane. The fifth minute of each of the first two is stale.
+func restoredCoarse(t *testing.T) (*Collector, *ledger) {
+	const minute, hour = 60_000, 3_600_000
+	s := &plan.Summary{Key: pane.Key{Generation: 1}, Kind: plan.Sum, Input: "x", Grid: pane.DefaultGrid(), History: 3 * hour}
+	dir, log := memdir.New(), slog.New(slog.DiscardHandler)
+	store, err := columns.OpenDir(dir, log)
+	require.NoError(t, err)
+	store.PutCoarseBlank(s, pane.Span{From: 1, To: hour})
+	times := pane.Grid{pane.CoarseStep}.Times(pane.Span{From: hour + 1, To: 3 * hour})
+	block, err := summary.NewBuilder(s, slices.Delete(times, 60, 61)).Block()
+	require.NoError(t, err)
+	require.NoError(t, store.Put(s, [][]*summary.Block{{block}}))
+	require.NoError(t, store.Flush())
+
+	touched := pane.Spans{{From: 4*minute + 1, To: 5 * minute}, {From: 64*minute + 1, To: 65 * minute}}
+	held := Held{Key: s.Key, Coarse: pane.Spans{{From: 1, To: 3 * hour}}.Subtract(touched), Stale: []pane.Run{{Spans: s.Grid.Coarse(touched), AsOf: hour}}}
+	store, err = columns.OpenDir(dir.Survivor(), log)
+	require.NoError(t, err)
+	c := &Collector{store: store, asOf: 3 * hour, through: 3 * hour, restored: &Checkpoint{HidesBeats: true, Fresh: []Held{held}}}
+	return c, c.load(s)
+}
+
+func TestARestartKeepsEachMinuteWhoseCoarsePaneIsOnDisk(t *testing.T) {
+	c, l := restoredCoarse(t)
+	saved := c.restored.Fresh[0]
+	require.Empty(t, l.fresh)
+	require.Equal(t, saved.Coarse.Subtract(pane.Spans{{From: 7_200_001, To: 7_260_000}}), l.coarse)
+	require.Equal(t, saved.Stale, l.stale)
+}
+
+// An engine that says so would be chosen over one that has heard of the writes since.
+func TestASavedFirstPassIsNotReadyBeforeARound(t *testing.T) {
+	c, l := restoredCoarse(t)
+	c.clock = clock.New(func() time.Time { return time.UnixMilli(c.asOf) })
+	l.coarse, l.stale = pane.Spans{{From: 1, To: c.through}}, nil
+	held, _ := c.holdingOf(l)
+	require.False(t, held.coarse)
+	require.NotEmpty(t, held.Coverage.Coarse.Spans)
 }

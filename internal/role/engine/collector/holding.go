@@ -125,7 +125,7 @@ func (c *Collector) holdingOf(l *ledger) (h Holding, progress float64) {
 	missing := lacking.Length()
 	h.whole = c.completed > 0 && missing == 0 && (l.copied.IsZero() || c.clock.At(l.copied).UnixMilli() < c.asOf)
 	h.coarse = h.whole
-	if len(l.coarse) > 0 && c.asOf >= since {
+	if len(l.coarse) > 0 && c.completed > 0 && c.asOf >= since {
 		// The first pass counts for its sixth of the panes. Between stale coarse panes are gaps with no coarse step.
 		missing -= lacking.Intersect(l.coarse).Length() / 6
 		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), hasCoarseStep)

@@ -60,6 +60,8 @@ func (c *Collector) restoreRound(round *SavedRound) {
 }
 
 // load reads a summary's files, and returns a ledger with the panes that the checkpoint describes. The files name their plan.
+//
+// Invariant 20 of docs/design.md: a restart keeps whatever could be served at the last checkpoint.
 func (c *Collector) load(s *plan.Summary) *ledger {
 	loaded := c.store.Load(s)
 	l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, panes: c.store.Pin(s.Key), revisions: newRevisions()}
@@ -71,9 +73,13 @@ func (c *Collector) load(s *plan.Summary) *ledger {
 		return l
 	}
 	held := c.restored.Fresh[i]
+	blank := l.panes.CoarseBlank()
 	l.fresh = loaded.Intersect(held.Spans)
+	lost := s.Grid.Coarse(held.Coarse.Subtract(blank)).Subtract(loaded)
+	l.coarse = held.Coarse.Subtract(coarseMinutes(lost))
 	for _, run := range held.Stale {
-		l.stale = addRun(l.stale, loaded.Intersect(run.Spans), min(run.AsOf, c.asOf))
+		kept := loaded.Intersect(run.Spans).Union(s.Grid.Coarse(blank.Intersect(run.Spans)))
+		l.stale = addRun(l.stale, kept, min(run.AsOf, c.asOf))
 	}
 	l.savedLandings = held.Landings
 	return l
