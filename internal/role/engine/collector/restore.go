@@ -61,7 +61,7 @@ func (c *Collector) restoreRound(round *SavedRound) {
 
 // load reads a summary's files, and returns a ledger with the panes that the checkpoint describes. The files name their plan.
 //
-// Invariant 20 of docs/design.md: a restart keeps whatever could be served at the last checkpoint.
+// Invariant 22 of docs/design.md: a restart keeps whatever could be served at the last checkpoint.
 func (c *Collector) load(s *plan.Summary) *ledger {
 	loaded := c.store.Load(s)
 	l := &ledger{summary: s, forgottenBefore: c.forgottenBefore, panes: c.store.Pin(s.Key), revisions: newRevisions()}
