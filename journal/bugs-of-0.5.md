@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 132 ids, 68 are fixed and 64 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
+Of 132 ids, 70 are fixed and 62 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -40,7 +40,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.10 | open | On starved cores a planned request has no reply within 25 s. A step on an agent outlasts its timeout (5.13). | None yet | None yet |  |
 | 30.11 | open | An engine that loses the controllers leaves summaries at the next install, and stays ready. | `engine-without-controllers-leaves-summaries-at-an-install` | None yet |  |
 | 30.12 | open | A backlog of writes does not drain, since they time out and are repeated. Logs change hands again and again under load. | None yet | [Entry](bugs/overload/a-backlog-of-writes-did-not-drain.md) | Writes that time out are fixed. Logs that change hands were not reproduced. |
-| 30.13 | open | A young fleet's second pass asks for the whole day at once. | None yet | None yet |  |
+| 30.13 | fixed | A young fleet's second pass asks for the whole day at once. | `TestAYoungFleetsSecondPassComesInSwaths` | [Entry](bugs/plans/a-young-fleets-second-pass-came-at-once.md) | A new metric's blank past goes swath by swath. |
 | 30.14 | open | The metric of lag says 8 s while graphs are 9 minutes behind. | None yet | None yet |  |
 | 30.15 | open | Panes stand still while nodes flap, or while emptied agents are short of cores (25.4). | None yet | None yet |  |
 | 30.16 | open | While the bucket is down, a planned panel that agents serve has no dated answer. | None yet | None yet |  |
@@ -123,7 +123,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 33.14 | open | After a restore, a slow pair's round counts twice. | `restore-doubles-a-slow-pairs-round` | [Entry](measurements/testers-of-0.5/the-operators-tools.md) |  |
 | 33.15 | fixed | A graph of recorded series does not name a lost region. | `TestAnAnswerOfARecordedSeriesNamesTheLostHostsOfItsInputs` | [Entry](bugs/answers/graph-of-recorded-series-named-no-lost-region.md) | A second count during an outage. |
 | 33.16 | open | One owner's tight target sends another's query to raw. | `tight-target-sends-anothers-query-to-raw` | [Entry](measurements/testers-of-0.5/rules-plans-and-answers.md) |  |
-| 33.17 | open | A fold sends served edits to raw. | `fold-sends-served-edits-to-raw` | [Entry](measurements/testers-of-0.5/rules-plans-and-answers.md) |  |
+| 33.17 | fixed | A fold sends served edits to raw. | `TestTheSmallPlanServesTheFineStepsOfAnEditWhileItIsFoldedIn` | [Entry](bugs/plans/a-fold-sent-served-edits-to-raw.md) | One more binding of a request during a fold |
 | 34.1 | fixed | ★ An admitted summary of large histograms is never built, or never repaired. | `TestAnAdmittedPlanIsBuiltAndRepairedAtAnyBudget` | [Entry](bugs/plans/an-admitted-summary-was-never-built.md) | One evaluation in vain for each shard and plan in 10 minutes. |
 | 34.2 | fixed | ★ A plan that cannot fit is admitted, since it is measured on one empty pane. | `TestASizeComesFromPanesThatHaveTheirSamples` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | A stand-in reads an hour to measure. See 34.10 and 34.11. |
 | 34.3 | fixed | So is one that could not be measured (5.9), or whose labels churn. | `TestAnInstallIsRefusedWhileNothingCanBeMeasured`, `TestSteadyChurnIsMeasuredAndOneDeploymentIsNot` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | No new summary is admitted while nothing can be measured. Churn under 30 minutes old is not seen. |

@@ -118,7 +118,22 @@ func (r *request) choices() ([]choice, error) {
 		}
 		all = append(all, choice{plans, bound})
 	}
-	return rank(all, target), nil
+	all = rank(all, target)
+	if len(all) > 1 && r.isFoldingIn(all[0], all[1]) {
+		all[0], all[1] = all[1], all[0]
+	}
+	return all, nil
+}
+
+// isFoldingIn reports whether the large plan has yet to build the steps of a request that the small one serves.
+// Its outgoing generation lacks the query, so raw samples would fill those in.
+func (r *request) isFoldingIn(large, small choice) bool {
+	outgoing := large.plans[1]
+	if large.plans != r.track.seen.large || small.plans != r.track.seen.small || outgoing == nil || small.reach() < large.reach() || r.needsOnlyCoarse(large.plans[0]) {
+		return false
+	}
+	bound, err := r.generationOf(outgoing).bind(r.Request.Query, r.asked, r.arrival)
+	return err != nil || choice{bound: bound}.reach() < small.reach()
 }
 
 // rank orders some choices, and drops those that are too loose. target is the tightest that a plan states for the query, or negative.

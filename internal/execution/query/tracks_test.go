@@ -80,3 +80,37 @@ func TestWhatOnePlanSaysOfAQueryHoldsInTheOthers(t *testing.T) {
 		require.Equal(t, c.want, got, name)
 	}
 }
+
+// folding is threeTracks whose large plan has only its coarse steps.
+type folding struct {
+	threeTracks
+	outgoing *plan.Plan
+}
+
+func (w folding) Outgoing() *plan.Plan { return w.outgoing }
+
+func TestTheSmallPlanServesTheFineStepsOfAnEditWhileItIsFoldedIn(t *testing.T) {
+	const edit, old, day = "sum(a)", "sum(other)", 24 * 60 * minute
+	planOf := func(generation uint64, exprs ...string) *plan.Plan {
+		var queries []plan.Query
+		for _, expr := range exprs {
+			queries = append(queries, plan.Query{Expr: expr})
+		}
+		p := planner.Plan(queries, planner.DefaultTopology(), planner.Measured{}, nil).Plan
+		p.SetGeneration(generation)
+		return p
+	}
+	w := folding{threeTracks{&world{t: t, plan: planOf(3, old, edit)}, map[plan.Track]*plan.Plan{plan.Small: planOf(2, edit)}}, planOf(1, old)}
+	for _, c := range []struct {
+		asked string
+		step  int64
+		first uint64
+	}{{edit, 15_000, 2}, {edit, minute, 3}, {old, 15_000, 3}} {
+		req := Request{Query: c.asked, Start: 3*day - 60*minute, End: 3 * day, Step: c.step}
+		r := &request{Answerer: New(w, nil, Limits{}, nil), Request: req, asked: req.steps(), arrival: 3 * day}
+		r.track.seen = r.rollouts()
+		choices, err := r.choices()
+		require.NoError(t, err)
+		require.Equal(t, c.first, choices[0].plans[0].Generation, "%+v", c)
+	}
+}
