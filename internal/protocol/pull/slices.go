@@ -88,6 +88,15 @@ func slicingsOf(p *plan.Plan) map[Together]slicing {
 	return slicings
 }
 
+// SliceEnds returns the times at which long runs of a want's panes are cut into slices.
+func (u *Puller) SliceEnds(p *plan.Plan, want Want) pane.Grid {
+	width := max(minSlice, u.dealer.layoutOf(p, 1, true).slicings[TogetherWith(p.Summary(want.Key))].width)
+	if want.Coarse {
+		width *= coarseSteps
+	}
+	return pane.Grid{width}
+}
+
 // widestSlice returns the widest within so many milliseconds, or else the narrowest.
 func widestSlice(most float64) int64 {
 	widest := sliceWidths[0].Milliseconds()
