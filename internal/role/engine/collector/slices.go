@@ -67,3 +67,18 @@ func (f *paneFetch) cut(spans []pane.Span) (parts []*paneFetch) {
 	f.ledger.fetches = append(f.ledger.fetches, parts...)
 	return parts
 }
+
+// sliceEnds returns the times at which mergers cut the lane's pulls of a summary.
+func (l *lane) sliceEnds(ledger *ledger) pane.Grid {
+	return l.puller.SliceEnds(l.plan, pull.Want{Key: ledger.summary.Pulled()[0].Key, Coarse: l.age == coarse})
+}
+
+// toWholeSlices returns where a full batch should begin: with a slice, unless that would leave under half of its span.
+// A slice that two batches share is two merges, each of which calls every shard, and has it decode the slice.
+func toWholeSlices(span pane.Span, ends pane.Grid) int64 {
+	from := ends.Next(span.From-2) + 1
+	if 2*(span.To-from) < span.To-span.From {
+		return span.From
+	}
+	return from
+}

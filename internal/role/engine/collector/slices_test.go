@@ -42,3 +42,17 @@ func TestOnlyTheSliceThatFailedIsPulledAgain(t *testing.T) {
 		{Spans: pane.Spans{{From: 81, To: 90}}, AsOf: 600},
 	}, l.runs(700, 100), "writes before the cut and after it make their panes stale")
 }
+
+func TestAFullBatchEndsWithAWholeSlice(t *testing.T) {
+	const slice = 450_000
+	s := &plan.Summary{Grid: pane.Grid{10_000}, History: 100 * slice, Reserved: map[plan.Tier]plan.Reservation{plan.Engine: {Groups: 1, Disk: 1 << 40}}}
+	p := &plan.Plan{Summaries: []*plan.Summary{s}}
+	p.SetGeneration(1)
+	for panes, want := range map[int64]int64{100: 2 * slice, 90: 2 * slice, 30: 300_000} {
+		held := &ledger{summary: s, forgottenBefore: math.MinInt64}
+		held.paneBytes[history] = 1
+		l := &lane{Collector: &Collector{puller: new(pull.Puller), batchBytes: panes, through: 20 * slice}, plan: p, age: history}
+		fetches, _ := l.beginFetches(&bundle{ledgers: []*ledger{held}}, pane.Span{From: 1, To: 10 * slice})
+		require.Equal(t, pane.Span{From: 10*slice - want + 1, To: 10 * slice}, fetches[0].span, "room for %d panes", panes)
+	}
+}
