@@ -26,6 +26,8 @@ type assignment struct {
 	metrics pane.Metrics
 	// place is the contributor's in the merge, or nil.
 	place *callPlace
+	// forecastOf is the contributor, if its stand-in may use its forecasts.
+	forecastOf *contributor
 	// jointCalls are the contributor's. joint is set if the call to the agent is one of those.
 	jointCalls *jointCalls
 	joint      *jointCall

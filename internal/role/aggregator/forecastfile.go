@@ -23,6 +23,8 @@ type forecastFile struct {
 	file durable.File
 	// edition is that of the samples that were evaluated.
 	edition samples.Edition
+	// ahead is how far into the future that went.
+	ahead time.Duration
 	// places has the index, in each section's results, of every summary that was evaluated without an error.
 	places   map[pane.Key]int
 	grids    []pane.Grid
@@ -36,11 +38,12 @@ type section struct {
 	checksum              uint32
 }
 
-// writeForecast writes the results of wants from the start of a span on, for as long as they fit in room.
-func writeForecast(dir durable.Dir, p *plan.Plan, wants []pull.Want, results []pull.Result, span pane.Span, room int64) (_ *forecastFile, err error) {
-	f := &forecastFile{places: map[pane.Key]int{}}
+// writeForecast writes some panes from their start on, for as long as they fit in room.
+func writeForecast(dir durable.Dir, p *plan.Plan, made forecastPanes, room int64) (_ *forecastFile, err error) {
+	results, span := made.results, made.span
+	f := &forecastFile{edition: made.edition, ahead: made.ahead, places: map[pane.Key]int{}}
 	var kept []pull.Result
-	for i, want := range wants {
+	for i, want := range made.wants {
 		if results[i].Err == nil {
 			f.places[want.Key] = len(kept)
 			kept, f.grids = append(kept, results[i]), append(f.grids, p.Summary(want.Key).Grid)
@@ -118,8 +121,11 @@ func (f *forecastFile) reader(hold *memory.Hold) forecastReader {
 	return forecastReader{f, hold, map[int]pull.ResultList{}}
 }
 
-// read returns the panes of a want, if the file has them all and is not damaged there.
+// read returns the panes of a want, if the file has them all and is not damaged there. A nil file has none.
 func (r forecastReader) read(want pull.Want) (result pull.Result, found bool) {
+	if r.forecastFile == nil {
+		return result, false
+	}
 	place, known := r.places[want.Key]
 	if !known || want.Coarse {
 		return result, false

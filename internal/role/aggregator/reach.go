@@ -19,7 +19,7 @@ import (
 // A round makes only small calls to the raw store, and a stand-in's reads may fail while those pass. So after a stand-in
 // has had trouble, the shard probes the store with a read. If that gets no answer, rounds say so, and engines look for an aggregator that can read.
 //
-// Invariant 22 of docs/design.md: no round waits for that probe, or fails with it. It queues behind the stand-ins of a lost region,
+// Invariant 23 of docs/design.md: no round waits for that probe, or fails with it. It queues behind the stand-ins of a lost region,
 // and a store that is too busy to answer it is so for every aggregator.
 
 // slowStandIn is how long one runs before it puts reads in doubt.
