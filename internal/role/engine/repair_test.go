@@ -169,3 +169,36 @@ func TestOverloadedLanesAskForTheSameTimesAndShortWindowsNeverWait(t *testing.T)
 		}
 	})
 }
+
+// Each pull outlasts the time between two panes, so the lane always lacks the newest. It is still too quick to count as overloaded.
+func TestALaneThatHasFallenBehindLeavesNoHolesForRepairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		var isSlow atomic.Bool
+		var repairs atomic.Int64
+		pulled := make(chan int, 1)
+		r.onPull = func(request pull.ShardPanesRequest) {
+			switch {
+			case !isSlow.Load():
+			case request.Asker == "":
+				repairs.Add(1)
+			default:
+				select {
+				case pulled <- len(request.Wants[0].Times(r.state.Plans[1])):
+				default:
+				}
+				time.Sleep(14 * time.Second)
+			}
+		}
+		a := r.start("a", t.TempDir())
+		twoRounds()
+		r.isolate("a", true)
+		time.Sleep(2 * time.Minute)
+		isSlow.Store(true)
+		r.isolate("a", false)
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, 1, <-pulled, "the newest pane comes first, and alone")
+		require.Zero(t, repairs.Load())
+		require.Less(t, a.report().Lag, query.LateAfter.Milliseconds())
+	})
+}

@@ -109,25 +109,31 @@ func (c *Collector) hasWaitedOut() bool {
 // The next newest pane waits for that batch.
 const catchUpBatch = 45_000
 
-// newestFirst cuts down what a live lane needs, if that is a backlog: to the newest panes while any is lacking,
-// and then to the next catchUpBatch. A pull is published only when all of it has come, so dashboards would otherwise stay
-// late for as long as the whole backlog takes. The caller holds the lock.
+// newestFirst cuts down what a live lane needs, if that is a backlog. A pull is published only when all of it has come, so dashboards
+// would otherwise stay late for as long as the whole backlog takes. The caller holds the lock.
+//
+// The newest panes come alone once. Each later pull also takes the oldest catchUpBatch, which would be the next to age into repairs.
+// Those would come a few seconds at a time, and each would call every agent for every strand.
 func (l *liveLane) newestFirst(needs map[*ledger]pane.Spans) {
 	since := l.clock.Now().Add(-query.LateAfter).UnixMilli()
 	var hasBacklog, lacksNewest bool
 	for ledger, lacks := range needs {
 		newest := ledger.newest(l.through)
-		hasBacklog = hasBacklog || ledger.overdue(lacks.Subtract(newest), since) > catchUpBatch
+		hasBacklog = hasBacklog || ledger.overdue(lacks.Subtract(newest), since).Length() > catchUpBatch
 		lacksNewest = lacksNewest || len(lacks.Intersect(newest)) > 0
 	}
+	l.hadBacklog = hasBacklog
 	if !hasBacklog {
 		return
 	}
 	for ledger, lacks := range needs {
 		next := ledger.newest(l.through)
-		if !lacksNewest {
-			to := lacks.Hull().To
-			next = pane.Set(ledger.summary.Grid.Snap(pane.Span{From: to - catchUpBatch + 1, To: to}))
+		if l.isCatchingUp || !lacksNewest {
+			if overdue := ledger.overdue(lacks, since); len(overdue) > 0 { // A late host may make the very oldest stale in every round.
+				lacks = lacks.Intersect(pane.Spans{{From: overdue[0].From, To: math.MaxInt64}})
+			}
+			from := ledger.summary.Grid.Next(lacks[0].From - 1)
+			next = next.Union(pane.Set(ledger.summary.Grid.Snap(pane.Span{From: from, To: from + catchUpBatch - 1})))
 		}
 		needs[ledger] = lacks.Intersect(next)
 	}
@@ -139,12 +145,12 @@ func (l *ledger) newest(through int64) pane.Spans {
 	return pane.Set(l.summary.Grid.Snap(pane.Span{From: t, To: t}))
 }
 
-// overdue returns the length of those of some panes that reflect no moment from since on, and that the ledger has fallen
+// overdue returns those of some panes that reflect no moment from since on, and that the ledger has fallen
 // behind with. A summary that is being built has no earlier panes, and a late host leaves its panes stale only briefly.
-func (l *ledger) overdue(panes pane.Spans, since int64) int64 {
+func (l *ledger) overdue(panes pane.Spans, since int64) pane.Spans {
 	held := l.fresh.Union(spansOf(l.stale))
 	if len(held) == 0 {
-		return 0
+		return nil
 	}
 	panes = panes.Intersect(pane.Spans{{From: held[0].From, To: math.MaxInt64}})
 	for _, run := range l.stale {
@@ -152,5 +158,5 @@ func (l *ledger) overdue(panes pane.Spans, since int64) int64 {
 			panes = panes.Subtract(run.Spans)
 		}
 	}
-	return panes.Length()
+	return panes
 }

@@ -31,6 +31,8 @@ type liveLane struct {
 	slowest time.Duration
 	// overlong counts the last of its successful pulls that took overlongPull. One that fails says nothing, since that may be an outage.
 	overlong int
+	// hadBacklog is set if the lane had one when it last picked, and isCatchingUp if it had one for its last pull that has landed.
+	hadBacklog, isCatchingUp bool
 }
 
 func (c *Collector) startLiveLane(g *generation, class pull.Class) {
@@ -89,8 +91,7 @@ func (l *liveLane) pick() []bundleFetch {
 	if len(all) == 0 {
 		return nil
 	}
-	// A pull costs mostly by its calls. An overloaded lane that took only the newest panes would do so for ever.
-	// The rest would age into repairs a few at a time, and each of those calls every agent for every strand.
+	// A pull costs mostly by its calls, so an overloaded lane would gain nothing by asking for less.
 	if !l.isOverloaded() {
 		l.newestFirst(needs)
 	}
@@ -138,7 +139,7 @@ func (l *liveLane) pull(ctx context.Context, batch []bundleFetch, priority sched
 	l.noteBegun(time.Time{})
 	l.mu.Unlock()
 	l.land(batch, reflected.Positions(), func(f *paneFetch) bool {
-		l.overlong = overlong
+		l.overlong, l.isCatchingUp = overlong, l.hadBacklog
 		l.confirmSoon(f)
 		return false
 	})
