@@ -18,13 +18,16 @@ import (
 // and a call costs more than its panes do. So the first call for a new time also asks for the other classes, whose races then
 // take its reply as their agent's. See journal/decisions/one-call-for-all-classes.md.
 
-// jointWait is how long a class waits for another's call, which may be of a slow summary, before it makes its own.
+// jointWait is how long a class waits for another's call that may be of a slow summary, before it makes its own.
+// For a quick one it waits to the end. That is slow only if the agent is short of cores, and further calls would then make it slower.
 const jointWait = 500 * time.Millisecond
 
 // jointCalls has a contributor's last joint call. Its zero value has none.
 type jointCalls struct {
 	mu   sync.Mutex
 	last *jointCall
+	// isQuick has what the agent last said of each class.
+	isQuick [pull.Parted]bool
 }
 
 // jointCall is a call to an agent for the live panes of several classes.
@@ -35,6 +38,8 @@ type jointCall struct {
 	through int64
 	// along has the wants of each other class, in the order of the plan's summaries.
 	along []pull.Wants
+	// isQuick is set if the class that makes the call was last known to be.
+	isQuick bool
 	// done is closed once results is final. That has the results of each of along that the agent gave, and the store confirmed.
 	done    chan struct{}
 	results []pull.ResultList
@@ -69,9 +74,13 @@ func (j *jointCalls) enter(asked assignment, p *plan.Plan, wants []pull.Want) (_
 	if j.last != nil && j.last.planID == p.ID && j.last.through >= times.To {
 		return j.last, false
 	}
-	j.last = &jointCall{planID: p.ID, sources: asked.sources, through: times.To, done: make(chan struct{})}
+	if j.last != nil && j.last.planID != p.ID {
+		clear(j.isQuick[:])
+	}
+	own := pull.ClassOf(p.Summary(wants[0].Key))
+	j.last = &jointCall{planID: p.ID, sources: asked.sources, through: times.To, isQuick: j.isQuick[own], done: make(chan struct{})}
 	for class := range pull.Parted {
-		if class == pull.ClassOf(p.Summary(wants[0].Key)) {
+		if class == own {
 			continue
 		}
 		if along := wantsOfClass(p, asked.selected, class, pane.Spans{times}); len(along) > 0 {
@@ -79,6 +88,21 @@ func (j *jointCalls) enter(asked assignment, p *plan.Plan, wants []pull.Want) (_
 		}
 	}
 	return j.last, true
+}
+
+// noteReply takes what an agent's reply for live panes says of each class in its request.
+func (j *jointCalls) noteReply(p *plan.Plan, request pull.PanesRequest, reply pull.PanesReply) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	note := func(wants pull.Wants, isQuick bool) {
+		if class := pull.ClassOf(p.Summary(wants[0].Key)); class != pull.Parted && j.last != nil && j.last.planID == p.ID {
+			j.isQuick[class] = isQuick
+		}
+	}
+	note(request.Wants, reply.AreQuick)
+	for i, along := range request.Along {
+		note(along, i < len(reply.Along) && len(reply.Along[i]) > 0)
+	}
 }
 
 // resultsFor returns the call's results for all of wants, or else nil.
@@ -90,9 +114,13 @@ func (c *jointCall) resultsFor(ctx context.Context, asked assignment, wants []pu
 	if places == nil || !slices.Equal(c.sources, asked.sources) {
 		return nil
 	}
+	var tooLong <-chan time.Time
+	if !c.isQuick {
+		tooLong = time.After(jointWait)
+	}
 	select {
 	case <-c.done:
-	case <-time.After(jointWait):
+	case <-tooLong:
 		return nil
 	case <-ctx.Done():
 		return nil

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,5 +99,27 @@ func TestAClassDoesNotWaitForAnothersSlowCall(t *testing.T) {
 		require.Equal(t, 1.0, w.sumOfClass(pull.Minutes))
 		require.Less(t, time.Since(began), liveHedgeDelay.least)
 		require.Zero(t, w.standInRuns())
+	})
+}
+
+func TestAStarvedAgentIsStillCalledOnceForAllClasses(t *testing.T) {
+	withThreeClasses(t, func(w *world, agent *testAgent) {
+		agent.set(func() { agent.isQuick = true })
+		w.sumsOfClasses()
+		agent.callsOf(pull.AgentPanes.Name)
+		agent.set(func() { agent.afterEvaluating = func() { time.Sleep(3 * jointWait) } })
+		for first := range pull.Parted {
+			w.at += minute
+			var sums [3]float64
+			var pulls sync.WaitGroup
+			for n := range pull.Parted {
+				class := (first + n) % pull.Parted
+				pulls.Go(func() { sums[class] = w.sumOfClass(class) })
+				synctest.Wait()
+			}
+			pulls.Wait()
+			require.Equal(t, [3]float64{1, 3, 7}, sums)
+			require.Equal(t, 1, agent.callsOf(pull.AgentPanes.Name))
+		}
 	})
 }

@@ -198,7 +198,9 @@ type testAgent struct {
 	countsBeats bool
 	// ignoresAlong has it evaluate only a request's own wants.
 	ignoresAlong bool
-	calls        map[string]int
+	// isQuick is what it says of all wants.
+	isQuick bool
+	calls   map[string]int
 	// evaluated has the wants of its calls for panes, and afterEvaluating runs before each reply.
 	evaluated       []pull.Want
 	afterEvaluating func()
@@ -261,6 +263,7 @@ func (a *testAgent) panes(ctx context.Context, request pull.PanesRequest) (reply
 		reply.Copies = append(reply.Copies, storeapi.Copy{Source: source, Whole: a.newest[source], Newest: a.newest[source]})
 	}
 	reply.Results, reply.HidesBeats = evaluator.Panes(ctx, a.samples, sources, request.Wants), !a.countsBeats
+	reply.AreQuick = a.isQuick
 	for i := 0; i < len(request.Along) && !a.ignoresAlong; i++ {
 		reply.Along = append(reply.Along, evaluator.Panes(ctx, a.samples, sources, request.Along[i]))
 	}
