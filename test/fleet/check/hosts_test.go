@@ -16,6 +16,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
@@ -269,4 +270,21 @@ func TestCopiedHostsCountAsOftenAsTheyAreCopied(t *testing.T) {
 		report := checkAll(t, record, o, ask(t, withCopies(copies), load.Instant(total, end)))
 		require.Equal(t, Wrong, report.Results[0].Verdict, "%d copies", copies)
 	}
+}
+
+func TestOnlyTheStepsThatReachAnUnknownTimeGoUnchecked(t *testing.T) {
+	p := newPrometheus(t, end)
+	graph := ask(t, p.db, load.Range("sum(up)", end, 20*time.Minute, time.Minute))
+	spoilt := &graph.Data.Result[0].Values[10]
+	spoilt.V++
+	verdict := func(metric string, at int64) Verdict {
+		o := Options{Target: 0.01, Share: 1, Unknown: map[string]pane.Spans{metric: {{From: at, To: at}}}}
+		result := checkAll(t, p.writer.Record(), o, graph).Results[0]
+		require.True(t, result.Checked)
+		return result.Verdict
+	}
+	require.Equal(t, Right, verdict("up", spoilt.T))
+	require.Equal(t, Wrong, verdict("up", spoilt.T+1))
+	require.Equal(t, Wrong, verdict("up", spoilt.T-6*time.Minute.Milliseconds()))
+	require.Equal(t, Wrong, verdict("node_load1", spoilt.T))
 }

@@ -268,6 +268,9 @@ func (b *bench) report(ctx context.Context) (failure error) {
 				return r.Intended < p.began.UnixMicro() || r.Intended > p.end.UnixMicro()
 			}))
 			notes[p] = fmt.Sprintf(" lag=%.0f", part.Lag.P99/1000)
+			if s.originals != nil {
+				notes[p] += fmt.Sprintf(" compared=%d points=%d", part.Checked, part.Points.Exact+part.Points.Interval)
+			}
 			if other := part.Verdicts[check.Right] - part.FromSummaries; other > 0 {
 				notes[p] += fmt.Sprintf(" raw=%d", other)
 			}

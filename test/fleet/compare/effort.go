@@ -33,8 +33,9 @@ type effort struct {
 	// nodes are by role and id.
 	nodes map[string]map[string]counters
 	// calls are those for history to a simulated agent, on average.
-	calls  float64
-	copies copiesWork
+	calls   float64
+	givenUp int64
+	copies  copiesWork
 	// rig is the core-seconds of this process, the simulators and the originals.
 	rig float64
 	// failure says which counters are missing.
@@ -43,7 +44,8 @@ type effort struct {
 
 func (s *spreadSystem) effort(ctx context.Context) effort {
 	e := effort{at: time.Now(), nodes: map[string]map[string]counters{}, copies: s.originals.done()}
-	e.calls, e.failure = s.historyCalls(ctx)
+	counts, err := s.simulatedCounts(ctx)
+	e.calls, e.givenUp, e.failure = float64(counts.HistoryCalls)/float64(s.regions*s.simulated()), counts.GivenUp, err
 	e.rig, _ = usage(s.rigPIDs()...)
 	var mu sync.Mutex
 	var reads sync.WaitGroup
@@ -127,6 +129,7 @@ func (e effort) since(before effort) effort {
 			d.nodes[role][id] = read.plus(before.nodes[role][id], -1)
 		}
 	}
+	d.givenUp -= before.givenUp
 	d.copies.computed = slices.Clone(e.copies.computed)
 	for region, seconds := range before.copies.computed {
 		d.copies.computed[region] -= seconds

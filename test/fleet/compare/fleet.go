@@ -19,8 +19,8 @@ import (
 // The fleet row keeps the ratios of the whole fleet, as docs/scale.md has them.
 const (
 	fleetRow = "fleet"
-	// An aggregator has two shards of shardAgents, and aggregatorShare of a core.
-	shardAgents, aggregatorShare = 112, 0.8
+	// An aggregator has two shards of shardAgents.
+	shardAgents = 112
 	// agentShare is the part of a core that writes leave to an agent.
 	agentShare = 307.0 / 40_000
 	// The last region's agents take slowerBy times as long over each call.
@@ -29,11 +29,12 @@ const (
 
 // fleetSize is that of the fleet row.
 type fleetSize struct {
-	Regions     int `default:"4"   help:"Regions of the fleet row."`
-	Aggregators int `default:"5"   help:"Aggregators in each region of the fleet row. Each has 224 agents, and 0.8 of a core."`
-	Engines     int `default:"12"  help:"Engines of the fleet row."`
-	Originals   int `default:"112" help:"Real agents whose panes the fleet row's simulated ones give."`
-	Slow        int `default:"3"   help:"Agents of the fleet row that answer pings, and take 45 s over each call for history."`
+	Regions         int     `default:"4"   help:"Regions of the fleet row."`
+	Aggregators     int     `default:"5"   help:"Aggregators in each region of the fleet row. Each has 224 agents."`
+	AggregatorCores float64 `default:"0.8" help:"Cores of each aggregator of the fleet row."`
+	Engines         int     `default:"12"  help:"Engines of the fleet row."`
+	Originals       int     `default:"112" help:"Real agents whose panes the fleet row's simulated ones give."`
+	Slow            int     `default:"3"   help:"Agents of the fleet row that answer pings, and take 45 s over each call for history."`
 }
 
 func (f fleetSize) check() error {
@@ -64,16 +65,19 @@ func (b *bench) fleet(ctx context.Context) error {
 		return err
 	}
 	panels := dashboard(model, b.Day)
-	return b.timeHistory(ctx, s, func(random *rand.Rand, now time.Time) load.Request {
+	err = b.timeHistory(ctx, s, func(random *rand.Rand, now time.Time) load.Request {
 		r := panels.Draw(random, now)
 		r.Source = "summary" // The store lacks the copies' samples.
 		return r
 	})
+	counts, failure := s.simulatedCounts(context.WithoutCancel(ctx))
+	s.originals.unknown = counts.Unknown
+	return errors.Join(err, failure)
 }
 
 // dealCores returns the cores of each region's aggregators, and those of all else. Regions share theirs unless each has a whole number.
 func (f fleetSize) dealCores(all rig.Cores) (regions []rig.Cores, rest rig.Cores, _ error) {
-	taken := int(math.Round(aggregatorShare * float64(f.Regions*f.Aggregators)))
+	taken := max(1, int(math.Round(f.AggregatorCores*float64(f.Regions*f.Aggregators))))
 	if taken >= len(all) {
 		return nil, nil, fmt.Errorf("the aggregators alone need %d cores, and there are %d; give fewer --regions or --aggregators", taken, len(all))
 	}

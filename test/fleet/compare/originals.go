@@ -22,6 +22,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
@@ -57,6 +58,8 @@ type originals struct {
 	links  *uplink.Agents
 	// cores are those of each region's copies.
 	cores []*sharedCores
+	// unknown is that of the simulatedCounts, once all loads have ended.
+	unknown map[string]pane.Spans
 
 	mu      sync.Mutex
 	replies map[replyKey]*sharedReply

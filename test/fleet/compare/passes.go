@@ -75,9 +75,9 @@ func (s *spreadSystem) logProgress(ctx context.Context, began effort) {
 func (b *bench) printPass(s *spreadSystem, rollout string, p pass, began, ended effort) {
 	name, work := fmt.Sprintf("%s/%s_%s", s.name, rollout, p.name), ended.since(began)
 	l := s.limitsOf(work)
-	b.print(name, "s=%.0f agents_s=%.0f slowest_agents_s=%.0f aggregators_s=%.0f link_s=%.0f calls=%.0f agent_mb=%.1f merges=%.0f rootless=%.0f stand_ins=%.0f other_cores=%.1f",
+	b.print(name, "s=%.0f agents_s=%.0f slowest_agents_s=%.0f aggregators_s=%.0f link_s=%.0f calls=%.0f agent_mb=%.1f merges=%.0f rootless=%.0f stand_ins=%.0f given_up=%d other_cores=%.1f",
 		work.seconds, l.agents, l.slowestAgents, l.aggregators, l.link, work.calls, work.copies.bytes/1e6/float64(s.regions*s.simulated()),
-		work.sum("aggregator", "aggregator_region_merges_total"), work.sum("engine", "pull_rootless_total"), work.sum("aggregator", "aggregator_stand_ins_total"), work.otherCores())
+		work.sum("aggregator", "aggregator_region_merges_total"), work.sum("engine", "pull_rootless_total"), work.sum("aggregator", "aggregator_stand_ins_total"), work.givenUp, work.otherCores())
 	b.print(name+"_ended", "agents=%s aggregators=%s engines=%s",
 		spreadOf(began, slices.Collect(maps.Values(work.copies.lastEnded[p.priority]))),
 		spreadOf(began, work.each("aggregator", fmt.Sprintf("scheduler_last_end_timestamp_seconds/%s/processor", p.priority))),

@@ -188,7 +188,7 @@ func (s *spreadSystem) startSimulators(ctx context.Context, start time.Time) err
 			return err
 		}
 	}
-	for _, err = s.historyCalls(ctx); err != nil; _, err = s.historyCalls(ctx) {
+	for _, err = s.simulatedCounts(ctx); err != nil; _, err = s.simulatedCounts(ctx) {
 		if slices.ContainsFunc(s.simulators, func(c *rig.Child) bool { return !c.Running() }) || !await.Sleep(ctx, time.Second) {
 			return fmt.Errorf("the simulated agents did not start: %w", err)
 		}
@@ -221,9 +221,8 @@ func dashboardMetrics() (metrics []string, _ error) {
 	return slices.Compact(slices.Sorted(slices.Values(metrics))), nil
 }
 
-// historyCalls returns how many calls for history a simulated agent has had so far, on average.
-func (s *spreadSystem) historyCalls(ctx context.Context) (float64, error) {
-	var calls int64
+// simulatedCounts returns the sum of all regions'.
+func (s *spreadSystem) simulatedCounts(ctx context.Context) (all simulatedCounts, _ error) {
 	for _, m := range s.wan.Regions {
 		var counts simulatedCounts
 		body, err := get(ctx, fmt.Sprintf("http://%s:%d", m.Address, countsPort))
@@ -231,11 +230,11 @@ func (s *spreadSystem) historyCalls(ctx context.Context) (float64, error) {
 			err = json.Unmarshal(body, &counts)
 		}
 		if err != nil {
-			return 0, err
+			return all, err
 		}
-		calls += counts.HistoryCalls
+		all.add(counts)
 	}
-	return float64(calls) / float64(s.regions*s.simulated()), nil
+	return all, nil
 }
 
 // clientAt returns a client that is at the place of one of the clusters, whose nodes may listen on loopback alone.

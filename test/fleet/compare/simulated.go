@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -87,6 +86,49 @@ type simulateCommand struct {
 type simulatedCounts struct {
 	// HistoryCalls are the calls for panes other than the newest.
 	HistoryCalls int64
+	// GivenUp counts the calls to copies that their aggregators did not wait for, and Unknown has their times by metric.
+	// A stand-in may have answered in the copy's place, from a store that lacks its samples.
+	GivenUp int64
+	Unknown map[string]pane.Spans
+}
+
+func (c *simulatedCounts) add(more simulatedCounts) {
+	c.HistoryCalls, c.GivenUp = c.HistoryCalls+more.HistoryCalls, c.GivenUp+more.GivenUp
+	for metric, spans := range more.Unknown {
+		if c.Unknown == nil {
+			c.Unknown = map[string]pane.Spans{}
+		}
+		c.Unknown[metric] = c.Unknown[metric].Union(spans)
+	}
+}
+
+// sharedCounts are those that all agents of a process add to.
+type sharedCounts struct {
+	mu     sync.Mutex
+	counts simulatedCounts
+}
+
+func (s *sharedCounts) add(more simulatedCounts) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counts.add(more)
+}
+
+func (s *sharedCounts) tell(w http.ResponseWriter, _ *http.Request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = json.NewEncoder(w).Encode(s.counts) // The caller sees a failure.
+}
+
+func (s *sharedCounts) noteGivenUp(p *plan.Plan, request pull.PanesRequest) {
+	s.add(simulatedCounts{GivenUp: 1})
+	for _, want := range slices.Concat(request.Wants, slices.Concat(request.Along...)) {
+		if of := p.Summary(want.Key); of != nil {
+			for _, metric := range of.Metrics {
+				s.add(simulatedCounts{Unknown: map[string]pane.Spans{metric: {want.Span}}})
+			}
+		}
+	}
 }
 
 func simulatedIdentity(region string, n int) wire.Identity {
@@ -94,12 +136,12 @@ func simulatedIdentity(region string, n int) wire.Identity {
 }
 
 func (c simulateCommand) Run(ctx context.Context) error {
-	var historyCalls atomic.Int64
+	counts := new(sharedCounts)
 	var starting errgroup.Group
 	starting.SetLimit(startingAtOnce)
 	toOriginals := dialOriginals(c.Originals)
 	for n := range c.Agents {
-		a := &simulatedAgent{historyCalls: &historyCalls, plans: map[uint64]*pricedPlan{}, liveMetrics: []string{"simulated"}}
+		a := &simulatedAgent{counts: counts, plans: map[uint64]*pricedPlan{}, liveMetrics: []string{"simulated"}}
 		switch number := c.First + n; {
 		case c.Originals == "":
 		case isSlow(number, c.Slow, c.All):
@@ -124,9 +166,7 @@ func (c simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	serveUntilDone(ctx, listener, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(simulatedCounts{historyCalls.Load()}) // The caller sees a failure.
-	})
+	serveUntilDone(ctx, listener, counts.tell)
 	<-ctx.Done()
 	return nil
 }
@@ -143,10 +183,10 @@ func serveUntilDone(ctx context.Context, listener net.Listener, handler http.Han
 }
 
 type simulatedAgent struct {
-	writer       header.Writer
-	store        *storeapi.Client
-	finder       *directory.Finder
-	historyCalls *atomic.Int64
+	writer header.Writer
+	store  *storeapi.Client
+	finder *directory.Finder
+	counts *sharedCounts
 	// original is nil if its panes are blank. Those of a slow or a late agent are, since they must be true to the store.
 	original *copier
 	isSlow   bool
@@ -306,10 +346,13 @@ func (a *simulatedAgent) panes(ctx context.Context, method string, body []byte) 
 		return nil, wire.Errorf(wire.UnknownPlan, "this agent lacks the plan")
 	}
 	if !schedule.PriorityOf(ctx).Newest() {
-		a.historyCalls.Add(1)
+		a.counts.add(simulatedCounts{HistoryCalls: 1})
 	}
 	if a.original != nil {
 		reply, err = a.original.call(ctx, method, body)
+		if ctx.Err() != nil {
+			a.counts.noteGivenUp(p.Plan, request)
+		}
 	} else {
 		reply, err = a.blank(ctx, p, request.Wants)
 	}

@@ -101,6 +101,7 @@ func (b *bench) addTerrace(s *system, clusters ...*rig.Cluster) (*system, error)
 		rules.Old = slices.Contains(b.Old, s.name)
 		if s.originals != nil {
 			record.Hosts, rules.Copies = append(record.Hosts, s.originals.writer.Record().Hosts...), s.originals.copies()
+			rules.Unknown = s.originals.unknown
 		}
 		return check.Check(ctx, record, logs, rules)
 	}
