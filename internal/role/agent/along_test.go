@@ -35,6 +35,7 @@ func TestOnlySummariesThatAreKnownToBeQuickComeAlong(t *testing.T) {
 		require.NotEmpty(t, own.Results[0].Blocks)
 		reply, err = m.panes(joint)
 		require.NoError(t, err)
+		require.True(t, reply.AreQuick)
 		require.Empty(t, reply.Along[0])
 		require.Equal(t, own.Results[0].Blocks, reply.Along[1][0].Blocks)
 	})

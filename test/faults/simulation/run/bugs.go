@@ -21,7 +21,7 @@ var (
 	inLog        = in("storage/objectlog")
 )
 
-const gatherChild = "children = append(children, pull.Child{Fetch: s.cachedFetchOf(c, selected, agents, pending), Wants: asked})"
+const gatherChild = "children = append(children, pull.Child{Fetch: s.cachedFetchOf(c, selected, agents, places), Wants: asked})"
 
 // bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
 var bugs = []bug{
