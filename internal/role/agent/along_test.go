@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
@@ -33,7 +34,7 @@ func TestOnlySummariesThatAreKnownToBeQuickComeAlong(t *testing.T) {
 		own, err := m.panes(alone)
 		require.NoError(t, err)
 		require.NotEmpty(t, own.Results[0].Blocks)
-		reply, err = m.panes(joint)
+		reply, err = m.agent.Panes(schedule.With(t.Context(), schedule.Live), joint)
 		require.NoError(t, err)
 		require.True(t, reply.AreQuick)
 		require.Empty(t, reply.Along[0])
