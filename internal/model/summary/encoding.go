@@ -117,6 +117,9 @@ func checkedUvarintAt(b []byte, at int) (v uint64, next int) {
 
 // numbersAt fills list with numbers, of which none may be absent.
 func numbersAt(b []byte, at int, list []float64) (next int) {
+	if end := at + 9*len(list); hasVectors && len(list) > leastVector && end <= len(b) && floatsByVectors(&list[0], len(list), &b[at]) {
+		return end
+	}
 	for i := range list {
 		if uint(at) >= uint(len(b)) {
 			return beyond

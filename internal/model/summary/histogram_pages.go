@@ -42,7 +42,7 @@ func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
 	if !ok {
 		return false
 	}
-	addPages(rows, at, h.counts[:])
+	addPages(rows, at, h.counts[:], t)
 	t.paged, t.several, t.merges = true, t.begun, t.merges|h.merges
 	a.adder.addHead(t, &h.head)
 	if t.nearlyCancels(h.head.Sum) {
@@ -93,19 +93,19 @@ func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool)
 	return rows, true
 }
 
-// addPages adds counts to the page of each row at a time.
-func addPages(rows [][]bucketPage, at int, counts []float64) {
+// addPages adds counts to the page of each row at a time. The caller will soon come to the totals after t.
+func addPages(rows [][]bucketPage, at int, counts []float64, t *histogramTotal) {
 	if hasVectors && len(rows) > 0 {
 		_ = rows[0][at] // All are as long.
-		addPagesByVectors(&rows[0], len(rows), at, &counts[:len(rows)*pageBuckets][0])
+		addPagesByVectors(&rows[0], len(rows), at, &counts[:len(rows)*pageBuckets][0], t)
 		return
 	}
 	for i, row := range rows {
 		page := &row[at]
 		for b, count := range counts[i*pageBuckets:][:pageBuckets] {
-			t := total{page.sums[b], page.compensations[b]}
-			t.add(count)
-			page.sums[b], page.compensations[b] = t.sum, t.compensation
+			held := total{page.sums[b], page.compensations[b]}
+			held.add(count)
+			page.sums[b], page.compensations[b] = held.sum, held.compensation
 		}
 	}
 }

@@ -34,7 +34,7 @@ func addDownByVectors(row, next *total, n int, values *float64, stride int, canc
 // addPagesByVectors is addPages for n rows, at least one.
 //
 //go:noescape
-func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64)
+func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64, t *histogramTotal)
 
 // packByVectors is bucketPage.pack.
 //
@@ -50,3 +50,8 @@ func valuesDownByVectors(row, next *total, n int, values *float64, stride int, l
 //
 //go:noescape
 func prefetch(from *byte)
+
+// floatsByVectors is numbersAt for n numbers, at least one, if all are floats. Data has nine bytes for each.
+//
+//go:noescape
+func floatsByVectors(list *float64, n int, data *byte) bool

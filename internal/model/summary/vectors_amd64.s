@@ -392,8 +392,13 @@ eight:
 	JGT   lanes
 	RET
 
-// func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64)
-TEXT ·addPagesByVectors(SB), NOSPLIT, $0-32
+// func addPagesByVectors(rows *[]bucketPage, n, at int, counts *float64, t *histogramTotal)
+TEXT ·addPagesByVectors(SB), NOSPLIT, $0-40
+	MOVQ       t+32(FP), AX
+	PREFETCHT0 (2*histogramTotal__size)(AX)
+	PREFETCHT0 (2*histogramTotal__size+64)(AX)
+	PREFETCHT0 (2*histogramTotal__size+128)(AX)
+
 	MOVQ   rows+0(FP), BX
 	MOVQ   n+8(FP), CX
 	MOVQ   at+16(FP), DX
@@ -482,4 +487,44 @@ line:
 	ADDQ       $64, SI
 	CMPQ       SI, DI
 	JLT        line
+	RET
+
+// func floatsByVectors(list *float64, n int, data *byte) bool
+TEXT ·floatsByVectors(SB), NOSPLIT, $0-25
+	MOVQ         list+0(FP), DI
+	MOVQ         n+8(FP), CX
+	MOVQ         data+16(FP), SI
+	MOVQ         $const_floatTag, AX
+	VPBROADCASTB AX, Z16
+	MOVQ         $-1, R8
+	MOVQ         $0x0040201008040201, R9 // the tags of seven numbers
+	MOVQ         R9, R10
+	NOTQ         R10
+	KMOVQ        R10, K4
+
+seven:
+	MOVQ          $7, DX
+	CMPQ          CX, DX
+	CMOVQLT       CX, DX
+	BZHIQ         DX, R8, AX
+	KMOVB         AX, K1
+	LEAQ          (DX)(DX*8), DX
+	BZHIQ         DX, R8, AX
+	KMOVQ         AX, K2
+	ANDQ          R9, AX
+	KMOVQ         AX, K3
+	VMOVDQU8.Z    (SI), K2, Z17
+	VPCMPB        $4, Z16, Z17, K3, K3
+	KORTESTQ      K3, K3
+	JNZ           done
+	VPCOMPRESSB.Z Z17, K4, Z17
+	VMOVDQU64     Z17, K1, (DI)
+	ADDQ          $63, SI
+	ADDQ          $56, DI
+	SUBQ          $7, CX
+	JGT           seven
+
+done:
+	CMPQ  CX, $0
+	SETLE ret+24(FP)
 	RET

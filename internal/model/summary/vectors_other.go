@@ -13,10 +13,12 @@ func encodeColumnByVectors(_, _ *float64, _ int, _, _ *byte) int { return 0 }
 
 func addDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
 
-func addPagesByVectors(_ *[]bucketPage, _, _ int, _ *float64) {}
+func addPagesByVectors(_ *[]bucketPage, _, _ int, _ *float64, _ *histogramTotal) {}
 
 func packByVectors(*bucketPage, *[pageBuckets]float64) byte { return 0 }
 
 func valuesDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
 
 func prefetch(*byte) {}
+
+func floatsByVectors(*float64, int, *byte) bool { return false }
