@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -35,7 +36,8 @@ type stripe struct {
 	// The rest is scratch, for the stripe itself and for the sums that take it or that fill panes.
 	scratch Pane
 	marks   marks
-	begun   []*total
+	lones   []table.Rows
+	anyLone table.Rows
 	marked  table.Rows
 	payload []byte
 	cells   [cellTimes][]byte
@@ -78,14 +80,16 @@ func (r *stripe) release() {
 	r.code, r.panes, r.keys, r.values, r.places = nil, nil, keyList{}, nil, nil
 	r.first, r.count, r.width = 0, 0, 0
 	r.scratch, r.marks = Pane{}, marks{}
+	clear(r.lones)
 	stripes.Put(r)
 }
 
-// clearMarked returns an empty set with room for so many times.
-func (r *stripe) clearMarked(times int) table.Rows {
-	r.marked = slices.Grow(r.marked[:0], (times+7)/8)[:(times+7)/8]
+// clearMarked returns two empty sets with room for so many times.
+func (r *stripe) clearMarked(times int) (_, _ table.Rows) {
+	n := (times + 7) / 8
+	r.marked = slices.Grow(r.marked[:0], 2*n)[:2*n]
 	clear(r.marked)
-	return r.marked
+	return r.marked[:n:n], r.marked[n:]
 }
 
 // load loads count panes, which lie after those loaded before.
@@ -152,8 +156,22 @@ func (r *stripe) joinTerms(j int, terms []table.Terms) int {
 	return len(frames)
 }
 
-// lone returns the lone keys of pane j.
-func (r *stripe) lone(j int) table.Rows { return r.pane(j).lone() }
+// loneKeys returns the keys that some pane marks as lone. If there are any, lones has those of each pane.
+func (r *stripe) loneKeys() table.Rows {
+	clear(r.lones)
+	r.lones, r.anyLone = r.lones[:0], r.anyLone[:0]
+	for j := 0; j < r.count && r.hasLone; j++ {
+		lone := r.pane(j).lone()
+		r.lones = append(r.lones, lone)
+		if j == 0 || !bytes.Equal(lone, r.lones[j-1]) {
+			r.anyLone = append(r.anyLone, make([]byte, max(0, len(lone)-len(r.anyLone)))...)
+			for i, some := range lone {
+				r.anyLone[i] |= some
+			}
+		}
+	}
+	return r.anyLone
+}
 
 // pane returns pane j, which must not be changed.
 func (r *stripe) pane(j int) *Pane {
@@ -169,8 +187,16 @@ func (r *stripe) pane(j int) *Pane {
 }
 
 func (r *stripe) readHead(f *frame) {
-	head := varint.Reader{Rest: r.code.data[f.flags:]}
-	terms, lone, holes := readHead(&head, int(head.Uint()))
+	head := r.code.data[f.flags:]
+	if flags := head[0]; flags&^(fractionsFlag|loneFlag) == 0 && head[1] < 0x80 { // It is the usual head.
+		r.scratch.terms.Fractions = flags&fractionsFlag != 0
+		if flags&loneFlag != 0 {
+			r.marks.holes, r.marks.lone, r.scratch.marks = "", head[2:2+head[1]], &r.marks
+		}
+		return
+	}
+	from := varint.Reader{Rest: head}
+	terms, lone, holes := readHead(&from, int(from.Uint()))
 	r.scratch.terms = terms
 	if len(lone)+len(holes) > 0 {
 		r.marks.holes, r.marks.lone, r.scratch.marks = Holes(holes), lone, &r.marks

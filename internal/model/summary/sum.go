@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -211,49 +212,54 @@ func addPlain(row []total, terms []table.Terms, values []float64) int {
 
 // addStripe adds the floats of r at the times from at on. Its key i is the group to[i].
 func (a *sums) addStripe(r *stripe, at int, to []int32) {
-	// A total is lone if its first value is, and no other has come.
-	r.begun = r.begun[:0]
-	for j := 0; j < r.count && r.hasLone; j++ {
-		lone, values := r.lone(j), r.column(j)
-		for key, v := range values[:min(len(values), 8*len(lone))] {
-			if lone.Has(key) && !table.IsAbsent(v) {
-				if t := &a.row(int(to[key]))[at+j]; table.IsAbsent(t.sum) {
-					r.begun = append(r.begun, t)
-				}
-			}
-		}
-	}
-	cancelled := r.clearMarked(r.count)
+	begun, cancelled := r.clearMarked(r.count)
+	lone := r.loneKeys()
 	next := a.row(int(to[0]))[at:][:r.count]
 	for key := range r.width {
 		row := next
 		next = a.row(int(to[min(key+1, r.width-1)]))[at:][:r.count]
-		addDown(row, next, r.values[key:], r.width, cancelled)
-	}
-	for i, some := range cancelled {
-		for ; some != 0; some &= some - 1 {
-			a.terms[at+8*i+bits.TrailingZeros8(some)].Cancelled = true
+		addDown(row, next, r.values[key:], r.width, begun, cancelled)
+		if !lone.Has(key) {
+			continue
+		}
+		// A total is lone if its first value is, and no other has come.
+		for j := range members(begun) {
+			row[j].begin(row[j].sum, r.lones[j].Has(key))
 		}
 	}
-	for _, t := range r.begun {
-		t.begin(t.sum, true)
+	for j := range members(cancelled) {
+		a.terms[at+j].Cancelled = true
 	}
-	clear(r.begun)
 }
 
-// addDown adds to each total of a row every stride'th of values, which are sums themselves. It marks those that cancel.
-// The caller will come to the row next after this one.
-func addDown(row, next []total, values []float64, stride int, cancelled table.Rows) {
+// members yields those of a set, in order.
+func members(set table.Rows) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, some := range set {
+			for ; some != 0; some &= some - 1 {
+				if !yield(8*i + bits.TrailingZeros8(some)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// addDown adds to each total of a row every stride'th of values, which are sums themselves. It has begun mark just the totals that
+// had no value before, and adds to cancelled those that cancel. The caller will come to the row next after this one.
+func addDown(row, next []total, values []float64, stride int, begun, cancelled table.Rows) {
 	if hasVectors && len(row) >= leastVector {
-		_, _ = values[(len(row)-1)*stride], cancelled[(len(row)-1)/8]
-		addDownByVectors(&row[0], &next[0], len(row), &values[0], stride, &cancelled[0])
+		_, _, _ = values[(len(row)-1)*stride], begun[(len(row)-1)/8], cancelled[(len(row)-1)/8]
+		addDownByVectors(&row[0], &next[0], len(row), &values[0], stride, &begun[0], &cancelled[0])
 		return
 	}
+	clear(begun)
 	for j := range row {
 		switch v, t := values[j*stride], &row[j]; {
 		case table.IsAbsent(v):
 		case table.IsAbsent(t.sum):
 			t.begin(v, false)
+			begun.Add(j)
 		case t.addCancels(v):
 			cancelled.Add(j)
 		}

@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/table"
@@ -41,15 +40,15 @@ func (a *sums) fill(panes []Pane, order []int32) {
 func (a *sums) fillColumns(r *stripe, room *slab, panes []Pane, first int, groups []int32) {
 	width, count := len(groups), len(panes)
 	r.room = slices.Grow(r.room[:0], width*count)[:width*count]
-	lone := r.clearMarked(count)
+	lone, _ := r.clearMarked(count)
 	next := a.row(int(groups[0]))[first:][:count]
 	for key := range groups {
 		row := next
 		next = a.row(int(groups[min(key+1, width-1)]))[first:][:count]
 		valuesDown(row, next, r.room[key:], width, lone)
-		for i := 0; i < len(lone) && a.hasBuckets; i++ {
-			for some := lone[i]; some != 0; some &= some - 1 {
-				panes[8*i+bits.TrailingZeros8(some)].ownMarks().lone.Add(key)
+		if a.hasBuckets {
+			for j := range members(lone) {
+				panes[j].ownMarks().lone.Add(key)
 			}
 		}
 	}

@@ -29,7 +29,7 @@ func encodeColumnByVectors(values, reference *float64, n int, tags, payload *byt
 // addDownByVectors is addDown for n totals, at least one.
 //
 //go:noescape
-func addDownByVectors(row, next *total, n int, values *float64, stride int, cancelled *byte)
+func addDownByVectors(row, next *total, n int, values *float64, stride int, begun, cancelled *byte)
 
 // addPagesByVectors is addPages for n rows, at least one.
 //

@@ -326,14 +326,15 @@ GLOBL shuffled<>(SB), RODATA|NOPTR, $128
 	VADDPD Z25, Z24, K7, Z24  \
 	VADDPD Z22, Z24, K7, Z24
 
-// func addDownByVectors(row, next *total, n int, values *float64, stride int, cancelled *byte)
-TEXT ·addDownByVectors(SB), NOSPLIT, $0-48
+// func addDownByVectors(row, next *total, n int, values *float64, stride int, begun, cancelled *byte)
+TEXT ·addDownByVectors(SB), NOSPLIT, $0-56
 	MOVQ         row+0(FP), DI
 	MOVQ         next+8(FP), R9
 	MOVQ         n+16(FP), CX
 	MOVQ         values+24(FP), SI
 	MOVQ         stride+32(FP), DX
-	MOVQ         cancelled+40(FP), BX
+	MOVQ         begun+40(FP), R8
+	MOVQ         cancelled+48(FP), BX
 	START_TOTALS
 	VPBROADCASTQ DX, Z20
 	VPMULLQ      lanes<>(SB), Z20, Z20
@@ -362,6 +363,7 @@ eight:
 	VPCMPQ $4, Z21, Z23, K4
 	VPCMPQ $4, Z21, Z24, K4, K5
 	KXORB  K4, K5, K6
+	KMOVB  K6, (R8)
 
 	TWO_SUM
 	VADDPD  Z28, Z25, K5, Z25
@@ -385,6 +387,7 @@ eight:
 	ADDQ  $128, DI
 	ADDQ  $128, R9
 	INCQ  BX
+	INCQ  R8
 	SUBQ  $8, CX
 	CMPQ  CX, $8
 	JGE   eight

@@ -11,7 +11,7 @@ func decodeColumnsByVectors(*float64, int, *frame, int, *byte) {}
 
 func encodeColumnByVectors(_, _ *float64, _ int, _, _ *byte) int { return 0 }
 
-func addDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
+func addDownByVectors(_, _ *total, _ int, _ *float64, _ int, _, _ *byte) {}
 
 func addPagesByVectors(_ *[]bucketPage, _, _ int, _ *float64, _ *histogramTotal) {}
 
