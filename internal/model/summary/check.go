@@ -53,6 +53,9 @@ func (k *cellChecker) checkCell(payload []byte) (valid, usable bool) {
 		if len(payload) == 9 && payload[0] == floatTag {
 			return true, true
 		}
+		if tag, at := checkedUvarintAt(payload, 0); tag >= wholeBase && at == len(payload) {
+			return true, true
+		}
 		r := varint.Reader{Rest: payload}
 		readNumber(&r)
 		if len(r.Rest) > 0 { // Leaders may have bounds.

@@ -177,10 +177,11 @@ func appendKeys(out []byte, keys keyList, from, to int) []byte {
 // A block of many panes keeps data, which must not change afterwards, until Unshare.
 func ReadBlock(data []byte) (*Block, error) { return readBlock(data, nil) }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. It is ReadBlock on a copy of data.
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It is ReadBlock, but keeps nothing of data.
 func (b *Block) UnmarshalBinary(data []byte) error {
-	read, err := ReadBlock(slices.Clone(data))
+	read, err := ReadBlock(data)
 	if err == nil {
+		read.Unshare()
 		*b = *read
 	}
 	return err

@@ -92,17 +92,12 @@ func (b *Block) Unshare() {
 
 // withCode returns a copy of b that has the panes which data codes, or false if that is malformed.
 func (b *Block) withCode(data []byte, count int, patch *patcher) (*Block, bool) {
-	s := scanner{cells: cellChecker{kind: b.kind, scale: b.scale, keys: b.Len(), mayElide: patch != nil}}
-	if dense(b.kind) {
-		s.mostValues = b.Len()
-	}
+	s := newScanner(b, patch != nil)
+	defer s.release()
 	if count < leastCoded {
-		var frames [leastCoded]frame
-		c, out := code{data: data, frames: frames[:count]}, b.withPanes(count)
+		c, out := code{data: data, frames: s.frames[:count]}, b.withPanes(count)
 		return out, s.scan(&c, out.Times) && c.decode(out.panes, out.Times, s.refused, patch)
 	}
-	s.cells.usual, _ = usualHistograms.Get().(*usualHistogram)
-	defer usualHistograms.Put(s.cells.usual)
 	c, out := &code{data: data, frames: make([]frame, count)}, new(*b)
 	out.Times = make([]int64, count)
 	if !s.scan(c, out.Times) {

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"math"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -25,8 +24,6 @@ type usualHistogram struct {
 	// spans have the index of their first bucket as their offset.
 	spans [usualSpans]histogram.Span
 }
-
-var usualHistograms = sync.Pool{New: func() any { return new(usualHistogram) }}
 
 // read reports false for a payload that is malformed or not usual.
 func (h *usualHistogram) read(payload []byte) bool {

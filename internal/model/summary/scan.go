@@ -2,8 +2,10 @@ package summary
 
 import (
 	"encoding/binary"
-	"math"
+	"sync"
 	"unsafe"
+
+	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -20,6 +22,27 @@ type scanner struct {
 	contentBytes int64
 	// fetched is the offset up to which data has been prefetched.
 	fetched int
+	// frames is room for those of a short block.
+	frames [leastCoded]frame
+}
+
+var scanners = sync.Pool{New: func() any { return &scanner{cells: cellChecker{usual: new(usualHistogram)}} }}
+
+// newScanner returns a scanner for the panes of a block that has its kind and its keys.
+func newScanner(b *Block, isPatch bool) *scanner {
+	s, _ := scanners.Get().(*scanner)
+	s.cells.kind, s.cells.scale, s.cells.keys, s.cells.mayElide = b.kind, b.scale, b.Len(), isPatch
+	if dense(b.kind) {
+		s.mostValues = b.Len()
+	}
+	return s
+}
+
+// release ends the use of s.
+func (s *scanner) release() {
+	s.mostValues, s.refused, s.hasUndecided, s.contentBytes, s.fetched = 0, nil, false, 0, 0
+	s.cells.histogram = histogram.FloatHistogram{}
+	scanners.Put(s)
 }
 
 // A scan hops from pane to pane, and each hop depends on the last. It has the bytes that lie so far ahead loaded meanwhile.
@@ -46,19 +69,19 @@ type paneHead struct {
 // scan fills in the frames of c, and its times. It reports whether c is well formed.
 func (s *scanner) scan(c *code, times []int64) bool {
 	data, frames := c.data, c.frames[:len(times)]
-	if len(data) > math.MaxInt32 {
+	if len(data) >= beyond {
 		return false
 	}
 	head, at, before := paneHead{bits: 1}, 0, int64(0)
 	for i := 0; i < len(frames); i++ {
 		s.fetchAhead(data, at)
-		r := varint.Reader{Rest: data[at:]}
-		t := before + r.Int()
-		if r.Bad || i > 0 && t <= before || t < -maxTime || t > maxTime {
+		var step uint64
+		step, at = checkedUvarintAt(data, at)
+		t := before + varint.Unzigzag(step)
+		if at > len(data) || i > 0 && t <= before || t < -maxTime || t > maxTime {
 			return false
 		}
-		at = len(data) - len(r.Rest)
-		if wordAt(data, at)&head.mask != head.bits && !s.readHead(&head, r.Rest) {
+		if wordAt(data, at)&head.mask != head.bits && !s.readHead(&head, data[at:]) {
 			return false
 		}
 		times[i], before = t, t
@@ -153,15 +176,18 @@ func (s *scanner) readHead(head *paneHead, data []byte) bool {
 
 // scanCells checks the cells of pane i, whose length is at an offset. It returns that length and their end, which is -1 if they are malformed.
 func (s *scanner) scanCells(data []byte, at, i int) (length, end int) {
-	r := varint.Reader{Rest: data[at:]}
-	cells := r.Bytes()
+	n, at := checkedUvarintAt(data, at)
+	if at > len(data) || n > uint64(len(data)-at) {
+		return 0, -1
+	}
+	cells := data[at : at+int(n)]
 	valid, decided := s.cells.checkCells(cells)
-	if r.Bad || !valid {
+	if !valid {
 		return 0, -1
 	}
 	if !decided {
 		s.refused, s.hasUndecided = append(s.refused, i), true
 	}
 	s.contentBytes += int64(len(cells))
-	return len(cells), len(data) - len(r.Rest)
+	return len(cells), at + len(cells)
 }

@@ -101,12 +101,9 @@ type sketch []bin
 func (s *sketch) add(m *meter, from int, bucket int32, count int64) int {
 	bins := *s
 	at := from
-	for n := len(bins) - from; n > 0; {
-		half := n >> 1
-		if bins[at+half].bucket < bucket {
-			at += n - half
-		}
-		n = half
+	for n := len(bins) - from; n > 0; n >>= 1 { // A search with branches would mostly guess wrong.
+		isBelow := int(bins[at+n>>1].bucket-bucket) >> 31
+		at += (n - n>>1) & isBelow
 	}
 	if at == len(bins) || bins[at].bucket != bucket {
 		if len(bins) == cap(bins) {

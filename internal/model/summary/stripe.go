@@ -22,7 +22,8 @@ type stripe struct {
 	keys  keyList
 	// most is how many panes may be loaded at once. Those from first on are, count of them.
 	most, first, count int
-	// values has a column for each of those, padded to width. hasLone is false if none of them marks any key as lone.
+	// values has a column for each of those, padded to width, unless they are decoded and fewer than leastRow.
+	// hasLone is false if none of them marks any key as lone.
 	values  []float64
 	width   int
 	hasLone bool
@@ -68,7 +69,7 @@ func newStripe(b *Block) *stripe {
 		r.width = max(r.width, len(r.panes[i].values))
 	}
 	r.most = min(stripeTimes(r.width), len(b.Times))
-	if r.code != nil || len(r.panes) > 1 {
+	if r.code != nil || r.most >= leastRow {
 		r.room = slices.Grow(r.room[:0], (1+r.most)*r.width)[:(1+r.most)*r.width]
 		fillAbsent(r.room[:r.width])
 	}
@@ -111,8 +112,7 @@ func (r *stripe) copyColumns(first, count int) {
 	for j := range panes {
 		r.hasLone = r.hasLone || panes[j].marks != nil
 	}
-	if len(r.panes) == 1 {
-		r.values = panes[0].values
+	if count < leastRow {
 		return
 	}
 	r.values = r.room[r.width:]

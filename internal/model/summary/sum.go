@@ -210,8 +210,17 @@ func addPlain(row []total, terms []table.Terms, values []float64) int {
 	return len(values)
 }
 
+// leastRow is the fewest times that are worth taking a row at a time. Live panes come one by one.
+const leastRow = 4
+
 // addStripe adds the floats of r at the times from at on. Its key i is the group to[i].
 func (a *sums) addStripe(r *stripe, at int, to []int32) {
+	if r.count < leastRow {
+		for j := range r.count {
+			a.mergeFloats(at+j, r.pane(j), &Mapping{To: to})
+		}
+		return
+	}
 	begun, cancelled := r.clearMarked(r.count)
 	lone := r.loneKeys()
 	next := a.row(int(to[0]))[at:][:r.count]
@@ -248,7 +257,7 @@ func members(set table.Rows) iter.Seq[int] {
 // addDown adds to each total of a row every stride'th of values, which are sums themselves. It has begun mark just the totals that
 // had no value before, and adds to cancelled those that cancel. The caller will come to the row next after this one.
 func addDown(row, next []total, values []float64, stride int, begun, cancelled table.Rows) {
-	if hasVectors && len(row) >= leastVector {
+	if hasVectors {
 		_, _, _ = values[(len(row)-1)*stride], begun[(len(row)-1)/8], cancelled[(len(row)-1)/8]
 		addDownByVectors(&row[0], &next[0], len(row), &values[0], stride, &begun[0], &cancelled[0])
 		return
@@ -313,17 +322,22 @@ func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges nat
 }
 
 func (a *sumsAt) merge(p Pane, m Mapping) bool {
+	a.mergeFloats(a.at, &p, &m)
+	a.mergeCells(a.at, &p, &m)
+	return true
+}
+
+// mergeFloats adds the floats of a pane at a time.
+func (a *sums) mergeFloats(at int, p *Pane, m *Mapping) {
 	for key, group := range m.kept(len(p.values)) {
-		switch v, t := p.values[key], &a.row(int(group))[a.at]; {
+		switch v, t := p.values[key], &a.row(int(group))[at]; {
 		case table.IsAbsent(v):
 		case table.IsAbsent(t.sum):
 			t.begin(v, p.lone().Has(key))
 		case t.addCancels(v):
-			a.terms[a.at].Cancelled = true
+			a.terms[at].Cancelled = true
 		}
 	}
-	a.mergeCells(a.at, &p, &m)
-	return true
 }
 
 func (a *sumsAt) addCell(group int, payload []byte) bool {

@@ -39,6 +39,12 @@ func (a *sums) fill(panes []Pane, order []int32) {
 // fillColumns sets the values of the panes from a time on, from the rows of some groups. It uses r as scratch.
 func (a *sums) fillColumns(r *stripe, room *slab, panes []Pane, first int, groups []int32) {
 	width, count := len(groups), len(panes)
+	if count < leastRow {
+		for j := range panes {
+			a.fillColumn(&panes[j], room.take(width), first+j, groups)
+		}
+		return
+	}
 	r.room = slices.Grow(r.room[:0], width*count)[:width*count]
 	lone, _ := r.clearMarked(count)
 	next := a.row(int(groups[0]))[first:][:count]
@@ -57,10 +63,22 @@ func (a *sums) fillColumns(r *stripe, room *slab, panes []Pane, first int, group
 	}
 }
 
+// fillColumn gives the pane at a time its values, in the memory of column.
+func (a *sums) fillColumn(p *Pane, column []float64, at int, groups []int32) {
+	p.values = column
+	for key, group := range groups {
+		t := a.row(int(group))[at]
+		column[key] = t.value()
+		if a.hasBuckets && t.isLone() {
+			p.ownMarks().lone.Add(key)
+		}
+	}
+}
+
 // valuesDown sets every stride'th of values from a row, and has lone mark just the totals that are.
 // The caller will come to the row next after this one.
 func valuesDown(row, next []total, values []float64, stride int, lone table.Rows) {
-	if hasVectors && len(row) >= leastVector {
+	if hasVectors {
 		_, _ = values[(len(row)-1)*stride], lone[(len(row)-1)/8]
 		valuesDownByVectors(&row[0], &next[0], len(row), &values[0], stride, &lone[0])
 		return
