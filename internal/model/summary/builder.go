@@ -37,6 +37,9 @@ func NewBuilder(s *plan.Summary, times []int64) *Builder {
 		group: groupsOf(s),
 		key:   grouper{whole: true},
 	}
+	if b.totals != nil && len(times) >= leastFirstTimes {
+		b.totals.firsts.room = b.limit / 8
+	}
 	if s.Kind == plan.Increase {
 		var ok bool
 		b.scanner, ok = newRiseScanner(s.Grid, s.Reach)

@@ -108,6 +108,7 @@ type sums struct {
 	terms []table.Terms
 	// histograms has a row for each group that has had one.
 	histograms [][]histogramTotal
+	firsts     firstTerms
 	term       histogram.FloatHistogram
 	adder      histogramAdder
 	// bucketRows has the pages of each group, and usual is scratch for them.
@@ -150,6 +151,9 @@ func (a *sums) resize(n int) {
 
 func (a *sums) reset() {
 	clear(a.terms)
+	for _, row := range a.firsts.rows {
+		clear(row)
+	}
 	for _, page := range a.pages {
 		for i := range page {
 			page[i] = total{sum: table.Absent()}
@@ -276,11 +280,15 @@ func addDown(row, next []total, values []float64, stride int, begun, cancelled t
 }
 
 func (a *sums) histogramAt(group, at int) *histogramTotal {
-	if group >= len(a.histograms) || a.histograms[group] == nil {
+	if !a.hasTotals(group) {
 		a.histograms = extend(a.meter, a.histograms, group+1, nil)
 		a.histograms[group] = grow(a.meter, a.histograms[group], a.times)[:a.times]
 	}
-	return &a.histograms[group][at]
+	t := &a.histograms[group][at]
+	if a.firsts.rows != nil {
+		a.beginFromFirst(t, group, at)
+	}
+	return t
 }
 
 // has reports whether a group has a value at a time.
@@ -289,7 +297,12 @@ func (a *sums) has(group, at int) bool {
 }
 
 func (a *sums) hasHistogram(group, at int) bool {
-	return group < len(a.histograms) && a.histograms[group] != nil && a.histograms[group][at].begun
+	return a.hasTotals(group) && a.histograms[group][at].begun || a.firsts.at(group, at) != nil
+}
+
+// hasTotals reports whether a group has a row of histograms' totals.
+func (a *sums) hasTotals(group int) bool {
+	return group < len(a.histograms) && a.histograms[group] != nil
 }
 
 // trimAbsent cuts the absent values off the end of a column.
@@ -314,6 +327,9 @@ func (a *sumsAt) add(group int, v float64) bool { return a.addRun(group, a.at, [
 func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool {
 	if a.counting {
 		return a.add(group, 1)
+	}
+	if a.keepFirst(group, a.at, h, merges) {
+		return true
 	}
 	if t := a.histogramAt(group, a.at); !t.undecided && (!summable(h) || !a.adder.add(t, h, merges)) {
 		t.markUndecided()

@@ -24,7 +24,7 @@ func (a *sums) fill(panes []Pane, order []int32) {
 	for first, most := 0, stripeTimes(width); first < len(panes) && width > 0; first += most {
 		a.fillColumns(r, &room, panes[first:min(first+most, len(panes))], first, order[:width])
 	}
-	for first := 0; first < len(panes) && len(a.histograms) > 0; first += cellTimes {
+	for first := 0; first < len(panes) && len(a.histograms)+len(a.firsts.rows) > 0; first += cellTimes {
 		a.fillCells(r, panes[first:min(first+cellTimes, len(panes))], first, order)
 	}
 	for at := range panes {
@@ -95,17 +95,16 @@ func valuesDown(row, next []total, values []float64, stride int, lone table.Rows
 // fillCells sets the cells of at most cellTimes panes from a time on, which have their values. It uses r as scratch.
 func (a *sums) fillCells(r *stripe, panes []Pane, first int, order []int32) {
 	for key, group := range order {
-		if int(group) >= len(a.histograms) || a.histograms[group] == nil {
+		if !a.hasTotals(int(group)) && !a.firsts.hasRow(int(group)) {
 			continue
 		}
-		row := a.histograms[group][first:][:len(panes)]
-		for j := range row {
-			switch total, p := &row[j], &panes[j]; {
-			case !total.begun:
-			case !total.undecided && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
-				r.payload = a.appendTotal(r.payload[:0], total, int(group), first+j)
-				r.cells[j] = appendCell(r.cells[j], key, r.payload)
-				if !total.several {
+		for j := range panes {
+			cell, lone, present := a.cellAt(r, int(group), first+j)
+			switch p := &panes[j]; {
+			case !present:
+			case cell != nil && !p.Has(key): // Prometheus drops a group of both floats and histograms, and warns.
+				r.cells[j] = appendCell(r.cells[j], key, cell)
+				if lone {
 					p.ownMarks().lone.Add(key)
 				}
 			case a.onUndecided != nil:
@@ -120,4 +119,18 @@ func (a *sums) fillCells(r *stripe, panes []Pane, first int, order []int32) {
 			panes[j].cells, r.cells[j] = slices.Clone(r.cells[j]), r.cells[j][:0]
 		}
 	}
+}
+
+// cellAt returns the payload of a group's histogram at a time, or nil if that is undecided. It may be in the memory of r.
+func (a *sums) cellAt(r *stripe, group, at int) (payload []byte, lone, present bool) {
+	payload = a.firsts.at(group, at)
+	if payload != nil || !a.hasTotals(group) {
+		return payload, true, payload != nil
+	}
+	total := &a.histograms[group][at]
+	if !total.begun || total.undecided {
+		return nil, false, total.begun
+	}
+	r.payload = a.appendTotal(r.payload[:0], total, group, at)
+	return r.payload, !total.several, true
 }
