@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -87,7 +88,7 @@ func (h *rolloutHost) timePass(b *testing.B, calls [][]pull.Want) {
 		require.NoError(b, err)
 		fetch := func(ctx context.Context, _ *plan.Plan, wants []pull.Want) []pull.Result {
 			results := e.Panes(schedule.With(ctx, schedule.History), h.store, h.sources, wants)
-			data, err := pull.ResultList(results).MarshalBinary()
+			data, err := wire.Marshal(pull.PanesReply{Results: results})
 			require.NoError(b, err)
 			asked, decoded, sent = asked+1, decoded+results[0].Samples, sent+int64(len(data))
 			return results

@@ -45,6 +45,17 @@ func (b *Block) MarshalBinary() ([]byte, error) { return b.AppendBinary(nil) }
 // AppendBinary implements encoding.BinaryAppender.
 func (b *Block) AppendBinary(out []byte) ([]byte, error) { return b.appendTo(out, nil) }
 
+// CodedBytes returns the room that AppendBinary needs, unless the block has holes.
+func (b *Block) CodedBytes() int {
+	code, panes := b.form()
+	size := 32 + b.keys.bytes() + code.size()
+	for i := range panes {
+		p := &panes[i]
+		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells) + len(p.lone())
+	}
+	return size
+}
+
 // appendTo appends the block, or with a patcher a patch.
 func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	kind := slices.Index(kinds, b.kind)
@@ -55,12 +66,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	if code != nil && patch != nil {
 		code, panes = nil, b.decoded()
 	}
-	size := 32 + b.keys.bytes() + code.size()
-	for i := range panes {
-		p := &panes[i]
-		size += 16 + maxColumnBytes(len(p.values)) + len(p.cells) + len(p.lone())
-	}
-	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
+	out = append(slices.Grow(out, b.CodedBytes()), blockVersion, byte(kind), byte(b.scale))
 	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Key.Partition)} {
 		out = binary.AppendUvarint(out, n)
 	}

@@ -82,7 +82,7 @@ type fields struct {
 // A CBOR map of up to mostFields entries has one byte before them: emptyMap plus their number.
 const emptyMap, mostFields = 0xa0, 23
 
-var errNoFields = errors.New("a request in parts must be a struct of few fields")
+var errNoFields = errors.New("a message in parts must be a struct of few fields")
 
 func fieldsOf(part any) (fields, error) {
 	encoded, err := Marshal(part)

@@ -81,3 +81,22 @@ func FuzzResultList(f *testing.F) {
 		}
 	})
 }
+
+func TestALargeReplyIsCodedInPlaceWithAllItsFields(t *testing.T) {
+	one := Result{Blocks: []*summary.Block{block(t, testPlan(1), pane.Span{From: 10, To: 300})}, Blank: pane.Spans{{From: 0, To: 9}}, Samples: 7}
+	reply := PanesReply{Results: slices.Repeat([]Result{one}, 1000), Along: []ResultList{{one}}, HidesBeats: true, Declined: []plan.Source{"host=a"}}
+	bulk, isLarge := reply.Bulk()
+	require.True(t, isLarge)
+	inPlace, err := wire.Marshal(reply)
+	require.NoError(t, err)
+	require.Less(t, cap(inPlace), bulk.Size+1000, "the reply has outgrown its one buffer")
+	copied, err := cbor.Marshal(reply)
+	require.NoError(t, err)
+
+	strict, err := cbor.DecOptions{DupMapKey: cbor.DupMapKeyEnforcedAPF}.DecMode()
+	require.NoError(t, err)
+	var got, want map[string]any
+	require.NoError(t, strict.Unmarshal(inPlace, &got))
+	require.NoError(t, strict.Unmarshal(copied, &want))
+	require.Equal(t, want, got)
+}

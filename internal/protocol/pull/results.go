@@ -26,9 +26,41 @@ const (
 	allResultFlags = 1<<iota - 1
 )
 
+// leastBulk is the size from which copying a reply's results costs more than coding the rest of it apart.
+const leastBulk = 64 << 10
+
+// Bulk implements wire.Bulky.
+func (r PanesReply) Bulk() (_ wire.Bulk, isLarge bool) {
+	size := r.Results.codedBytes()
+	if size < leastBulk {
+		return wire.Bulk{}, false
+	}
+	type plain PanesReply // It has no methods.
+	rest := struct {
+		plain
+		Results *struct{} `cbor:",omitempty"` // hides the other
+	}{plain: plain(r)}
+	return wire.Bulk{Field: "Results", Rest: rest, Append: r.Results.AppendBinary, Size: size}, true
+}
+
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (all ResultList) MarshalBinary() ([]byte, error) {
-	return all.appendTo(nil, func(_ int, b *summary.Block, out []byte) ([]byte, error) { return b.AppendBinary(out) })
+func (all ResultList) MarshalBinary() ([]byte, error) { return all.AppendBinary(nil) }
+
+// AppendBinary implements encoding.BinaryAppender.
+func (all ResultList) AppendBinary(out []byte) ([]byte, error) {
+	return all.appendTo(out, func(_ int, b *summary.Block, out []byte) ([]byte, error) { return b.AppendBinary(out) })
+}
+
+// codedBytes returns the room that the list's code needs, unless it has errors or many blank spans.
+func (all ResultList) codedBytes() int {
+	const resultRoom = 32
+	size := binary.MaxVarintLen32 + len(all)
+	for _, r := range all {
+		for _, b := range r.Blocks {
+			size += resultRoom + b.CodedBytes()
+		}
+	}
+	return size
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler, but that long blocks keep data: see summary.ReadBlock.
@@ -39,11 +71,7 @@ func (all *ResultList) UnmarshalBinary(data []byte) (err error) {
 
 // appendTo appends the code of the list. appendBlock is told the index of the block's result.
 func (all ResultList) appendTo(out []byte, appendBlock func(int, *summary.Block, []byte) ([]byte, error)) (_ []byte, err error) {
-	size := binary.MaxVarintLen32 + len(all)
-	for _, r := range all {
-		size += int(r.Bytes()) / 16 * 17 // A float has a tag of half a byte.
-	}
-	out = binary.AppendUvarint(slices.Grow(out, size), uint64(len(all)))
+	out = binary.AppendUvarint(slices.Grow(out, all.codedBytes()), uint64(len(all)))
 	var lastBlank pane.Spans
 	for i, r := range all {
 		if r.Err != nil {
