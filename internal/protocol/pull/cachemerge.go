@@ -10,12 +10,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 // A merger hears of no changes, and so can vouch for no pane past the stamps that it was merged at. Say one engine had an hour
 // merged at revision 5, and the other asks for it at revision 8. That one knows what changed in between, and its Since is 5 or
-// less only if nothing touched the hour.
+// less only if nothing touched the hour. If the two name different views of a shard, the shard is asked what lies between their cursors.
 //
 // Invariant 15 of docs/design.md: a merge is served again only if it meets the caller's floor for every shard, and with its positions.
 
@@ -50,23 +51,65 @@ func MergesOf(floors []Floor) string {
 	return string(name)
 }
 
-// ChangesBetween returns at least what was written to a floor's shard from a position up to the floor's At.
-// It fails unless both lie in one history.
-type ChangesBetween func(ctx context.Context, after objectlog.Position, floor Floor) (pane.Changes, error)
+// Logs is what a merger asks before it serves a merge again to floors that have their cursors.
+type Logs struct {
+	// ChangesBetween returns at least what was written to a floor's shard from a position up to the floor's At.
+	// It fails unless both lie in one history.
+	ChangesBetween func(ctx context.Context, after objectlog.Position, floor Floor) (pane.Changes, error)
+	// Confirm is the package's Confirm.
+	Confirm func(ctx context.Context, through storeapi.Positions, positions []objectlog.Position) error
+}
 
-// ChangesBetween asks the floor's own aggregator, which serves the shard already.
-func (r *Router) ChangesBetween(ctx context.Context, after objectlog.Position, floor Floor) (pane.Changes, error) {
-	ctx, cancel := context.WithTimeout(ctx, MinHedgeDelay)
-	defer cancel()
-	got, err := try(ctx, r, []string{floor.Aggregator}, nil, ShardChanges, ShardChangesRequest{Shard: floor.Shard, Region: floor.Region, AtLeast: *floor.At, After: &after})
-	return got.reply.Changed, err
+// Logs returns the real ones. Changes come from the floor's own aggregator, which serves the shard already.
+func (r *Router) Logs(store *storeapi.Client) Logs {
+	return Logs{
+		ChangesBetween: func(ctx context.Context, after objectlog.Position, floor Floor) (pane.Changes, error) {
+			ctx, cancel := context.WithTimeout(ctx, MinHedgeDelay)
+			defer cancel()
+			request := ShardChangesRequest{Shard: floor.Shard, Region: floor.Region, AtLeast: *floor.At, After: &after}
+			got, err := try(ctx, r, []string{floor.Aggregator}, nil, ShardChanges, request)
+			return got.reply.Changed, err
+		},
+		Confirm: func(ctx context.Context, through storeapi.Positions, positions []objectlog.Position) error {
+			ctx, cancel := context.WithTimeout(ctx, MinHedgeDelay)
+			defer cancel()
+			_, err := Confirm(ctx, store, through, positions)
+			return err
+		},
+	}
 }
 
 // ShareMerged is Share for a merger. The reply has Results and Reflects. All calls on one cache must have floors of the same MergesOf.
-func (c *Cache) ShareMerged(
-	ctx context.Context, p *plan.Plan, wants []Want, floors []Floor, between ChangesBetween, merge func(context.Context, []Want) PanesReply,
-) PanesReply {
-	untouched := c.compareViews(ctx, p, wants, floors, between)
+//
+// A view ends when its log loses a record that it has read, and a merge that goes by views ends with it. One that goes by cursors
+// would not, so the logs confirm it for each new caller. Otherwise an engine that had dropped its panes would get the same ones back.
+func (c *Cache) ShareMerged(ctx context.Context, p *plan.Plan, request ShardPanesRequest, logs Logs, merge func(context.Context, []Want) PanesReply) PanesReply {
+	reply, earlier := c.shareMerged(ctx, p, request.Wants, request.Floors, logs, merge)
+	isNewCaller := request.Most > 0 // The others come for a reply that was withheld.
+	if !haveCursors(request.Floors) || !isNewCaller {
+		return reply
+	}
+	through := storeapi.Positions{}
+	for _, floor := range request.Floors {
+		through[floor.At.Log] = *floor.At
+	}
+	if len(earlier) == 0 || logs.Confirm(ctx, through, earlier) == nil {
+		return reply
+	}
+	c.pool.mu.Lock()
+	for _, want := range request.Wants {
+		c.cut(want.slotIn(p), want.Span, nil)
+	}
+	c.pool.mu.Unlock()
+	reply, _ = c.shareMerged(ctx, p, request.Wants, request.Floors, logs, merge) // Any merge that it joins has begun since.
+	return reply
+}
+
+// shareMerged also returns the positions of the merges that others had begun.
+func (c *Cache) shareMerged(
+	ctx context.Context, p *plan.Plan, wants []Want, floors []Floor, logs Logs, merge func(context.Context, []Want) PanesReply,
+) (_ PanesReply, earlier []objectlog.Position) {
+	untouched := c.compareViews(ctx, p, wants, floors, logs)
 	own := newSharedFetch(context.WithTimeout(context.WithoutCancel(ctx), Timeout(schedule.PriorityOf(ctx))))
 	own.merge = &cachedMerge{floors: floors, untouched: untouched}
 	if haveCursors(floors) { // Its caller asks again for that long, once it has noticed.
@@ -77,12 +120,15 @@ func (c *Cache) ShareMerged(
 		own.merge.reflects = reply.Reflects
 		return reply.Results
 	})
-	var reflected Reflected
+	var all, ofOthers Reflected
 	for _, m := range own.merge.used {
-		reflected.Add(m.reflects...)
+		all.Add(m.reflects...)
+		if m != own.merge {
+			ofOthers.Add(m.reflects...)
+		}
 	}
 	own.merge.used, own.merge.untouched = nil, nil
-	return PanesReply{Results: results, Reflects: reflected.Positions()}
+	return PanesReply{Results: results, Reflects: all.Positions()}, ofOthers.Positions()
 }
 
 // gap is the stretch of a shard's log from an earlier merge's cursor to the caller's. place is that of the shard's floor.
@@ -120,7 +166,7 @@ func (c *Cache) heldMerges(p *plan.Plan, want Want) iter.Seq2[pane.Span, *cached
 
 // compareViews asks each shard whose floor is of another view than an earlier merge's what was written in between.
 // So a shard that moves costs one call, and not a merge of all.
-func (c *Cache) compareViews(ctx context.Context, p *plan.Plan, wants []Want, floors []Floor, between ChangesBetween) map[untouchedWant]bool {
+func (c *Cache) compareViews(ctx context.Context, p *plan.Plan, wants []Want, floors []Floor, logs Logs) map[untouchedWant]bool {
 	if !haveCursors(floors) {
 		return nil
 	}
@@ -142,7 +188,7 @@ func (c *Cache) compareViews(ctx context.Context, p *plan.Plan, wants []Want, fl
 	untouched := map[untouchedWant]bool{}
 	for g := range gaps {
 		asked.Go(func() {
-			changed, err := between(ctx, g.after, floors[g.place])
+			changed, err := logs.ChangesBetween(ctx, g.after, floors[g.place])
 			mu.Lock()
 			defer mu.Unlock()
 			for i := range wants {

@@ -16,7 +16,7 @@ func TestAMergeIsServedWithItsPositionsAndOnlyIfItMeetsEveryFloor(t *testing.T) 
 	// ask returns the revisions of the merges whose positions come with some panes. Only the second shard has changes.
 	ask := func(from, to int64, revision, since uint64) (reflected []uint64) {
 		floors := []Floor{{Stamp: Stamp{View: 1, Revision: revision}}, {Stamp: Stamp{View: 2, Revision: revision}, Since: since}}
-		reply := cache.ShareMerged(t.Context(), p, want(p, from, to), floors, nil, func(ctx context.Context, wants []Want) PanesReply {
+		reply := cache.ShareMerged(t.Context(), p, ShardPanesRequest{Wants: want(p, from, to), Floors: floors}, Logs{}, func(ctx context.Context, wants []Want) PanesReply {
 			return PanesReply{Results: c.fetch(ctx, p, wants), Reflects: []objectlog.Position{{RecordID: objectlog.RecordID{Seq: revision}}}}
 		})
 		for _, position := range reply.Reflects {

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 const (
@@ -191,5 +193,20 @@ func TestOnlyTheFirstSlicesWaitForALinkThatStaysCut(t *testing.T) {
 		}
 		require.Greater(t, took[0]-took[1], mergerPatience/2)
 		require.Zero(t, f.cost().coldStarts)
+	})
+}
+
+// The store is restored to the engines' cursors, so no floor tells that the merges have later records.
+func TestNoMergeOutlastsTheLossOfARecordThatItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptedFleet(t, 2, ampleRoom)
+		f.head.Seq = 5
+		f.pull(1)
+		f.head.Seq = 1
+		f.move(7, f.floors[7].Aggregator)
+		ctx := schedule.With(t.Context(), schedule.History)
+		reply := f.newEngine().Pull(ctx, f.plan, ShardPanesRequest{Wants: []Want{f.slicesWanted(1)}}, f.known())
+		require.Equal(t, []objectlog.Position{f.head}, reply.Reflects)
+		require.Equal(t, leastCost(2), f.cost())
 	})
 }

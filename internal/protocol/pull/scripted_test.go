@@ -3,6 +3,7 @@ package pull
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -42,6 +44,8 @@ type scriptedFleet struct {
 	mu sync.Mutex
 	// floors are as an engine's round would give them now.
 	floors []Floor
+	// head is what shards reflect, and the only position that the store confirms.
+	head objectlog.Position
 	// isLost says whether packets between two nodes are.
 	isLost func(from, to string) bool
 	// written has the times that each shard has had written since its first cursor.
@@ -148,7 +152,16 @@ func (f *scriptedFleet) merge(ctx context.Context, a *scriptedAggregator, reques
 	}
 	cache := a.caches[key]
 	f.mu.Unlock()
-	return cache.ShareMerged(ctx, f.plan, request.Wants, request.Floors, a.puller.ChangesBetween, merge)
+	return cache.ShareMerged(ctx, f.plan, request, Logs{ChangesBetween: a.puller.Logs(nil).ChangesBetween, Confirm: f.confirm}, merge)
+}
+
+func (f *scriptedFleet) confirm(_ context.Context, _ storeapi.Positions, positions []objectlog.Position) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if slices.ContainsFunc(positions, func(position objectlog.Position) bool { return position != f.head }) {
+		return ErrorOfVerdict(objectlog.Forgotten)
+	}
+	return nil
 }
 
 func (f *scriptedFleet) changes(_ context.Context, request ShardChangesRequest) (reply ShardChangesReply, _ error) {
@@ -178,7 +191,7 @@ func (f *scriptedFleet) shardPanes(ctx context.Context, id string, request Shard
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var reply PanesReply
+	reply := PanesReply{Reflects: []objectlog.Position{f.head}}
 	for _, want := range request.Wants {
 		f.sent[floor.Shard]++
 		reply.Results = append(reply.Results, Result{Blocks: []*summary.Block{f.blockOf(floor.Shard, want)}})

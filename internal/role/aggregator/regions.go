@@ -30,7 +30,7 @@ func (a *Aggregator) regionPanes(ctx context.Context, p *plan.Plan, request pull
 	if schedule.PriorityOf(ctx).Newest() {
 		cache = r.newest
 	}
-	return cache.ShareMerged(ctx, p, request.Wants, request.Floors, a.puller.ChangesBetween, merge)
+	return cache.ShareMerged(ctx, p, request, a.puller.Logs(a.store), merge)
 }
 
 func stamped(request pull.ShardPanesRequest) bool {

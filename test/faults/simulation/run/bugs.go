@@ -61,7 +61,7 @@ var bugs = []bug{
 		"l.markStale(pane.OfAll(changed.Times().Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}})...), c.asOf)",
 	}}},
 	{"a merger keeps panes past the floors that it merged them at", []edit{{
-		"internal/protocol/pull/cachemerge.go", "return merged.Stamp.Revision >= asked.Since }", "return true }",
+		"internal/protocol/pull/cachemerge.go", "return sameView && merged.Stamp.Revision >= asked.Since ||", "return sameView ||",
 	}}},
 	{"a refresh keeps panes that a late sample has changed", []edit{{
 		"internal/execution/query/raw/refresh.go", "		touched <- times\n", "		touched <- times[:0]\n",
