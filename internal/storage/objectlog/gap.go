@@ -83,6 +83,10 @@ type storedGap struct {
 	Gap
 	// Nonce identifies an epoch: the lost one if the cause is LostEpoch, and the first after it for a restore.
 	Nonce uint64 `cbor:",omitempty"`
+	// FoundIn is the nonce of the epoch that wrote the gap, if the cause is LostEpoch. Each log of samples is known to
+	// have found a setback at SharedUntil or later. Release 0.5.0 drops both.
+	FoundIn     uint64 `cbor:",omitempty"`
+	SharedUntil int64  `cbor:",omitempty"`
 	// Stranded is the segments that followed a damaged one. They are kept until the gap is cleared.
 	Stranded []segmentRange `cbor:",omitempty"`
 	// ClearedAt is the Seq of the record that cleared the gap, or 0.
@@ -216,7 +220,7 @@ func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
 func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.manifest.hasGapForDisowned(lost) {
+	if l.manifest.hasGapForDisowned(lost) || l.hasClearedGapFor(lost) {
 		return nil, nil
 	}
 	pending, found := l.findGapRecord(func(g storedGap) bool { return g.explains(lost) })
@@ -314,6 +318,9 @@ func (l *Log) WriteGap(ctx context.Context, detail string, from, to int64) error
 
 // enqueueGap must be called with l.mu held.
 func (l *Log) enqueueGap(gap *storedGap) (*Pending, error) {
+	if gap.Cause == LostEpoch {
+		gap.FoundIn = l.manifest.Epochs[len(l.manifest.Epochs)-1].ID.Nonce
+	}
 	pending, err := l.enqueue(entry{kind: gapEntry, data: mustMarshal(gap)})
 	if err != nil {
 		return nil, err

@@ -58,11 +58,14 @@ func lineageOf(nonce uint64) uint64 { return nonce & lineageMask }
 
 // nextEpoch returns the first manifest of an epoch, which ends the log before it at m.Head.
 func (m *manifest) nextEpoch(epoch uint64, gap *storedGap) *manifest {
-	id := RecordID{Seq: m.Head.Seq + 1, Nonce: randomUint64(), Time: time.Now().UnixMilli()}
+	id := RecordID{Seq: m.Head.Seq + 1, Nonce: eraAfter(m.Gaps) | randomUint64()&^eraMask, Time: time.Now().UnixMilli()}
 	if gap != nil && gap.Cause == Restored {
 		gap.Nonce = id.Nonce
 	} else {
 		id.Nonce = lineageOf(m.Head.Nonce) | id.Nonce&^lineageMask
+	}
+	if gap != nil && gap.Cause == LostEpoch {
+		gap.FoundIn = id.Nonce
 	}
 	chained := binary.BigEndian.AppendUint64(nil, m.Head.Digest)
 	id.Digest = xxhash.Sum64(binary.BigEndian.AppendUint64(chained, id.Nonce))

@@ -175,7 +175,8 @@ func (l *Log) hasUnsavedGap() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return !slices.EqualFunc(l.gaps, l.manifest.Gaps, func(a, b storedGap) bool {
-		return a.ID == b.ID && a.ClearedAt == b.ClearedAt && a.Mended == b.Mended && a.Roster.equal(b.Roster) && a.Displaced.equal(b.Displaced)
+		return a.ID == b.ID && a.ClearedAt == b.ClearedAt && a.Mended == b.Mended && a.SharedUntil == b.SharedUntil &&
+			a.Roster.equal(b.Roster) && a.Displaced.equal(b.Displaced)
 	})
 }
 

@@ -301,6 +301,40 @@ func TestARestoresWarningStaysCleared(t *testing.T) {
 	}
 }
 
+// The second return takes the first one's gap. The old heads stand for the archive of an aggregator that loads a shard later.
+func TestAnOldPositionOpensNoGapAfterALaterOneIsCleared(t *testing.T) {
+	for name, layout := range map[string]layout{"in a folder": inFolder, "in a bucket": inBucket} {
+		t.Run(name, func(t *testing.T) {
+			tellOn(t, layout, func(s *story) {
+				s.burst(0, 0)
+				before := s.copyStore()
+				var lost []objectlog.Position
+				for range 2 {
+					s.crashRawNodes(s.rng)
+					s.startRawNodes()
+					time.Sleep(time.Minute)
+					s.writeNow(0, 0)
+					heads, err := s.admin.Heads(s.ctx)
+					require.NoError(s.t, err)
+					for _, head := range heads {
+						lost = append(lost, head.Position)
+					}
+					s.revertSamples(before)
+					time.Sleep(time.Minute)
+				}
+				s.endGaps()
+				for _, p := range lost {
+					reply, err := s.admin.Confirm(s.ctx, p.Log, storeapi.ConfirmRequest{Positions: []objectlog.Position{p}})
+					require.NoError(s.t, err)
+					require.Equal(s.t, []objectlog.Verdict{objectlog.Lacking}, reply.Verdicts)
+				}
+				require.Empty(s.t, s.gaps())
+				s.reviewBursts(s.sent, s.bursts)
+			})
+		})
+	}
+}
+
 // Only a read has seen the write that the snapshot takes, and no query follows.
 func TestARoundShowsTheStoreWhatAReadHasSeen(t *testing.T) {
 	tell(t, func(s *story) {
