@@ -155,7 +155,7 @@ func TestARestartKeepsEachMinuteWhoseCoarsePaneIsOnDisk(t *testing.T) {
 func TestASavedFirstPassIsNotReadyBeforeARound(t *testing.T) {
 	c, l := restoredCoarse(t)
 	c.clock = clock.New(func() time.Time { return time.UnixMilli(c.asOf) })
-	l.coarse, l.stale = pane.Spans{{From: 1, To: c.through}}, nil
+	l.coarse, l.stale = pane.Spans{l.history(c.through)}, nil
 	held, _ := c.holdingOf(l)
 	require.False(t, held.coarse)
 	require.NotEmpty(t, held.Coverage.Coarse.Spans)
