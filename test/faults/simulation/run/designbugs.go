@@ -29,8 +29,9 @@ var designBugs = []bug{
 	{"TestPanesGoWithTheirCursor", inCollector("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
 
 	// Retention reaches no pane.
-	{"TestSummariesForgetWhatRetentionHasDeleted", inCollector("ledger.go",
-		"from := max(through-l.summary.History, l.forgottenBefore+l.summary.Reach)", "from := through - l.summary.History")},
+	{"TestSummariesForgetWhatRetentionHasDeleted", []edit{{
+		"internal/protocol/pull/swath.go", "from := max(b.Through-s.History, b.ForgottenBefore+s.Reach)", "from := b.Through - s.History",
+	}}},
 
 	// A drill keeps the store's id.
 	{"TestAnAgentPoursNothingIntoAnotherStore/while_it_runs", inLog("restore.go", "if !options.Drill {", "if true {")},
