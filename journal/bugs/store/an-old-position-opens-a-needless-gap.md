@@ -1,4 +1,4 @@
-# An old position opens a needless gap (31.25, open)
+# An old position opens a needless gap (31.25)
 
 **Found by** seed 159 of the simulation, at commit 7530e762. Any change of the code deals the seeds anew, so it need not show on another.
 
@@ -7,7 +7,12 @@
 **Cause,** from that seed's calls and by reading. The second loss took the first one's gap with it. An aggregator that loaded the shard afterwards showed a position which the first loss had taken.
 `storedGap.explains` lets a gap stand only for records of its own epoch, so the cleared gap of the second loss did not. That code is as in 0.5.0.
 
-**It can fail CI.** At aff3cf34, seed 10 failed once with the same message, on the ordinary runtime. It then passed 311 times of 311, so there is no trace, and the same cause is a guess.
+**It may have failed CI.** At aff3cf34, seed 10 failed once with the same message, on the ordinary runtime. It then passed 311 times of 311, so there is no trace, and the same cause is a guess.
 
-**A fix to try.** A gap whose span has no lower end could also stand for the records of epochs that had ended before it was written.
-It must not trust times alone: a clock that was ahead would then hide a later loss.
+**Fix.** [A cleared gap stands for the losses before it](../../decisions/a-cleared-gap-stands-for-earlier-losses.md), whatever the clocks said.
+
+**Tests.** `TestAnOldPositionOpensNoGapAfterALaterOneIsCleared` takes a whole cluster's store back twice, and then shows it the old heads. It fails without the fix, in a folder and in a bucket.
+So does `TestAClearedGapStandsForEarlierLosses`. The other tests in `objectlog/earlierloss_test.go` demand a gap for each kind of later loss. Those of a wrong clock and of a later fork were seen to fail without their conditions.
+Seed 159 was not run again, since the code has changed. Nothing proves that seed 10 had this cause.
+
+**Cost.** Two optional fields in a gap, and 16 of a nonce's random bits.
