@@ -92,7 +92,7 @@ func (m *machine) rhythmOf(p *pipeline, times []int64) *rhythm {
 	case r == nil:
 		r = c.take(m.cadenceRoom)
 		r.key, c.byKey[key] = key, r
-	case slices.Equal(r.times, floats):
+	case sameTimes(r.times, floats):
 		return r
 	}
 	c.bytes -= r.size()
@@ -107,6 +107,17 @@ func (m *machine) rhythmOf(p *pipeline, times []int64) *rhythm {
 	r.times = append(r.times, floats...)
 	c.bytes += r.size()
 	return r
+}
+
+// sameTimes is slices.Equal. Arrays are compared by the processor's vectors.
+func sameTimes(a, b []int64) bool {
+	const n = 64
+	for ; len(a) >= n && len(b) >= n; a, b = a[n:], b[n:] {
+		if *(*[n]int64)(a) != *(*[n]int64)(b) {
+			return false
+		}
+	}
+	return slices.Equal(a, b)
 }
 
 // take returns a live rhythm that has no key. Besides that one, the cadence then has at most so many bytes.

@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -118,6 +119,7 @@ type window struct {
 	// markHi are in the window, with the one before.
 	marks          []int
 	markLo, markHi int
+	falls          sharedFalls
 
 	// folding is set once one of the stacks has been started for the series.
 	folding  bool
@@ -132,7 +134,7 @@ type window struct {
 
 // bytes returns about how much memory w keeps for reuse.
 func (w *window) bytes() int {
-	return 8*cap(w.marks) + w.ranks.bytes() + 24*(cap(w.extremes.older)+cap(w.peaks.older)+cap(w.sums.older)) + 88*(cap(w.moments.older)+cap(w.smoothed.older))
+	return 8*(cap(w.marks)+cap(w.falls.all)) + w.ranks.bytes() + 24*(cap(w.extremes.older)+cap(w.peaks.older)+cap(w.sums.older)) + 88*(cap(w.moments.older)+cap(w.smoothed.older))
 }
 
 // reset readies w for the steps of p at some times, whose windows hold the floats from lo up to hi.
@@ -174,13 +176,51 @@ func (w *window) decline() (float64, bool) {
 
 func seconds(milliseconds int64) float64 { return float64(milliseconds) / 1000 }
 
+// sharedFalls are those of the run that a scan is at, which is mostly read by several tasks.
+type sharedFalls struct {
+	// of is nil between series.
+	of    *samples.Run
+	found bool
+	all   []int
+}
+
 func markFalls(w *window) {
-	v := w.run.V[w.lo:w.hi]
-	for i := 1; i < len(v); i++ {
-		if v[i] < v[i-1] {
-			w.marks = append(w.marks, w.lo+i)
+	shared := &w.falls
+	if shared.of != w.run {
+		w.marks = appendFallen(w.marks, w.run.V, w.lo, w.hi)
+		return
+	}
+	if !shared.found {
+		shared.all, shared.found = appendFallen(shared.all[:0], w.run.V, 0, len(w.run.V)), true
+	}
+	from, _ := slices.BinarySearch(shared.all, w.lo+1)
+	count, _ := slices.BinarySearch(shared.all[from:], w.hi)
+	w.marks = append(w.marks, shared.all[from:][:count]...)
+}
+
+// appendFallen appends the indexes of those floats after lo and up to hi that are less than the one before.
+func appendFallen(marks []int, v []float64, lo, hi int) []int {
+	for lo < hi {
+		lo += countRising(v[lo:hi])
+		if lo < hi {
+			marks = append(marks, lo)
 		}
 	}
+	return marks
+}
+
+// countRising returns how many floats come before the first fall. There must be one float.
+func countRising(v []float64) int {
+	n := 1
+	for ; n+4 <= len(v); n += 4 {
+		if five := v[n-1 : n+4]; five[1] < five[0] || five[2] < five[1] || five[3] < five[2] || five[4] < five[3] {
+			break
+		}
+	}
+	for n < len(v) && !(v[n] < v[n-1]) {
+		n++
+	}
+	return n
 }
 
 func markChanges(w *window) {
