@@ -202,7 +202,12 @@ func (a *sums) addRun(group, from int, values []float64) int {
 // addPlain is addRun's loop for as long as the terms are plain, and no negative one has come before. It returns how many it took.
 func addPlain(row []total, terms []table.Terms, values []float64) int {
 	row, terms = row[:len(values)], terms[:len(values)]
-	for i, v := range values {
+	i := 0
+	if hasVectors && len(values) >= 8 && isPlain(values[0]) {
+		i = addPlainByVectors(&row[0], &terms[0], &values[0], len(values), math.Float64bits(huge))
+	}
+	for ; i < len(values); i++ {
+		v := values[i]
 		if !isPlain(v) || math.Float32bits(terms[i].Negative) != 0 {
 			return i
 		}

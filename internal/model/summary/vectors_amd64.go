@@ -2,7 +2,11 @@
 
 package summary
 
-import "golang.org/x/sys/cpu"
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/pellucid-freight/terrace/internal/model/table"
+)
 
 // hasVectors is set on processors with AVX-512 and its VBMI2. The loops over floats then take eight at a time.
 // Each has a twin in Go that says what it does, and that gives the same bits. Only tests change this.
@@ -55,3 +59,8 @@ func prefetch(from *byte)
 //
 //go:noescape
 func floatsByVectors(list *float64, n int, data *byte) bool
+
+// addPlainByVectors is addPlain for whole eights of n values. Those with bits from limit on are not plain.
+//
+//go:noescape
+func addPlainByVectors(row *total, terms *table.Terms, values *float64, n int, limit uint64) int

@@ -531,3 +531,67 @@ done:
 	CMPQ  CX, $0
 	SETLE ret+24(FP)
 	RET
+
+// func addPlainByVectors(row *total, terms *table.Terms, values *float64, n int, limit uint64) int
+TEXT ·addPlainByVectors(SB), NOSPLIT, $0-48
+	MOVQ         row+0(FP), DI
+	MOVQ         terms+8(FP), BX
+	MOVQ         values+16(FP), SI
+	MOVQ         n+24(FP), CX
+	VPBROADCASTQ limit+32(FP), Z20
+	START_TOTALS
+	MOVQ         ABSENT, AX
+	VPBROADCASTQ AX, Z21
+	MOVQ         $const_loneMark, AX
+	VPBROADCASTQ AX, Z22
+
+	// Terms has Negative in its low half, and Fractions in the next byte.
+	MOVL         $0xffffffff, AX
+	VPBROADCASTQ AX, Z30
+	INCQ         AX
+	VPBROADCASTQ AX, Z31
+	XORL         DX, DX
+	ANDQ         $-8, CX
+	JMP          more
+
+eight:
+	VMOVUPD   (SI)(DX*8), Z23
+	VMOVDQU64 (BX)(DX*8), Z29
+	VPCMPUQ   $5, Z20, Z23, K1
+	VPTESTMQ  Z30, Z29, K2
+	KORTESTB  K1, K2
+	JNZ       done
+
+	VRNDSCALEPD $11, Z23, Z24
+	VCMPPD      $4, Z24, Z23, K1
+	VPORQ       Z31, Z29, K1, Z29
+	VMOVDQU64   Z29, (BX)(DX*8)
+
+	VMOVUPD   (DI), Z24
+	VMOVUPD   64(DI), Z26
+	VMOVAPD   Z24, Z25
+	VPERMT2PD Z26, Z16, Z24
+	VPERMT2PD Z26, Z17, Z25
+
+	// Z24 has the sums and Z25 the compensations. K1 has the totals that begin.
+	VPCMPEQQ Z21, Z24, K1
+	TWO_SUM
+	VADDPD   Z28, Z25, Z25
+	VMOVAPD  Z23, K1, Z26
+	VMOVAPD  Z22, K1, Z25
+
+	VMOVAPD   Z26, Z24
+	VPERMT2PD Z25, Z18, Z24
+	VPERMT2PD Z25, Z19, Z26
+	VMOVUPD   Z24, (DI)
+	VMOVUPD   Z26, 64(DI)
+	ADDQ      $128, DI
+	ADDQ      $8, DX
+
+more:
+	CMPQ DX, CX
+	JLT  eight
+
+done:
+	MOVQ DX, ret+40(FP)
+	RET

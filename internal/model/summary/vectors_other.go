@@ -2,6 +2,8 @@
 
 package summary
 
+import "github.com/pellucid-freight/terrace/internal/model/table"
+
 // hasVectors is never set here, so nothing calls the loops below. See vectors_amd64.go.
 var hasVectors = false
 
@@ -22,3 +24,5 @@ func valuesDownByVectors(_, _ *total, _ int, _ *float64, _ int, _ *byte) {}
 func prefetch(*byte) {}
 
 func floatsByVectors(*float64, int, *byte) bool { return false }
+
+func addPlainByVectors(*total, *table.Terms, *float64, int, uint64) int { return 0 }
