@@ -132,6 +132,19 @@ func unpack[N int64 | float64](dst []N, c *intColumn, lo, hi int) []N {
 	return dst[:len(dst)+hi-lo]
 }
 
+// unpackFloats is unpack, eight values at a time if the processor can.
+func unpackFloats(dst []float64, c *intColumn, lo, hi int) []float64 {
+	eights := (hi - lo) / 8
+	if !hasVectors || eights < 2 {
+		return unpack(dst, c, lo, hi)
+	}
+	dst = slices.Grow(dst, hi-lo)
+	out, bit, rest := dst[len(dst):][:8*eights], uint(lo)*c.width, lo+8*eights
+	_ = c.packed[uint(rest-1)*c.width>>3+7]
+	unpackByVectors(&out[0], eights, &c.packed[bit>>3], bit&7, c.width, c.base+int64(lo)*c.slope, c.slope)
+	return unpack(dst[:len(dst)+len(out)], c, rest, hi)
+}
+
 // scrapeTimes is the last whole column of times that a cursor decoded. The series of one scrape are neighbours
 // in a segment and have the same column, so most copy it.
 type scrapeTimes struct {
@@ -188,7 +201,7 @@ func (c *floatColumn) appendTo(dst []float64, lo, hi int) []float64 {
 		}
 		return dst
 	}
-	dst = unpack(dst, &c.ints, lo, hi)
+	dst = unpackFloats(dst, &c.ints, lo, hi)
 	if scale := c.scale; scale != 1 {
 		for i := len(dst) - (hi - lo); i < len(dst); i++ {
 			dst[i] /= scale
