@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -104,6 +103,8 @@ type sums struct {
 	pages  [][]total
 	shift  uint
 	groups int
+	// room may be nil.
+	room *Room
 	// terms has those of each time.
 	terms []table.Terms
 	// histograms has a row for each group that has had one.
@@ -141,7 +142,7 @@ func (a *sums) resize(n int) {
 		return
 	}
 	size := a.times << a.shift
-	totals := slices.Repeat([]total{{sum: table.Absent()}}, more*size)
+	totals := a.room.absentTotals(more * size)
 	a.pages = grow(a.meter, a.pages, len(a.pages)+more)
 	a.bytes += int64(len(totals)) * int64(unsafe.Sizeof(total{}))
 	for page := range more {
