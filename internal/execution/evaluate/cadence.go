@@ -3,7 +3,6 @@ package evaluate
 import (
 	"slices"
 	"sync"
-	"unsafe"
 )
 
 const (
@@ -13,14 +12,7 @@ const (
 	maxRhythmBytes = 512 << 10
 	// cadenceBytes holds the rhythms of all the pods that a host has in such a swath.
 	cadenceBytes = 2 << 20
-	// rhythmOverhead is a rhythm's own size, and its places in a cadence.
-	rhythmOverhead = 320
 )
-
-// rhythmBytes returns the size of a rhythm with so many floats and beats.
-func rhythmBytes(floats, beats int) int {
-	return rhythmOverhead + 8*floats + int(unsafe.Sizeof(beat{}))*beats
-}
 
 // cadence holds a call's stretches. The series of one target have their floats at the same times, in all its metrics,
 // so most find the searches and divisions done. A scan meets the targets in turns, once for each bucket of a histogram.
@@ -38,7 +30,7 @@ type cadence struct {
 // cadences is used only by calls of many times, so it is empty on a node that just keeps up.
 var cadences = sync.Pool{New: func() any { return &cadence{byKey: map[rhythmKey]*rhythm{}} }}
 
-// rhythmKey has all that beats depend on, but of the floats' times only a few.
+// rhythmKey has all that a rhythm depends on, but of the floats' times only a few.
 type rhythmKey struct {
 	// steps is the first of the task's times, which do not change during a call.
 	steps               *int64
@@ -48,18 +40,6 @@ type rhythmKey struct {
 	floats, omitted     int
 	first, middle, last int64
 }
-
-// rhythm is the beats of the series with some times.
-type rhythm struct {
-	key rhythmKey
-	// times are those of the floats in any window.
-	times []int64
-	// Of a plateau, beats have only the first time.
-	beats   []beat
-	plateau plateau
-}
-
-func (r *rhythm) size() int { return rhythmBytes(cap(r.times), cap(r.beats)) }
 
 func (c *cadence) size() int {
 	if c == nil {
@@ -96,15 +76,7 @@ func (m *machine) rhythmOf(p *pipeline, times []int64) *rhythm {
 		return r
 	}
 	c.bytes -= r.size()
-	r.times = r.times[:0] // A rhythm that a panic leaves half made matches no series.
-	r.plateau = m.findPlateau(times)
-	if r.plateau.empty() {
-		r.beats = w.appendBeats(r.beats[:0], times, m.from, m.to, w.lo)
-	} else {
-		r.beats = w.appendBeats(r.beats[:0], times, m.from, r.plateau.from+1, w.lo)
-		r.beats = w.appendBeats(r.beats, times, r.plateau.to, m.to, w.lo)
-	}
-	r.times = append(r.times, floats...)
+	r.set(w, times)
 	c.bytes += r.size()
 	return r
 }

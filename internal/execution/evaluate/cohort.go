@@ -24,6 +24,12 @@ type cohort struct {
 	usable bool
 }
 
+// beat is a window with two floats or more. At indexes the task's times.
+type beat struct {
+	stretch
+	at, lo, hi int32
+}
+
 // shape is the times of a series' floats in a memo. The first edge of them are samples, and the others the ends of outlines.
 type shape struct {
 	t        []int64
@@ -221,4 +227,20 @@ func (w *rows) newCohort(key cohortKey) *cohort {
 	endsInPast := func(b beat) bool { return int(b.hi) <= before }
 	c.usable = c.usable && !slices.ContainsFunc(c.beats, endsInPast) && (len(c.beats) > 0 || t.memoUse == nil)
 	return c
+}
+
+// beatsOf returns the beats of a run that needs only times. It reports false if evaluate might find the column constant.
+func (m *machine) beatsOf(p *pipeline, run *samples.Run, times []int64) (beats []beat, varies bool) {
+	w, span := &m.window, p.reads(times[0], times[len(times)-1])
+	m.from, m.to = 0, len(times)
+	w.place(p, run, times, search(run.T, span.From), search(run.T, span.To+1))
+	if len(times) > 2 && m.inCore(p, times) {
+		return nil, false
+	}
+	for i := range m.windows(p, times) {
+		if w.count() >= 2 {
+			beats = append(beats, beat{w.stretch(), int32(i), int32(w.lo), int32(w.hi)})
+		}
+	}
+	return beats, true
 }

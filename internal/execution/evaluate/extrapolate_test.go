@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	written "github.com/pellucid-freight/terrace/internal/model/series"
@@ -88,7 +89,7 @@ func TestSwathsOfPodsThatComeAndGoEqualThePrometheusEngine(t *testing.T) {
 		store, oracle := openStore(t, all...), memoryOf(t, all...)
 		require.NoError(t, store.Sync(nil))
 		var summaries []*plan.Summary
-		for _, input := range []string{"rate(x[2h])", "increase(x[2h])", "rate(x[2h] offset 7m)", "delta(x[90m])", "rate(x[5m])"} {
+		for _, input := range []string{"rate(x[2h])", "increase(x[2h])", "rate(x[2h] offset 7m)", "delta(x[90m])", "rate(x[5m])", "rate(x[100s])"} {
 			summaries = append(summaries, &plan.Summary{Kind: plan.Series, Input: input},
 				&plan.Summary{Kind: plan.Sum, Input: input, Grouping: plan.Grouping{Labels: []string{"le"}}})
 		}
@@ -101,12 +102,17 @@ func TestSwathsOfPodsThatComeAndGoEqualThePrometheusEngine(t *testing.T) {
 			s.Grid = pane.Grid{minute}
 			wants = append(wants, want(s, 3*hour, 6*hour))
 		}
-		for i, got := range e.Panes(t.Context(), store, hostA, wants) {
-			s, query := summaries[i], summaries[i].Input
+		var results [][]pull.Result
+		evaluate.WithAndWithoutVectors(func() { results = append(results, e.Panes(t.Context(), store, hostA, wants)) })
+		for i, s := range summaries {
+			query := s.Input
 			if s.Kind == plan.Sum {
 				query = "sum by (le) (" + query + ")"
 			}
-			compare(t, query, askPrometheus(t, oracle, query, s.Grid.Times(wants[i].Span)), read(t, s, got), false)
+			answers := askPrometheus(t, oracle, query, s.Grid.Times(wants[i].Span))
+			for _, got := range results {
+				compare(t, query, answers, read(t, s, got[i]), false)
+			}
 		}
 	}
 }
