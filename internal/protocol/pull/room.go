@@ -70,6 +70,23 @@ func (r *Room) share(use roomUse) (size, taken int64) {
 	}
 }
 
+// setHeld needs mu.
+func (r *Room) setHeld(m *merge, bytes int64) {
+	if m.use == forSlices {
+		r.sliced += bytes - m.held
+	}
+	r.used, m.held = r.used-m.held+bytes, bytes
+}
+
+// handOver takes up to so many bytes of m out of the room, and leaves them charged to the node. The caller must give back those that it returns.
+func (r *Room) handOver(m *merge, bytes int64) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bytes = min(bytes, m.held)
+	r.setHeld(m, m.held-bytes)
+	return bytes
+}
+
 // resize lets m hold so many bytes, or says why not.
 func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 	r.mu.Lock()
@@ -79,10 +96,7 @@ func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 	switch {
 	case bytes <= max(m.held, own, room.Cap(taken-m.held)):
 		if r.hold.Add(bytes-m.held) == nil {
-			if m.use == forSlices {
-				r.sliced += bytes - m.held
-			}
-			r.used, m.held = r.used-m.held+bytes, bytes
+			r.setHeld(m, bytes)
 			return nil
 		}
 	case len(m.times) == 1 && bytes > room.Cap(0):
