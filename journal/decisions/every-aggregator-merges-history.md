@@ -68,7 +68,7 @@ The six mergers of a region's live panes were its first six aggregators by name,
 The six are now spaced evenly through the region's list. That goes by names and not by addresses, and has not been measured.
 
 Roots failed 15 to 41 times for each engine, and the log named an aggregator of that machine that "does not answer". So one missed ping to one of 355 shards sends a whole slice to the regions.
-That likely explains the first run's too. **It is open:** a merger should ask such a shard again before it gives up.
+That likely explains the first run's too. A merger now [asks such a shard again](fail-by-the-shard.md).
 
 Also open: in the first run, engines that were restarted while the plan was partial came back with 5% of its history, for 17%.
 A checkpoint lists fresh and stale panes, and not those of the first pass. So a restart in the second pass loses what that has yet to replace.
