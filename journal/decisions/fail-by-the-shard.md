@@ -90,7 +90,7 @@ Merges stay cached for 12 minutes, and give way only to each other while they ha
 
 | Change | Gain |
 |---|---|
-| A shard's files have a part for each slice | Four slices read 21,875 bytes of a file of that size, where they had read and decoded 87,500. The largest summaries have eight. |
+| A shard's files have a part for each slice | Four slices read 21,875 bytes of a file of that size, where they had read and decoded 87,500. By arithmetic the largest summaries have up to eight. |
 | An engine's full batch ends with a whole slice | One merge for a slice, and not two. It was not timed. |
 
 The rig's shards have their swaths in memory, so it shows neither. On the fleet the first shard has a swath long before the last.
