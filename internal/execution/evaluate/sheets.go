@@ -204,10 +204,12 @@ func (r *scanner) readSheet(ctx context.Context, snapshot *samples.Snapshot, sca
 	sh, before := h.sheet, h.sheet.bytes
 	r.begin(scan)
 	room := r.sheets.limit.Load() - r.sheets.used.Load() - r.sheetGrowth + before
-	err := guard.Run(func() error { return r.refresh(ctx, sh, snapshot, h.spanFor(scan, panes.To), room) })
+	lasting, stop := forLaterCalls(ctx)
+	defer stop()
+	err := guard.Run(func() error { return r.refresh(lasting, sh, snapshot, h.spanFor(scan, panes.To), room) })
 	if err != nil { // Any cause but room comes up again in the scan.
 		h.sheet = nil
-		if ctx.Err() != nil {
+		if lasting.Err() != nil {
 			h.sheet = newSheet(h.name.metric)
 		}
 		return false
