@@ -38,13 +38,9 @@ func (o outcome) hasFailed() bool { return !o.isUntried && query.IsUndefined(o.e
 func (o outcome) isUnknown() bool { return o.err != nil && !o.hasFailed() }
 
 // outcomesAt returns a rule's at some consecutive times of its group, in order. It charges the results to the hold of ctx.
-func (r *Ruler) outcomesAt(ctx context.Context, v output, times []time.Time, writesBefore time.Time) (all []outcome) {
-	r.eachOutcome(ctx, v, times, writesBefore, func(o outcome) error {
-		all = append(all, o)
-		return nil
-	})
-	slices.SortFunc(all, func(a, b outcome) int { return a.at.Compare(b.at) })
-	return all
+func (r *Ruler) outcomesAt(ctx context.Context, v output, times []time.Time, writesBefore time.Time) []outcome {
+	s := &sweep{ruler: r, rule: v, writesBefore: writesBefore}
+	return s.collect(ctx, times)
 }
 
 // eachOutcome calls take once for each time, beginning with the newest. Once take has returned an error, the rest are unknown for that.
@@ -53,7 +49,7 @@ func (r *Ruler) eachOutcome(ctx context.Context, v output, times []time.Time, wr
 	s.evaluate(ctx, times)
 }
 
-// sweep is one call of eachOutcome.
+// sweep finds a rule's outcomes at some times.
 type sweep struct {
 	ruler        *Ruler
 	rule         output
@@ -61,12 +57,27 @@ type sweep struct {
 	take         func(outcome) error
 	// stop is why no more queries are made.
 	stop error
+	// live is nil unless other rules wait for the sweep.
+	live *liveSweep
+}
+
+// collect returns the outcomes in order.
+func (s *sweep) collect(ctx context.Context, times []time.Time) (all []outcome) {
+	s.take = func(o outcome) error {
+		all = append(all, o)
+		return nil
+	}
+	s.evaluate(ctx, times)
+	slices.SortFunc(all, func(a, b outcome) int { return a.at.Compare(b.at) })
+	return all
 }
 
 // evaluate goes through some times from the newest. If that end is blocked, it goes through the rest from the oldest.
 func (s *sweep) evaluate(ctx context.Context, times []time.Time) {
 	rest, why := s.walk(ctx, times, cutNewest, 0)
-	rest, _ = s.walk(ctx, rest, cutOldest, unknownInARow-1)
+	if !s.live.isHoldingUp() || !s.live.hasLostRange {
+		rest, _ = s.walk(ctx, rest, cutOldest, unknownInARow-1)
+	}
 	for _, at := range rest {
 		s.give(outcome{at: at, err: why, isUntried: true})
 	}
@@ -83,7 +94,7 @@ func cutOldest(times []time.Time, n int) (part, rest []time.Time) { return times
 func (s *sweep) walk(ctx context.Context, times []time.Time, cut func([]time.Time, int) (part, rest []time.Time), unknown int) (_ []time.Time, err error) {
 	// steps is the most that one query may have. An instant follows each failure, since the next would often fail too.
 	all := len(times)
-	steps, isWary := all, unknown > 0
+	steps, isWary := all, unknown > 0 || s.live != nil && s.live.expectsFailure
 	for len(times) > 0 && unknown < unknownInARow && s.stop == nil {
 		n := min(steps, len(times))
 		if isWary || !s.rule.spec.AllowsRange {
@@ -96,6 +107,7 @@ func (s *sweep) walk(ctx context.Context, times []time.Time, cut func([]time.Tim
 				times = rest
 			} else {
 				steps, isWary = n/2, steps == all
+				s.live.noteLostRange()
 			}
 			continue
 		}
@@ -110,6 +122,10 @@ func (s *sweep) walk(ctx context.Context, times []time.Time, cut func([]time.Tim
 			unknown = 0
 		}
 		s.give(o)
+		s.live.note(o)
+		if o.isUnknown() && s.live.isHoldingUp() {
+			break
+		}
 	}
 	return times, err
 }
