@@ -35,10 +35,11 @@ func (r *Ruler) isCutOff(now time.Time, v view) bool {
 	return now.Sub(r.cutOffAt) < resendEvery
 }
 
-// isolation is what ledgers must know of their engine.
+// isolation is what ledgers must know of their engine, and what they tell it.
 type isolation struct {
 	cutOff atomic.Bool
-	mu     sync.Mutex
+	takings
+	mu sync.Mutex
 	// inherited has when the alerts that the engine has taken over were last sent before that.
 	inherited map[origin]time.Time
 	swept     time.Time
@@ -122,6 +123,7 @@ func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Re
 	if err != nil || response.StatusCode/100 != 2 {
 		return response, err
 	}
+	engine.noteTaken(notices)
 	for _, n := range sent {
 		l.note(n)
 		if l.active != nil {

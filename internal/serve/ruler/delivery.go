@@ -27,6 +27,8 @@ const (
 type Delivery struct {
 	// Mute is set if no Alertmanager takes them, and Slow if they may be queuing for one.
 	Mute, Slow bool
+	// Failing is set if each Alertmanager of some set has failed its last request, or is slow to answer for alerts.
+	Failing bool
 	// Reached counts the sets of Alertmanagers that are not lost, and Proven those that have lately taken every request.
 	Reached, Proven int
 	// Vouched is set if each Alertmanager that takes them has shown a fresh voucher of an absent engine.
@@ -49,6 +51,8 @@ type alertmanager struct {
 	ledger
 	// took is how long it took for the last alerts.
 	took time.Duration
+	// posting is when the request for alerts began that it has yet to answer, or zero.
+	posting time.Time
 	// since is when its requests began to fail, or else to succeed. It is zero before the first.
 	since     time.Time
 	isFailing bool
@@ -56,10 +60,13 @@ type alertmanager struct {
 
 func (c *courier) postAlerts(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
 	began, to := time.Now(), c.at(request.URL.String())
+	c.mu.Lock()
+	to.posting = began
+	c.mu.Unlock()
 	response, err := to.post(ctx, client, request, &c.isolation)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	to.took = time.Since(began)
+	to.took, to.posting = time.Since(began), time.Time{}
 	to.note(began, response, err)
 	return response, err
 }
@@ -97,6 +104,7 @@ func (c *courier) Delivery() (d Delivery) {
 	isFound, lacksVoucher := map[string]bool{}, false
 	for _, set := range c.sets {
 		var reached, proven int
+		isFailing := true
 		for _, address := range set.Alertmanagers() {
 			isFound[address.String()] = true
 			a := c.at(address.String())
@@ -108,11 +116,13 @@ func (c *courier) Delivery() (d Delivery) {
 			if !a.isFailing && !a.since.IsZero() && lasted >= muteAfter { // By then every engine has seen it return.
 				proven = 1
 			}
+			isFailing = isFailing && (a.isFailing || !a.posting.IsZero() && time.Since(a.posting) >= slowDelivery)
 			d.Slow, d.Vouched = d.Slow || a.took >= slowDelivery, d.Vouched || isVouched
 			lacksVoucher = lacksVoucher || !isVouched && !a.isFailing
 			c.mu.Unlock()
 		}
 		d.Reached, d.Proven = d.Reached+reached, d.Proven+proven
+		d.Failing = d.Failing || isFailing
 	}
 	d.Mute, d.Vouched = d.Reached == 0, d.Vouched && !lacksVoucher
 	c.mu.Lock()

@@ -311,7 +311,7 @@ func (r *Ruler) tell(ctx context.Context, peers []wire.Peer, all []*mirrored) {
 // takeMirrored takes up what other engines have sent of a rule, until this one has evaluated it. The store has
 // nothing of a built-in rule, so that goes on doing so. Nor does the store say which incidents are yet to be replayed,
 // so those are always taken up: another engine may have found them just before it left the rule.
-// It returns when the first of the firing alerts would expire, or else a time after any.
+// It returns when the first of the firing alerts would expire, or else a time after any. A late page may never have arrived, so it counts as expired.
 func (a *alerting) takeMirrored() (expires time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -348,6 +348,9 @@ func (a *alerting) takeMirrored() (expires time.Time) {
 		a.takeIncidents(key, taken, isReplayed)
 		if sent.State == rules.StateFiring && sent.ValidUntil.Before(expires) {
 			expires = sent.ValidUntil
+		}
+		if sent.State == rules.StateFiring && !sent.ended.IsZero() && sent.lateBy > 0 {
+			expires = earlier(expires, now)
 		}
 	}
 	return expires

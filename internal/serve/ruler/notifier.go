@@ -63,6 +63,8 @@ type Notifier interface {
 	SetCutOff(bool)
 	// Inherit says that an alert which is about to be sent only repeats another engine's, or one from before a restart.
 	Inherit(alert *notifier.Alert, sentAgo time.Duration)
+	// WasTaken reports whether any Alertmanager has taken an alert of this engine with some link and start.
+	WasTaken(link string, starts time.Time) bool
 }
 
 // Check fails if the flags, or the file that they name, are invalid.

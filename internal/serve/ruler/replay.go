@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/rules"
@@ -11,6 +12,7 @@ import (
 // Alertmanager has one state for each alert, and notifies nobody of one that passes before it looks. So incidents that are
 // found late are shown to it one after another, each with its true start and end, and with a rest between them.
 // No incident and no rest is shown for longer than it truly lasted, so a replay never falls further behind.
+// The exception is a late incident that no Alertmanager has taken: its turn begins only once one has.
 
 // replayWithin is the most by which an alert's earlier incidents put off its newest. They share it equally, and a quarter
 // of each one's turn is its rest. That shows a single one for longer than Alertmanager's default group_wait.
@@ -125,12 +127,31 @@ func (all replays) bytes() (total int64) {
 	return total
 }
 
+// mayBeOwed reports whether an echo is of a late page that is still to be made up. A punctual one fares as in Prometheus.
+func (a *alert) mayBeOwed(due time.Time) bool {
+	return a.State == rules.StateFiring && a.lateBy > 0 && !a.doubtful && due.Sub(a.ended) < restoreWithin
+}
+
 // advanceReplays sends what they have come to once the evaluation for a time is due.
 func (a *alerting) advanceReplays(due time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var changed []*alert
+	// After a failure, that is time for a repeat and its answer. What is still not taken then is routed nowhere.
+	mayBeLost, link := time.Since(a.ruler.currentView().deliveryFailed) < 2*retryEvery, sync.OnceValue(a.link)
 	for key, p := range a.replays {
+		shown := p.shown()
+		if shown.isUnsent { // The group's other rules are still running.
+			shown.lateBy = max(shown.lateBy, due.Sub(shown.FiredAt))
+			continue
+		}
+		if mayBeLost && shown.mayBeOwed(due) && !a.ruler.notifier.WasTaken(link(), shown.FiredAt) {
+			shown.lateBy = due.Sub(shown.FiredAt)
+			if a.ruler.env.Now().Sub(shown.LastSentAt) >= retryEvery {
+				changed = append(changed, shown)
+			}
+			continue
+		}
 		next := p.advance(a.alerts.active(key), due, a.ruler.env.Now())
 		if p.resting == nil && len(p.echoes) == 0 {
 			delete(a.replays, key)

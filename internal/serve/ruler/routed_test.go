@@ -31,10 +31,15 @@ alerting:
 type routes struct {
 	to  *engine
 	cut map[string]*atomic.Bool
+	// hangs has a request over a link that is cut wait for its timeout.
+	hangs *atomic.Bool
 }
 
 func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
 	if r.cut[request.URL.Hostname()].Load() {
+		if r.hangs.Load() {
+			<-request.Context().Done()
+		}
 		return nil, errDown
 	}
 	return r.to.RoundTrip(request)
@@ -44,7 +49,7 @@ func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
 func (w *world) startRouted(id string) routes {
 	file := filepath.Join(w.t.TempDir(), "alerting.yaml")
 	require.NoError(w.t, os.WriteFile(file, []byte(routedConfig), 0o600))
-	links := routes{cut: map[string]*atomic.Bool{"pages": {}, "tickets": {}}}
+	links := routes{cut: map[string]*atomic.Bool{"pages": {}, "tickets": {}}, hangs: new(atomic.Bool)}
 	var stop func()
 	w.notifierOf = func(e *engine) Notifier {
 		links.to = e

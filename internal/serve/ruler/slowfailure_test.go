@@ -66,3 +66,24 @@ func TestNewTimesThatFailSlowlyLoseNoEarlierPage(t *testing.T) {
 		require.Equal(t, 1, w.pagesOf("Errors"))
 	})
 }
+
+// A group's pages are sent once all its rules have run, which may take longer than a late incident is shown.
+func TestALatePageWaitsOutASlowRuleOfItsGroup(t *testing.T) {
+	t.Parallel()
+	for takes := 10 * time.Second; takes <= 30*time.Second; takes += 4 * time.Second {
+		inWorld(t, 1, func(w *world) {
+			w.withLateIncident(errorsAlert + `, {record: slow, expr: vector(1)}`)
+			w.interceptQueries(func(ctx context.Context, request query.Request) (*query.Answer, error) {
+				if request.Query == "vector(1)" {
+					await.Sleep(ctx, takes)
+				}
+				return w.answer(ctx, request)
+			})
+			w.set(faults{})
+			time.Sleep(3 * time.Minute)
+			w.requirePages("Errors 0 resolved")
+			turns := w.turnsOf("Errors")
+			require.InDelta(t, scrapeInterval, turns[1].at.Sub(turns[0].at), float64(time.Second))
+		})
+	}
+}

@@ -1,0 +1,114 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/rules"
+	"github.com/stretchr/testify/require"
+)
+
+const criticalErrors = `{alert: Errors, expr: errors > 0, labels: {severity: critical}}`
+
+// withLateIncident returns just before a backlog comes, with an incident of one evaluation that is over.
+func (w *world) withLateIncident(rule string) {
+	w.incident(70*time.Second, 85*time.Second)
+	w.install(time.Minute+time.Second, groupOf("g", rule))
+	w.set(faults{stalled: true})
+	time.Sleep(75 * time.Second)
+}
+
+func TestALatePageOutlastsAnOutageOfAlertmanager(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{40 * time.Second, 10 * time.Minute} {
+		for _, hangs := range []bool{false, true} {
+			for engines := 1; engines <= 2; engines++ {
+				t.Run(fmt.Sprint(outage, hangs, engines), func(t *testing.T) {
+					inWorld(t, 0, func(w *world) {
+						var all []routes
+						for id := range engines {
+							all = append(all, w.startRouted(fmt.Sprint(id)))
+						}
+						w.withLateIncident(criticalErrors)
+						for _, links := range all {
+							links.hangs.Store(hangs)
+							links.cut["pages"].Store(true)
+						}
+						w.set(faults{})
+						time.Sleep(outage)
+						for _, links := range all {
+							links.cut["pages"].Store(false)
+						}
+						time.Sleep(time.Minute)
+						w.requirePages("Errors 0 resolved")
+						turns := w.turnsOf("Errors")
+						require.Len(t, turns, 2)
+						require.InDelta(t, scrapeInterval, turns[1].at.Sub(turns[0].at), float64(time.Second), "it is shown for as long as it lasted")
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestALatePageThatNoAlertmanagerTookIsSentByTheNextEngine(t *testing.T) {
+	t.Parallel()
+	for after := 30 * time.Second; after < 45*time.Second; after += 2 * time.Second {
+		inWorld(t, 0, func(w *world) {
+			links := w.startRouted("0")
+			w.withLateIncident(criticalErrors)
+			links.cut["pages"].Store(true)
+			w.set(faults{})
+			time.Sleep(after)
+			w.startRouted("1")
+			time.Sleep(time.Minute)
+			w.requirePages("Errors 0 resolved")
+			turns := w.turnsOf("Errors")
+			require.GreaterOrEqual(t, turns[1].at.Sub(turns[0].at), scrapeInterval-retryEvery-time.Second)
+		})
+	}
+}
+
+func TestALostAlertmanagerHoldsNoLatePageThatAnotherTook(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		w.startRouted("0").cut["tickets"].Store(true)
+		w.withLateIncident(criticalErrors)
+		w.set(faults{})
+		time.Sleep(40 * time.Second)
+		w.requirePages("Errors 0 resolved")
+	})
+}
+
+func TestALatePageThatIsRoutedNowhereIsNotKept(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		links := w.startRouted("0")
+		w.withLateIncident(errorsAlert)
+		links.cut["pages"].Store(true)
+		w.set(faults{})
+		time.Sleep(40 * time.Second)
+		links.cut["pages"].Store(false)
+		time.Sleep(time.Minute)
+		sent := w.engines["0"].mirror.of(w.engines["0"].definitions()[0].specs[0].id)
+		require.Len(t, sent, 1)
+		for _, last := range sent {
+			require.Equal(t, rules.StateInactive, last.State)
+		}
+	})
+}
+
+func TestALatePageThatIsNeverTakenIsGivenUp(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		links := w.startRouted("0")
+		links.cut["pages"].Store(true)
+		w.withLateIncident(criticalErrors)
+		w.set(faults{})
+		time.Sleep(restoreWithin + time.Minute)
+		links.cut["pages"].Store(false)
+		time.Sleep(time.Minute)
+		w.requirePages()
+	})
+}
