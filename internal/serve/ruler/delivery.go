@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"maps"
+	"math/bits"
 	"net/http"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	probeEvery = muteAfter / 4
 	// slowDelivery is how long a request may take before alerts are taken to queue behind it.
 	slowDelivery = time.Second
+	// mostPadding is more than a packet of any link.
+	mostPadding = 16 << 10
 )
 
 // Delivery is how an engine's alerts fare.
@@ -29,11 +32,18 @@ type Delivery struct {
 	Mute, Slow bool
 	// Failing is set if each Alertmanager of some set has failed its last request, or is slow to answer for alerts.
 	Failing bool
-	// Reached counts the sets of Alertmanagers that are not lost, and Proven those that have lately taken every request.
-	Reached, Proven int
+	// Reached has the sets of Alertmanagers that are not lost, and Proven those that have lately taken every request.
+	Reached, Proven Sets
 	// Vouched is set if each Alertmanager that takes them has shown a fresh voucher of an absent engine.
 	Vouched bool
 }
+
+// Sets has a bit for each of some sets of Alertmanagers, by its place in the configuration. Those from the 64th on share one.
+type Sets uint64
+
+func setAt(place int) Sets { return 1 << min(place, 63) }
+
+func (s Sets) count() int { return bits.OnesCount64(uint64(s)) }
 
 // courier is Prometheus's notifier, and what its requests have shown.
 type courier struct {
@@ -53,6 +63,9 @@ type alertmanager struct {
 	took time.Duration
 	// posting is when the request for alerts began that it has yet to answer, or zero.
 	posting time.Time
+	// padding is the size of the last request for alerts that failed, until one as large has passed. Empty posts are padded to it,
+	// since a link may lose only large packets, and an engine that has left its groups has no alerts to try it with.
+	padding int64
 	// since is when its requests began to fail, or else to succeed. It is zero before the first.
 	since     time.Time
 	isFailing bool
@@ -67,23 +80,31 @@ func (c *courier) postAlerts(ctx context.Context, client *http.Client, request *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	to.took, to.posting = time.Since(began), time.Time{}
-	to.note(began, response, err)
+	to.note(began, request.ContentLength, response, err)
+	if to.isFailing {
+		to.padding = min(request.ContentLength, mostPadding)
+	}
 	return response, err
 }
 
 func (c *courier) postErrands(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
 	began, to := time.Now(), c.at(request.URL.String())
-	response, err := to.vouchers.post(ctx, client, request)
+	c.mu.Lock()
+	padding := to.padding
+	c.mu.Unlock()
+	response, err := to.vouchers.post(ctx, client, request, padding)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	to.note(began, response, err)
+	to.note(began, padding, response, err)
 	return response, err
 }
 
-func (a *alertmanager) note(began time.Time, response *http.Response, err error) {
+func (a *alertmanager) note(began time.Time, bytes int64, response *http.Response, err error) {
 	hasFailed := err != nil || response.StatusCode/100 != 2
 	if hasFailed {
 		a.vouchers.noteFailure()
+	} else if bytes >= a.padding {
+		a.padding = 0
 	}
 	if a.since.IsZero() || hasFailed != a.isFailing {
 		a.since, a.isFailing = began, hasFailed
@@ -102,8 +123,7 @@ func (c *courier) at(address string) *alertmanager {
 // Delivery also forgets the Alertmanagers that are no longer found.
 func (c *courier) Delivery() (d Delivery) {
 	isFound, lacksVoucher := map[string]bool{}, false
-	for _, set := range c.sets {
-		var reached, proven int
+	for place, set := range c.sets {
 		isFailing := true
 		for _, address := range set.Alertmanagers() {
 			isFound[address.String()] = true
@@ -111,17 +131,16 @@ func (c *courier) Delivery() (d Delivery) {
 			c.mu.Lock()
 			lasted, isVouched := time.Since(a.since), a.vouchers.areFresh()
 			if !a.isFailing || lasted < muteAfter {
-				reached = 1
+				d.Reached |= setAt(place)
 			}
 			if !a.isFailing && !a.since.IsZero() && lasted >= muteAfter { // By then every engine has seen it return.
-				proven = 1
+				d.Proven |= setAt(place)
 			}
 			isFailing = isFailing && (a.isFailing || !a.posting.IsZero() && time.Since(a.posting) >= slowDelivery)
 			d.Slow, d.Vouched = d.Slow || a.took >= slowDelivery, d.Vouched || isVouched
 			lacksVoucher = lacksVoucher || !isVouched && !a.isFailing
 			c.mu.Unlock()
 		}
-		d.Reached, d.Proven = d.Reached+reached, d.Proven+proven
 		d.Failing = d.Failing || isFailing
 	}
 	d.Mute, d.Vouched = d.Reached == 0, d.Vouched && !lacksVoucher

@@ -33,6 +33,8 @@ type routes struct {
 	cut map[string]*atomic.Bool
 	// hangs has a request over a link that is cut wait for its timeout.
 	hangs *atomic.Bool
+	// loses, if it is set, picks more requests that fail.
+	loses *atomic.Pointer[func(*http.Request) bool]
 }
 
 func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -42,6 +44,9 @@ func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		return nil, errDown
 	}
+	if loses := r.loses.Load(); loses != nil && (*loses)(request) {
+		return nil, errDown
+	}
 	return r.to.RoundTrip(request)
 }
 
@@ -49,7 +54,7 @@ func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
 func (w *world) startRouted(id string) routes {
 	file := filepath.Join(w.t.TempDir(), "alerting.yaml")
 	require.NoError(w.t, os.WriteFile(file, []byte(routedConfig), 0o600))
-	links := routes{cut: map[string]*atomic.Bool{"pages": {}, "tickets": {}}, hangs: new(atomic.Bool)}
+	links := routes{cut: map[string]*atomic.Bool{"pages": {}, "tickets": {}}, hangs: new(atomic.Bool), loses: new(atomic.Pointer[func(*http.Request) bool])}
 	var stop func()
 	w.notifierOf = func(e *engine) Notifier {
 		links.to = e
@@ -89,6 +94,44 @@ func TestAnEngineThatLosesARoutedAlertmanagerLeavesItsGroups(t *testing.T) {
 	}
 }
 
+func TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsThoughTheOtherIsFlaky(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		all := []routes{w.startRouted("0"), w.startRouted("1")}
+		for _, links := range all {
+			var requests atomic.Int64
+			links.loses.Store(new(func(r *http.Request) bool { return r.URL.Hostname() == "tickets" && requests.Add(1)%3 == 0 }))
+		}
+		groups, pages := criticalGroups()
+		w.scrape(1, "broken", oneFor(time.Minute, 0))
+		w.install(time.Minute, groups...)
+		all[1].cut["pages"].Store(true)
+		time.Sleep(time.Minute)
+		w.requirePages(pages...)
+	})
+}
+
+func TestAnEngineWhoseLinkPassesOnlySmallRequestsLeavesItsGroupsUntilItHeals(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		w.startRouted("0")
+		links := w.startRouted("1")
+		groups, pages := criticalGroups()
+		w.scrape(1, "broken", oneFor(time.Minute, 0))
+		w.install(time.Minute, groups...)
+		links.loses.Store(new(func(r *http.Request) bool { return r.ContentLength > 100 }))
+		time.Sleep(time.Minute)
+		w.requirePages(pages...)
+		for range 300 {
+			time.Sleep(time.Second)
+			require.Len(t, w.engines["0"].currentView().candidates, 1)
+		}
+		links.loses.Store(nil)
+		time.Sleep(muteAfter)
+		require.Len(t, w.engines["0"].currentView().candidates, 2)
+	})
+}
+
 func TestNoGroupMovesIfAllEnginesLoseOneAlertmanager(t *testing.T) {
 	t.Parallel()
 	inWorld(t, 0, func(w *world) {
@@ -125,7 +168,7 @@ func TestACutOffEngineFindsItsVoucherAtRoutedAlertmanagers(t *testing.T) {
 func (e *engine) SendErrand(errand Errand) {
 	body := fmt.Appendf(nil, `[{"annotations": {"errand": %q}}]`, errand.notice().Annotations.Get("errand"))
 	request := httptest.NewRequestWithContext(e.w.t.Context(), http.MethodPost, "http://alertmanager/api/v2/alerts", bytes.NewReader(body))
-	response, err := e.ledger.vouchers.post(e.w.t.Context(), &http.Client{Transport: e}, request)
+	response, err := e.ledger.vouchers.post(e.w.t.Context(), &http.Client{Transport: e}, request, 0)
 	if err == nil {
 		_ = response.Body.Close()
 	}
