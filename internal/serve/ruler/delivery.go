@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/bits"
@@ -36,6 +37,8 @@ type Delivery struct {
 	Reached, Proven Sets
 	// Vouched is set if each Alertmanager that takes them has shown a fresh voucher of an absent engine.
 	Vouched bool
+	// Clock is the earliest time that the Alertmanagers which answer can have now. It is zero if none has told its own.
+	Clock time.Time
 }
 
 // Sets has a bit for each of some sets of Alertmanagers, by its place in the configuration. Those from the 64th on share one.
@@ -66,6 +69,8 @@ type alertmanager struct {
 	// padding is the size of the last request for alerts that failed, until one as large has passed. Empty posts are padded to it,
 	// since a link may lose only large packets, and an engine that has left its groups has no alerts to try it with.
 	padding int64
+	// date is the time that its last reply stated, or zero. That reply came at datedAt.
+	date, datedAt time.Time
 	// since is when its requests began to fail, or else to succeed. It is zero before the first.
 	since     time.Time
 	isFailing bool
@@ -106,6 +111,10 @@ func (a *alertmanager) note(began time.Time, bytes int64, response *http.Respons
 	} else if bytes >= a.padding {
 		a.padding = 0
 	}
+	a.date, a.datedAt = time.Time{}, time.Now()
+	if !hasFailed {
+		a.date, _ = http.ParseTime(response.Header.Get("Date"))
+	}
 	if a.since.IsZero() || hasFailed != a.isFailing {
 		a.since, a.isFailing = began, hasFailed
 	}
@@ -137,6 +146,10 @@ func (c *courier) Delivery() (d Delivery) {
 				d.Proven |= setAt(place)
 			}
 			isFailing = isFailing && (a.isFailing || !a.posting.IsZero() && time.Since(a.posting) >= slowDelivery)
+			if !a.date.IsZero() {
+				clock := a.date.Add(time.Since(a.datedAt))
+				d.Clock = earlier(cmp.Or(d.Clock, clock), clock)
+			}
 			d.Slow, d.Vouched = d.Slow || a.took >= slowDelivery, d.Vouched || isVouched
 			lacksVoucher = lacksVoucher || !isVouched && !a.isFailing
 			c.mu.Unlock()

@@ -33,6 +33,8 @@ type routes struct {
 	cut map[string]*atomic.Bool
 	// hangs has a request over a link that is cut wait for its timeout.
 	hangs *atomic.Bool
+	// ahead is the error of the time that the Alertmanagers' replies state, in nanoseconds.
+	ahead *atomic.Int64
 	// loses, if it is set, picks more requests that fail.
 	loses *atomic.Pointer[func(*http.Request) bool]
 }
@@ -47,14 +49,21 @@ func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
 	if loses := r.loses.Load(); loses != nil && (*loses)(request) {
 		return nil, errDown
 	}
-	return r.to.RoundTrip(request)
+	response, err := r.to.RoundTrip(request)
+	if err == nil {
+		response.Header.Set("Date", time.Now().Add(time.Duration(r.ahead.Load())).UTC().Format(http.TimeFormat))
+	}
+	return response, err
 }
 
 // startRouted starts an engine with the real notifier, and two Alertmanagers that get different alerts.
 func (w *world) startRouted(id string) routes {
 	file := filepath.Join(w.t.TempDir(), "alerting.yaml")
 	require.NoError(w.t, os.WriteFile(file, []byte(routedConfig), 0o600))
-	links := routes{cut: map[string]*atomic.Bool{"pages": {}, "tickets": {}}, hangs: new(atomic.Bool), loses: new(atomic.Pointer[func(*http.Request) bool])}
+	links := routes{
+		cut:   map[string]*atomic.Bool{"pages": {}, "tickets": {}},
+		hangs: new(atomic.Bool), ahead: new(atomic.Int64), loses: new(atomic.Pointer[func(*http.Request) bool]),
+	}
 	var stop func()
 	w.notifierOf = func(e *engine) Notifier {
 		links.to = e
