@@ -35,6 +35,14 @@ func (mark *backupMark) logBucket(backup bucket.Bucket, log int) bucket.Bucket {
 	return bucket.WithPrefix(backup, copiesDir+mark.Store.Prefix+logDir(log))
 }
 
+// version returns the latest of its manifests' versions, so that whichever release can open the store can restore its backup.
+func (mark *backupMark) version() (latest byte) {
+	for _, log := range mark.Logs {
+		latest = max(latest, log.Manifest.readIn)
+	}
+	return latest
+}
+
 // BackupInfo describes a backup.
 type BackupInfo struct {
 	Store StoreID
@@ -79,7 +87,7 @@ func (s *Store) Backup(ctx context.Context, to bucket.Bucket, progress Progress)
 	if err != nil {
 		return BackupInfo{}, err
 	}
-	return mark.info(), create(ctx, to, backupKey, encode(backupMagic, mark))
+	return mark.info(), create(ctx, to, backupKey, encodeIn(mark.version(), backupMagic, mark))
 }
 
 func (s *Store) checkNotUpgrading(ctx context.Context) error {

@@ -69,9 +69,14 @@ func openEnvelope(kind magic, object []byte) ([]byte, error) {
 }
 
 // encode returns an object whose body is a value in CBOR.
-func encode(kind magic, value any) []byte {
+func encode(kind magic, value any) []byte { return encodeIn(kind.version(), kind, value) }
+
+// encodeIn is encode for a value that has no field of a later version than some one.
+func encodeIn(version byte, kind magic, value any) []byte {
 	body := mustMarshal(value)
-	return endEnvelope(append(beginEnvelope(kind, len(body)), body...))
+	buffer := beginEnvelope(kind, len(body))
+	buffer[len(kind)] = version
+	return endEnvelope(append(buffer, body...))
 }
 
 func mustMarshal(value any) []byte {

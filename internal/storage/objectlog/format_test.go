@@ -42,6 +42,22 @@ func TestVersion1StillOpens(t *testing.T) {
 	assert.Equal(t, []string{"a", "b", "c"}, restored(t, version1(t, "backup"), replace).texts())
 }
 
+func TestABackupHasTheVersionOfItsStoresNewestManifest(t *testing.T) {
+	memory := version1(t, "store")
+	versionOfBackup := func() byte {
+		store, err := objectlog.Open(t.Context(), memory)
+		require.NoError(t, err)
+		backup := buckettest.NewMemory()
+		_, err = store.Backup(t.Context(), backup, nil)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"a", "b", "c"}, restored(t, backup, replace).texts())
+		return withoutChecksum(t, backup, "backup")[4]
+	}
+	require.EqualValues(t, 1, versionOfBackup())
+	mustTake(t, memory).Close()
+	require.EqualValues(t, 3, versionOfBackup(), "this release has served one of its logs")
+}
+
 // enveloped returns the keys of the objects that this package reads, which a Machine's are not.
 func enveloped(memory *buckettest.Memory) []string {
 	return slices.DeleteFunc(memory.Keys(""), func(key string) bool {

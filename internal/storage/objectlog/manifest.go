@@ -39,6 +39,9 @@ type manifest struct {
 	Digests []digest `cbor:"9,keyasint"`
 
 	Gaps []storedGap `cbor:"10,keyasint"`
+
+	// readIn is the version of the object that it was decoded from. Only a backup needs it.
+	readIn byte
 }
 
 // epochStart is the first record of an epoch.
@@ -150,6 +153,7 @@ func decodeManifest(object []byte, n name) (*manifest, error) {
 	if m.Name != n || !m.valid() {
 		return nil, fmt.Errorf("%w: malformed manifest", ErrDamaged)
 	}
+	m.readIn = object[len(manifestMagic)]
 	return m, nil
 }
 

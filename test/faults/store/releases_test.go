@@ -102,3 +102,18 @@ func (f sharedFolder) hasLogged(text string) bool {
 	log, err := os.ReadFile(f.path("raw.log"))
 	return err == nil && strings.Contains(string(log), text)
 }
+
+func TestAnEarlierReleaseRestoresThisOnesBackupOfItsStore(t *testing.T) {
+	for name, release := range map[string]peers.Program{"0.4.0": peers.FourthRelease, "0.4.1": peers.FifthRelease, "0.5.0": peers.SixthRelease} {
+		t.Run(name, func(t *testing.T) {
+			f := newSharedFolder(t)
+			old, store := f.release(release), f.path("raw", "store")
+			f.limits(old, cluster.File(t, "limits.yaml", "series_per_team: 1111"))
+			f.run(terrace(t), "backup", store, f.path("backup"))
+			require.NoError(t, os.RemoveAll(f.path("raw")))
+
+			f.run(old, "restore", f.path("backup"), store)
+			require.Contains(t, f.limits(old), "1111")
+		})
+	}
+}
