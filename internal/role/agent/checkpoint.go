@@ -168,6 +168,17 @@ func (a *Agent) saveState() {
 	}
 }
 
+// isCheckpointDue reports whether the write-ahead log is large for a start to read, or to keep in memory if the disk is full then.
+// The caller holds changing.
+func (a *Agent) isCheckpointDue() bool {
+	isDue := a.wal.IsLarge()
+	_ = a.local.use(func(store disk.Samples) error { // One that is unusable has asked for a checkpoint itself.
+		isDue = isDue || store.IsSyncDue()
+		return nil
+	})
+	return isDue
+}
+
 // runCheckpoints saves the copy now and then, and replaces it if it turns out to be damaged.
 func (a *Agent) runCheckpoints(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute}

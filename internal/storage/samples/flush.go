@@ -76,6 +76,8 @@ func (s *Store) flush() error {
 	}
 	segments := slices.DeleteFunc(slices.Concat(s.segments, written), func(s *segment) bool { return slices.Contains(replaced, s) })
 	slices.SortStableFunc(segments, func(a, b *segment) int { return cmp.Compare(a.partition(), b.partition()) })
+	_, bytes := s.head.state()
+	s.unsynced.Add(bytes)
 	s.mu.Lock()
 	s.segments, s.head = segments, s.head.next(s.keyRoom.Load())
 	s.mu.Unlock()

@@ -20,7 +20,7 @@ func TestASegmentThatFailedToSyncIsNeverCalledDurable(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, s.Sync([]byte("before")))
 	require.NoError(t, s.Add([]series.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a"), Samples: []series.Sample{{T: 1000, F: 1}}}}))
-	segments, err := s.flushed()
+	segments, _, err := s.flushed()
 	require.NoError(t, err)
 	defer release(segments)
 

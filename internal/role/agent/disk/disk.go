@@ -55,6 +55,8 @@ type Samples interface {
 	// CopiesEnd returns a time after every sample of an HA replica, or 0 if there is none.
 	CopiesEnd() int64
 	Sync(note []byte) error
+	// IsSyncDue reports whether the samples since the last Sync would soon be too many to add again on a full disk.
+	IsSyncDue() bool
 	Note() []byte
 	Trim(before int64) error
 	// Fitting returns the time from which the samples before another take no more than so many bytes, or 0 if all do.

@@ -153,4 +153,6 @@ func (s store) Err() error { return s.disk.read(s.disk.intact) }
 
 func (store) Bytes() (memory, disk int64) { return 0, 0 }
 
+func (store) IsSyncDue() bool { return false }
+
 func (store) Close() error { return nil }
