@@ -110,7 +110,9 @@ func TestAnEpochWhoseManifestIsLostIsAGap(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.take().write(t, "a")
 		noDeleting := buckettest.NewFaulty(w, when(buckettest.Delete, "", buckettest.Fault{Err: buckettest.ErrInjected}))
-		mustTake(t, noDeleting).write(t, "b")
+		second := mustTake(t, noDeleting)
+		second.write(t, "b")
+		second.Close() // An owner that saw the loss would leave a note of it, which gives the gap another cause.
 		w.Lose(w.Keys("/0/manifest/")[2:]...)
 
 		o := w.take()
