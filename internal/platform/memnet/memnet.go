@@ -84,7 +84,7 @@ func (n *Network) Count(method string) int {
 	return n.calls["/peer/v2/"+method]
 }
 
-// Client returns one whose requests carry an identity, as its certificate would.
+// Client returns one whose requests carry an identity, as its certificate would. A request's context may add a scope.
 func (n *Network) Client(caller wire.Identity) *http.Client {
 	return &http.Client{Transport: dialer{n, caller}}
 }
@@ -125,7 +125,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if p == nil || p.ctx.Err() != nil {
 		return nil, syscall.ECONNREFUSED
 	}
-	ctx, cancel := context.WithCancel(wire.WithCaller(p.ctx, d.caller))
+	ctx, cancel := context.WithCancel(wire.WithScope(wire.WithCaller(p.ctx, d.caller), wire.CallerScope(r.Context())))
 	body, pipe := io.Pipe()
 	context.AfterFunc(ctx, func() { pipe.CloseWithError(io.ErrUnexpectedEOF) })
 	detach := context.AfterFunc(r.Context(), cancel)

@@ -88,6 +88,8 @@ type machine struct {
 	binding    *storeapi.Binding
 	// skew is how far its wall clock is ahead.
 	skew atomic.Int64
+	// scope, if it is set, has the sources on its certificate.
+	scope atomic.Pointer[wire.Scope]
 	// maxCallBytes, unless it is 0, is the size above which the store finds its calls too large.
 	maxCallBytes atomic.Int64
 
@@ -155,6 +157,9 @@ func (i intercepted) RoundTrip(r *http.Request) (resp *http.Response, failure er
 	if waits {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
+	}
+	if scope := i.machine.scope.Load(); scope != nil {
+		r = r.WithContext(wire.WithScope(r.Context(), *scope))
 	}
 	if limit := i.machine.maxCallBytes.Load(); limit > 0 && r.ContentLength > limit {
 		return refusalWith(wire.Errorf(wire.TooLarge, "the call is too large"))

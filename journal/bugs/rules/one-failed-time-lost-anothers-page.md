@@ -16,4 +16,4 @@ for the whole patience. One that waits for a gap, or that was never tried, is no
 
 **Tests.** `TestATimeThatFailsLosesNoOtherTimesPage`, `TestNoPageIsLostOrFalseUnderFaultsInPairs`.
 
-**Cost.** A rule that always fails makes an instant query for each open time, about nine at 15 s.
+**Cost.** A rule that always fails makes an instant query for each open time, about nine at 15 s. One that fails slowly [held up its group](a-slow-failure-held-up-its-group.md).

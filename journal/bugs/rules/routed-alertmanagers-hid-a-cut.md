@@ -17,7 +17,4 @@ and nobody would run half. Both releases understand `Mute`, so the count only se
 
 **Cost.** One request every 2.5 s from each engine to each Alertmanager. Engines that have each lost another set keep their groups, and lose those alerts.
 
-**What is left.** A new tester lost 5 of 8 pages in two more ways, which 0.5.0 has too. No fix has been tried for either.
-
-- One engine loses the Alertmanager that pages, while another fails now and then for all. No engine has then proven more sets than that one reaches. Comparing the sets, and not their counts, should mend it.
-- A link passes empty posts and loses those with alerts. Each empty post then ends the run of failures.
+A later tester lost pages in [two more ways](an-engine-kept-groups-that-it-could-not-page-for.md).

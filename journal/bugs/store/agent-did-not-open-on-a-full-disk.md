@@ -6,6 +6,6 @@
 
 **Fix.** Until the first checkpoint is tried, a head that finds the disk full stays in memory, up to a quarter of `--max-memory`.
 
-**Left.** A log whose samples take more than that still needs free disk.
+A log whose samples took more than that [still needed free disk](a-busy-agent-did-not-open-on-a-full-disk.md).
 
 **Test.** `TestALogCanBeReplayedOnAFullDisk`, which fails without the fix.

@@ -1,0 +1,31 @@
+# A late page was resolved before it had arrived (32.31)
+
+**Found by** a model testing the ruler's fixes. Release 0.5.0 has it too.
+
+**How it showed.** A host was 75 s late, and had an incident of 30 s. No engine reached Alertmanager for 40 s from its backlog on. It never paged,
+though Alertmanager was up during the incident.
+
+**Cause.** A late incident that is over is shown to Alertmanager for as long as it lasted. That time ran from when the engine found it, whether or not the page arrived.
+
+**The same mistake,** found by reading: pages are sent once all of a group's rules have run, and the time ran meanwhile. Behind a rule that took 10 s, an incident of 15 s was shown for 5.
+
+**Fix.** The time begins only when the page is sent. It begins again for as long as delivery is failing and no Alertmanager has taken the page, and the page is then repeated every 5 s.
+An engine that takes such a page over sends it at once. The wait ends an hour after the incident, like all making up.
+
+- A page is known by its rule's link and its start, since relabelling changes neither.
+- Delivery is failing while each Alertmanager of some set has failed its last request, or has not answered for a second, and for 10 s after.
+- A punctual alert fares as in Prometheus.
+
+| Option | Outcome |
+|---|---|
+| Wait while any set is lost | Argued. A broken Alertmanager for tickets would delay resolves at the one that pages, and the pages behind them. |
+| Wait until the page is taken | Argued. One that relabelling drops would be kept for the whole hour. |
+| Leave the next engine to send it with its next evaluation | Tried. It was shown for 1 s of 15. |
+
+**Tests.** `TestALatePageOutlastsAnOutageOfAlertmanager`, `TestALatePageThatNoAlertmanagerTookIsSentByTheNextEngine` and `TestALatePageWaitsOutASlowRuleOfItsGroup` fail without the fix.
+Three more in `undelivered_test.go` bound the wait. The tester's script lost the page before the fix, and got one page after it, in one run each.
+
+**Cost.** During an outage of Alertmanager, late pages are sent six times as often, and keep their memory. An engine keeps about 50 bytes for an hour for each rule and start that it has delivered.
+Engines do not share what was taken. So one that takes a group over during such an outage shows a delivered page again, which pages twice if it had expired.
+
+**What is left.** A page counts as taken once any Alertmanager has taken any alert of its rule with the same start. It can still be lost for a second set, or in a second request of over 256 alerts.
