@@ -52,9 +52,15 @@ func (c *Client) Headers(ctx context.Context, log int, request HeadersRequest) (
 	return call(ctx, c, Headers, log, request)
 }
 
-// Sources returns rows of a log's table of sources.
+// Sources returns rows of a log's table of sources. They may share their Metrics, which must not be changed.
 func (c *Client) Sources(ctx context.Context, log int, request SourcesRequest) (SourcesReply, error) {
-	return call(ctx, c, Sources, log, request)
+	request.SharesMetrics = true
+	reply, err := call(ctx, c, Sources, log, request)
+	if err != nil {
+		return reply, err
+	}
+	err = reply.restoreMetrics()
+	return reply, err
 }
 
 // AppendCatalog adds a record to the catalog's log, or fails with Conflict unless its last record is the one at after.

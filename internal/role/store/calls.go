@@ -259,7 +259,13 @@ func sources(ctx context.Context, log *samplelog.Log, request storeapi.SourcesRe
 	default:
 		reply.Sources = snapshot.Sources(request.Shards...)
 	}
+	if request.SharesMetrics {
+		reply.ShareMetrics()
+	}
 	bytes := rowBytes * len(reply.Sources)
+	for _, set := range reply.MetricSets {
+		bytes += metricBytes * len(set)
+	}
 	for _, row := range reply.Sources {
 		bytes += metricBytes * len(row.Metrics)
 	}
