@@ -309,13 +309,14 @@ func (s *silences) endLookUp(unread map[plan.Source]int64, err error) {
 }
 
 // report describes some overdue sources, and those that were silent at the last round, or nearly.
-func (s *silences) report(overdue []pane.Progress, regions map[string]string) census.Report {
+// Presumed stands for what is known of sources that have yet to be counted.
+func (s *silences) report(overdue []pane.Progress, presumed map[plan.Source]census.Source, regions map[string]string) census.Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var sources []census.Source
-	searching := s.hasUnseen
+	sources := slices.Collect(maps.Values(presumed))
+	searching := s.hasUnseen || len(presumed) > 0
 	for name, h := range s.sources {
-		if !h.removed {
+		if _, isPresumed := presumed[name]; !h.removed && !isPresumed {
 			sources = append(sources, census.Source{Name: string(name), Live: h.until > s.now+census.SilentAhead, Silent: h.silent})
 			searching = searching || h.unsearched
 		}

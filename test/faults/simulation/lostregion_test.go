@@ -185,3 +185,22 @@ func TestALostHostIsReadAFewTimesWhateverTheNumberOfEngines(t *testing.T) {
 		})
 	}
 }
+
+// Five minutes after their last samples, hosts stop counting as behind. The ruler would take the region for sound if they did not then count as silent.
+func TestALostRegionStaysNamedThoughItsHostsCannotBeCounted(t *testing.T) {
+	beforeLosingARegion(t, 1, []string{shortOfEast, hourOfAll, shortOfAll}, func(l lostRegion) {
+		defer l.holdReads(func(m message) bool { return !m.priority.Newest() })()
+		l.cutWest(true)
+		l.goOn(l.east, 30*time.Second)
+		for range 16 {
+			l.goOn(l.east, 30*time.Second)
+			now := time.Now().UnixMilli()
+			a, err := l.all("engine")[0].engine.Queries.Query(l.ctx, query.Request{Query: shortOfAll, Start: now, End: now, MaxLag: time.Minute, Origin: query.FromSummary})
+			require.NoError(l.t, err)
+			require.Equal(l.t, len(l.west)*hostsPerAgent, a.SourcesBehind+a.SourcesSilent)
+			warnings, _ := a.Notes(shortOfAll)
+			require.Contains(l.t, fmt.Sprint(warnings), `12 of 12 sources in region "west"`)
+			a.Close()
+		}
+	})
+}
