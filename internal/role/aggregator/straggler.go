@@ -10,8 +10,9 @@ import (
 // See journal/decisions/stragglers-are-raced.md.
 
 const (
-	// An agent straggles once it has taken stragglerFactor times what the others took for as many sources, and at least stragglerWait.
-	stragglerFactor, stragglerWait = 8, 2 * time.Second
+	// An agent straggles once nearly all others have answered, and it has taken stragglerFactor times what the slowest of them
+	// took for as many sources, and at least stragglerWait. Against their mean, any agent that had to queue for a core would.
+	stragglerFactor, stragglerWait = 4, 5 * time.Second
 	// One in racedShare of a merge's contributors may be raced for that.
 	racedShare = 16
 	// stragglerMemory is how long an agent that was overdue, and lost its race, is raced at once.
@@ -21,15 +22,15 @@ const (
 // stragglers picks those of one merge of history. If it is nil, no agent is one. It is safe for concurrent use.
 type stragglers struct {
 	mu sync.Mutex
-	// left is how many more may be raced.
-	left int
-	// took is the sum of the times of the agents that have answered, and sources that of their sources.
-	took    time.Duration
-	sources int
+	// most may be raced, and raced have been.
+	most, raced int
+	// answers counts those of agents, and slowest is the longest that one took for each source.
+	answers int
+	slowest time.Duration
 }
 
 func newStragglers(contributors int) *stragglers {
-	return &stragglers{left: 1 + contributors/racedShare}
+	return &stragglers{most: 1 + contributors/racedShare}
 }
 
 func (s *stragglers) noteAnswer(e entrant, took time.Duration) {
@@ -38,22 +39,23 @@ func (s *stragglers) noteAnswer(e entrant, took time.Duration) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.took += took
-	s.sources += e.sources
+	s.answers++
+	s.slowest = max(s.slowest, took/time.Duration(e.sources))
 }
 
-// picks reports whether an agent that has been at work for some time is to be raced now.
-func (s *stragglers) picks(e entrant, waited time.Duration) bool {
+// picks reports whether an agent that has been at work for some time is to be raced now. So many are at work, with it.
+func (s *stragglers) picks(e entrant, waited time.Duration, atWork int) bool {
 	if s == nil {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isSlow := s.sources > 0 && waited >= max(stragglerWait, stragglerFactor*s.took/time.Duration(s.sources)*time.Duration(e.sources))
-	if s.left == 0 || !isSlow && !e.lost.isRecent() {
+	isLeftBehind := atWork <= s.most && atWork < s.answers
+	isSlow := isLeftBehind && waited >= max(stragglerWait, stragglerFactor*s.slowest*time.Duration(e.sources))
+	if s.raced == s.most || !isSlow && !e.lost.isRecent() {
 		return false
 	}
-	s.left--
+	s.raced++
 	return true
 }
 

@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"math"
+	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -71,26 +73,57 @@ func TestAStragglerThatHasRecoveredIsSoonLeftToItself(t *testing.T) {
 
 func TestABusyShardIsNotSentToTheStore(t *testing.T) {
 	const agents, swaths = 2 * swathFanOut, 3
-	for name, c := range map[string]struct {
-		isSlow   func(agent int) bool
-		standIns int
-	}{
-		"all agents are slow": {func(int) bool { return true }, 0},
-		"half of them are":    {func(agent int) bool { return agent%2 == 0 }, swaths * (1 + agents/racedShare)},
+	for name, isSlow := range map[string]func(agent int) bool{
+		"all agents are slow": func(int) bool { return true },
+		"half of them are":    func(agent int) bool { return agent%2 == 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				pullSwath := w.swathsOf(agents, swaths)
 				for i := range agents {
-					if c.isSlow(i) {
+					if isSlow(i) {
 						w.agents[strconv.Itoa(i)].afterEvaluating = func() { time.Sleep(20 * time.Second) }
 					}
 				}
 				for n := range int64(swaths) {
 					pullSwath(n)
 				}
-				require.LessOrEqual(w, w.standInRuns(), c.standIns)
+				require.Zero(w, w.standInRuns())
 			})
 		})
 	}
+}
+
+func TestAShardThatWasOverdueAsAWholeIsNotRacedAsAWhole(t *testing.T) {
+	inWorld(t, func(w *world) {
+		pullSwath := w.swathsOf(swathFanOut, 2)
+		for _, a := range w.agents {
+			a.afterEvaluating = func() { time.Sleep(time.Minute) }
+		}
+		pullSwath(0)
+		require.Equal(w, swathFanOut, w.standInRuns())
+		for _, a := range w.agents {
+			a.set(func() { a.afterEvaluating = func() { time.Sleep(time.Second) } })
+		}
+		pullSwath(1)
+		require.Equal(w, swathFanOut+1+swathFanOut/racedShare, w.standInRuns())
+	})
+}
+
+// The agents share a few machines with those of other shards. Most calls find a core at once, and the rest wait for seconds.
+func TestAgentsThatQueueForCoresAreNoStragglers(t *testing.T) {
+	const agents, swaths = 7 * swathFanOut, 5
+	inWorld(t, func(w *world) {
+		pullSwath := w.swathsOf(agents, swaths)
+		for i := range agents {
+			rng := rand.New(rand.NewPCG(uint64(i), 1))
+			w.agents[strconv.Itoa(i)].afterEvaluating = func() {
+				time.Sleep(time.Duration(float64(8*time.Second) * math.Pow(rng.Float64(), 6)))
+			}
+		}
+		for n := range int64(swaths) {
+			pullSwath(n)
+		}
+		require.Zero(w, w.standInRuns())
+	})
 }
