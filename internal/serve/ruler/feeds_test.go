@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/rulegroup"
 )
 
+// A read of a feed leaves out what rules have written: see the engine's TestTheRulerLooksForLateSamplesOnlyInWhatSendersWrite.
 func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 	for expr, want := range map[string]string{
 		`rate(a[1m]) > 1`: "a: host job",
@@ -25,10 +26,10 @@ func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 		`a or on (job) b`:                               "a: job; b: host job",
 		`label_replace(a, "host", "$1", "job", "(.*)")`: "a: job",
 		`a > on (job) group_left () avg by (job) (a)`:   "a: job",
-		`max_over_time(by_host[5m:])`:                   "a: host",
-		`relabelled`:                                    "b: host",
-		`ALERTS{alertname="Other"}`:                     "c: host job",
-		`cyclic`:                                        "c: job",
+		`max_over_time(by_host[5m:])`:                   "a: host; by_host (recorded): host job",
+		`relabelled`:                                    "b: host; relabelled (recorded): host job",
+		`ALERTS{alertname="Other"}`:                     "c: host job; Other ALERTS (recorded): host job",
+		`cyclic`:                                        "c: job; cyclic (recorded): job",
 		`vector(1)`:                                     "",
 		`count by (host) ({__name__=~"by_host|sent"}) `: `a: host; by_host|sent: host`,
 	} {
@@ -39,12 +40,12 @@ func TestAFeedCarriesTheLabelsThatNothingMixes(t *testing.T) {
 		d := link(defined)[0]
 		var got []string
 		for _, f := range d.feeds[d.specs[4].id] {
-			if f.isRecorded {
-				continue
-			}
 			var values []string
 			for _, m := range f.selector {
 				values = append(values, m.Value)
+			}
+			if f.isRecorded {
+				values = append(values, "(recorded)")
 			}
 			carried := slices.DeleteFunc([]string{"host", "job"}, func(name string) bool { return !f.carried.Has(name) })
 			got = append(got, strings.TrimSpace(strings.Join(values, " ")+": "+strings.Join(carried, " ")))

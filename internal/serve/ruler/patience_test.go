@@ -125,15 +125,23 @@ func TestAnAlertOverVeryManySeriesWaitsOnlyIfAHostIsLate(t *testing.T) {
 
 func TestAStepThatFailsDelaysAPageByThePatienceAtMost(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]faults{"reads": {refusesReads: true}, "ranges": {refusesRanges: true, refusesOldTimes: true}} {
+	for name, c := range map[string]struct {
+		fault     faults
+		lastError string
+	}{
+		"reads":                {faults{refusesReads: true}, "it cannot"},
+		"ranges and old times": {faults{refusesRanges: true, refusesOldTimes: true}, "it cannot"},
+		// The times are then evaluated one by one.
+		"ranges": {faults{refusesRanges: true}, "^$"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 1, func(w *world) {
 				w.withALateHost(30 * time.Second)
 				w.install(0, groupOf("records", `{record: total, expr: sum(errors)}`),
 					groupOf("g", `{alert: Fleet, expr: sum(errors) > 0}`, `{alert: Chained, expr: total > 0}`))
-				w.set(fault)
+				w.set(c.fault)
 				time.Sleep(3 * time.Minute)
-				require.Contains(t, w.status("g").Rules[0].LastError, "it cannot")
+				require.Regexp(t, c.lastError, w.status("g").Rules[0].LastError)
 				time.Sleep(time.Minute)
 				w.set(faults{})
 				time.Sleep(3 * time.Minute)

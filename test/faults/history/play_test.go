@@ -87,8 +87,12 @@ func (w *world) play(e episode) {
 	began := time.Now()
 	w.faultBegan, w.down = began, h.down
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
+	var roles []string
+	for _, n := range slices.Concat(h.down, h.cut) {
+		roles = append(roles, n.Role)
+	}
 	over := w.Begin(trial.Excuse{
-		Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cutFromRaw.URLs(), CutOff: h.cut.URLs(),
+		Fault: e.String(), Roles: roles, Fail: h.down.URLs(), Refuse: h.cutFromRaw.URLs(), CutOff: h.cut.URLs(),
 		AllEnginesRefuse: h.noRaw, GraphsGoOn: h.graphsGoOn, NoSummaries: h.noSummaries,
 	})
 	h.begin()

@@ -73,7 +73,7 @@ func TestOpenBugs(t *testing.T) {
 	}
 }
 
-// This is xfail.Always for scripts: one that passes is an error.
+// This is xfail.Always for scripts: one that passes, or that fails in any other way, is an error.
 func TestTheQuickScriptsStillShowTheirBugs(t *testing.T) {
 	longtest.Skip(t)
 	env := environment(t)
@@ -82,9 +82,8 @@ func TestTheQuickScriptsStillShowTheirBugs(t *testing.T) {
 			t.Parallel()
 			exitCode, output := b.run(t, env)
 			require.NotZero(t, exitCode, "bug %s no longer shows: replace its script with a test, and take it from the README\n%s", b.id, output)
-			if exitCode != 1 {
-				t.Skipf("open bug %s, not tried here: %s", b.id, output)
-			}
+			require.Equal(t, 1, exitCode, "the script of bug %s could not set its scene\n%s", b.id, output)
+			require.Regexp(t, `(?m)^(BUG|expected): `, string(output), "the script of bug %s has failed for another reason", b.id)
 			t.Skipf("open bug %s, failed as expected", b.id)
 		})
 	}

@@ -72,7 +72,7 @@ var rawHarm sync.Mutex
 func (s *soak) harm(action string, n *rig.Node, do func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(s.T.Context(), cluster.Patience)
 	defer cancel()
-	excuse := trial.Excuse{Fault: fmt.Sprint(action, " ", n.Role), Fail: []string{n.URL}, AllEnginesRefuse: n.Role == "raw"}
+	excuse := trial.Excuse{Fault: fmt.Sprint(action, " ", n.Role), Fail: []string{n.URL}, Roles: []string{n.Role}, AllEnginesRefuse: n.Role == "raw"}
 	if n.Role == "raw" {
 		rawHarm.Lock()
 	}

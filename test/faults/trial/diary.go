@@ -45,7 +45,9 @@ type Excuse struct {
 	Fault string
 	// Fail, Refuse and CutOff are base URLs. Those in CutOff miss some peers, which is no reason to refuse.
 	Fail, Refuse, CutOff []string
-	AllEnginesRefuse     bool
+	// Roles has the role of each of those nodes.
+	Roles            []string
+	AllEnginesRefuse bool
 	// GraphsGoOn leaves planned graphs out of AllEnginesRefuse, since only the store is away.
 	GraphsGoOn bool
 	// NoSummaries says that no pane is built meanwhile.

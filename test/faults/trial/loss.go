@@ -143,7 +143,7 @@ type warningsOf struct {
 	falseGap, other bool
 	// overdue is how many sources it says are overdue together.
 	overdue int
-	// unsure is set if it says that its counts may be too low, which takes a fault.
+	// unsure is set if it says that its counts may be too low, which takes a fault that stops rounds.
 	unsure bool
 }
 

@@ -94,22 +94,32 @@ func TestAGapExcusesOnlyWarnedGraphsFromBeforeItWasMended(t *testing.T) {
 	}
 }
 
-func TestOnlyAFaultThatHarmsANodeExcusesAnUnsureCount(t *testing.T) {
+func TestOnlyAFaultThatStopsRoundsExcusesAnUnsureCount(t *testing.T) {
 	at := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	until := func(end time.Duration, x Excuse) *Excuse {
+		x.from, x.to = at.Add(-time.Hour), at.Add(end)
+		return &x
+	}
+	killed := func(role string, end time.Duration) *Excuse {
+		return until(end, Excuse{Fail: []string{"another"}, Roles: []string{role}})
+	}
 	for name, c := range map[string]struct {
-		fault  *Excuse
+		faults []*Excuse
 		broken string
 	}{
-		"no fault":             {nil, "a warning"},
-		"no node is harmed":    {&Excuse{}, "a warning"},
-		"any node is killed":   {&Excuse{Fail: []string{"another"}}, ""},
-		"aggregators are down": {&Excuse{NoSummaries: true}, ""},
+		"no fault":                           {nil, "a warning"},
+		"no node is harmed":                  {[]*Excuse{until(0, Excuse{})}, "a warning"},
+		"an agent is down":                   {[]*Excuse{killed("agent", 0)}, "a warning"},
+		"a controller is down":               {[]*Excuse{killed("controller", 0)}, "a warning"},
+		"an aggregator is down":              {[]*Excuse{killed("aggregator", 0)}, "a warning"},
+		"all aggregators are down":           {[]*Excuse{until(0, Excuse{NoSummaries: true})}, ""},
+		"a raw node is down":                 {[]*Excuse{killed("raw", 0)}, ""},
+		"an engine is down":                  {[]*Excuse{killed("engine", 0)}, ""},
+		"an engine was down":                 {[]*Excuse{killed("engine", -time.Second)}, "a warning"},
+		"an aggregator just after an engine": {[]*Excuse{killed("engine", -59*time.Second), killed("aggregator", 0)}, ""},
+		"an aggregator long after an engine": {[]*Excuse{killed("engine", -61*time.Second), killed("aggregator", 0)}, "a warning"},
 	} {
-		var d Diary
-		if c.fault != nil {
-			c.fault.from, c.fault.to = at.Add(-time.Minute), at.Add(time.Minute)
-			d.excuses = append(d.excuses, c.fault)
-		}
+		d := Diary{excuses: c.faults}
 		r := &check.Result{
 			Answer:  &load.Answer{Request: load.Request{Source: "store"}, Sent: at.UnixMicro(), Ended: at.UnixMicro(), Status: http.StatusOK},
 			Verdict: check.Right, Checked: true,
