@@ -95,6 +95,8 @@ type Collector struct {
 	unanswered atomic.Pointer[time.Time]
 	// saved is the checkpoint of the store's manifest, or nil. After the start, only saves use it.
 	saved *Checkpoint
+	// checkSavedCatalog runs replaceRetired.
+	checkSavedCatalog sync.Once
 	// copied counts the bytes of the panes that came from other engines.
 	copied atomic.Int64
 	// lateRounds counts the rounds that found live panes late.

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -93,5 +94,17 @@ func (c *Collector) forgetSavedStamps() {
 	for l := range c.ledgers {
 		l.stale = addRun(nil, spansOf(l.stale), 0)
 		l.savedLandings = nil
+	}
+}
+
+// replaceRetired is for the first round that reaches the store. That round would otherwise make the saved panes of a retired generation fresh.
+func (c *Collector) replaceRetired(ctx context.Context) {
+	isReplaced, err := c.follower.ReplaceRetired(ctx)
+	if err != nil {
+		c.log.Warn("cannot tell whether the saved plans are still in use", "err", err)
+	}
+	if isReplaced {
+		c.log.Info("the saved plans have been retired; taking the present ones from the raw store")
+		c.applyCatalog(ctx, c.follower.State())
 	}
 }

@@ -57,6 +57,7 @@ func (c *Collector) round(ctx context.Context) error {
 		offsets = append(offsets, c.clock.PeerOffset(sent, heads[0].Clock))
 	}
 	c.clock.ConfirmEarly(offsets)
+	c.checkSavedCatalog.Do(func() { c.replaceRetired(ctx) })
 	c.update(func() { c.noteHeads(heads) })
 	headPositions := storeapi.PositionsOf(heads)
 	err = c.confirmPositions(bounded, headPositions)
