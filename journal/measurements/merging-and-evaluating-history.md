@@ -5,6 +5,8 @@
     go test ./internal/execution/evaluate -run - -bench ShardMerge/all -benchtime 4x
     go test ./internal/execution/evaluate -run - -bench Agent/rollout -hours 25 -cpu 1
 
+The second has since given way to `BenchmarkRollout`, and [an agent's day costs half as much](../decisions/an-agents-day-at-half-the-cost.md).
+
 The first merges an hour of the 50 panels from 125 simulated hosts, and multiplies by the 29 hours' worth of panes that a rollout has.
 Unless a figure says otherwise, it is of one run on a machine that was overloaded six times over. Shares are more telling than times there.
 
