@@ -1,12 +1,14 @@
 package summary
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -243,5 +245,29 @@ func TestADamagedLongBlockIsRefusedOrMergesAlikeByEveryWay(t *testing.T) {
 			damaged[rng.IntN(len(code))] ^= 1 << rng.IntN(8)
 			checkLongBlock(t, damaged)
 		}
+	}
+}
+
+// The cap is passed in the midst of a block's cells, and the floats of those times are added afterwards, under the keys' new numbers.
+func TestSheddingInTheMidstOfACodedBlockSparesTheOtherGroups(t *testing.T) {
+	s := newSummary(plan.Sum)
+	times := s.Grid.Times(pane.Span{From: 1, To: 40 * minute})
+	rng, b := rand.New(rand.NewPCG(1, 1)), NewBuilder(s, times)
+	for le := range 200 {
+		ref, _ := b.Series(labels.FromStrings("le", fmt.Sprint(le), "service", "crowded"))
+		for i := range times {
+			b.AddHistogram(ref, i, latencies(rng, 3, 0, 4), 0)
+		}
+	}
+	feedHost(b, 0, 0, 20)
+	read, err := ReadBlock(encode(t, finish(t, b.fold)))
+	require.NoError(t, err)
+
+	s.Reserved = map[plan.Tier]plan.Reservation{plan.Aggregator: {Bytes: 60_000, Groups: 20}}
+	sum, want := merged(t, s, plan.Aggregator, read), hostBlock(t, s, times, 0, 0, 20)
+	require.Equal(t, want.keys, sum.keys)
+	for i := range times {
+		require.Equal(t, want.Pane(i).values, sum.Pane(i).values)
+		require.Contains(t, sum.Pane(i).Holes(), "crowded")
 	}
 }
