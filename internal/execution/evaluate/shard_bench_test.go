@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	shardHosts = 125
+	shardHosts, regionShards = 125, 89
 	// rolloutHours is a day of every step, and the coarse pass, which has as many panes as five more hours.
 	rolloutHours = 29
 )
@@ -59,7 +60,8 @@ func hourOfHost(b *testing.B, p *plan.Plan, number int, end int64) (map[*plan.Su
 	return coded, err
 }
 
-// BenchmarkShardMerge decodes, merges and codes an hour of the 50 panels from a shard's hosts. It reports the seconds of a whole rollout.
+// BenchmarkShardMerge decodes, merges and codes an hour of the 50 panels from a shard's hosts, or from a region's shards.
+// It reports the seconds of a whole rollout.
 func BenchmarkShardMerge(b *testing.B) {
 	const end = 1_800_000_000_000
 	p := dashboardPlan(b)
@@ -74,35 +76,48 @@ func BenchmarkShardMerge(b *testing.B) {
 	}
 	require.NoError(b, evaluating.Wait())
 
-	merge := func(b *testing.B, summaries ...*plan.Summary) {
+	// mergeAll returns the code of the sum of some children's blocks, and how many bytes those were.
+	mergeAll := func(b *testing.B, s *plan.Summary, children []map[*plan.Summary][]byte) (sum []byte, in int) {
+		merger := summary.NewMerger(s, s.Grid.Times(pane.Span{From: end - hour + 1, To: end}), plan.Aggregator)
+		for _, reply := range children {
+			if data := reply[s]; data != nil {
+				block, err := summary.ReadBlock(data)
+				require.NoError(b, err)
+				require.NoError(b, merger.Add(block))
+				in += len(data)
+			}
+		}
+		block, err := merger.Block()
+		require.NoError(b, err)
+		sum, err = block.MarshalBinary()
+		require.NoError(b, err)
+		return sum, in
+	}
+	merge := func(b *testing.B, children []map[*plan.Summary][]byte, summaries ...*plan.Summary) {
 		var in, out int
 		for b.Loop() {
 			in, out = 0, 0
 			for _, s := range summaries {
-				merger := summary.NewMerger(s, s.Grid.Times(pane.Span{From: end - hour + 1, To: end}), plan.Aggregator)
-				for _, reply := range replies {
-					if data := reply[s]; data != nil {
-						block, err := summary.ReadBlock(data)
-						require.NoError(b, err)
-						require.NoError(b, merger.Add(block))
-						in += len(data)
-					}
-				}
-				block, err := merger.Block()
-				require.NoError(b, err)
-				data, err := block.MarshalBinary()
-				require.NoError(b, err)
-				out += len(data)
+				sum, bytes := mergeAll(b, s, children)
+				in, out = in+bytes, out+len(sum)
 			}
 		}
 		b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)*rolloutHours, "s/rollout")
 		b.ReportMetric(float64(in)/1e6*rolloutHours, "MB-in/rollout")
 		b.ReportMetric(float64(out)/1e6*rolloutHours, "MB-out/rollout")
 	}
-	b.Run("all", func(b *testing.B) { merge(b, p.Summaries...) })
+	b.Run("all", func(b *testing.B) { merge(b, replies, p.Summaries...) })
+	// A region's shards are all the same one here, so it has fewer groups than a real region.
+	b.Run("region", func(b *testing.B) {
+		shard := map[*plan.Summary][]byte{}
+		for _, s := range p.Summaries {
+			shard[s], _ = mergeAll(b, s, replies)
+		}
+		merge(b, slices.Repeat([]map[*plan.Summary][]byte{shard}, regionShards), p.Summaries...)
+	})
 	for _, s := range p.Summaries {
 		if s.Twin == 0 {
-			b.Run(fmt.Sprintf("each/%s by %v of %.50s", s.Kind, s.Labels, s.Input), func(b *testing.B) { merge(b, s) })
+			b.Run(fmt.Sprintf("each/%s by %v of %.50s", s.Kind, s.Labels, s.Input), func(b *testing.B) { merge(b, replies, s) })
 		}
 	}
 }

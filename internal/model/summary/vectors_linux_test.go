@@ -3,9 +3,11 @@ package summary
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -21,7 +23,10 @@ func TestNothingPastABlockIsRead(t *testing.T) {
 	rng, s := rand.New(rand.NewPCG(8, 9)), newSummary(plan.Sum)
 	for groups := 1; groups < 40; groups++ {
 		times := unevenTimes(rng, leastCoded)
-		for _, b := range []*Block{hostBlock(t, s, times, 0, 0, groups), oddBlock(t, rng, s, times, 0, groups, true)} {
+		ofRates := latencyBlock(t, s, times, 1, func(int, int) *histogram.FloatHistogram {
+			return &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: uint32(groups)}}, PositiveBuckets: slices.Repeat([]float64{0.1}, groups)}
+		})
+		for _, b := range []*Block{ofRates, hostBlock(t, s, times, 0, 0, groups), oddBlock(t, rng, s, times, 0, groups, true)} {
 			code := encode(t, b)
 			last := memory[size-len(code) : size]
 			copy(last, code)
