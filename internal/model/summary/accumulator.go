@@ -19,12 +19,15 @@ type accumulator interface {
 	// add and addHistogram take the value of one input series.
 	add(group int, v float64) bool
 	addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool
-	// addCell takes one checked cell of a pane whose marks and terms need no attention.
-	addCell(group int, payload []byte) bool
 	// merge takes a decided pane.
 	merge(p Pane, m Mapping) bool
 	// pane returns the result so far, indexed by group.
 	pane() Pane
+}
+
+// cellAdder is an accumulator whose merge of a pane with no floats is addCell for each cell. That spares a Merger a copy of each pane.
+type cellAdder interface {
+	addCell(group int, payload []byte) bool
 }
 
 // dense reports whether a kind keeps one float for each group, in Pane.values. Any other has only cells.

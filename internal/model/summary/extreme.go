@@ -31,8 +31,6 @@ func (a *extremes) add(group int, v float64) bool {
 
 func (*extremes) addHistogram(int, *histogram.FloatHistogram, native.Merges) bool { return true }
 
-func (*extremes) addCell(int, []byte) bool { return true }
-
 func (a *extremes) merge(p Pane, m Mapping) bool {
 	for group, v := range m.values(p.values) {
 		if !table.IsAbsent(v) {

@@ -362,11 +362,6 @@ func (a *sums) mergeFloats(at int, p *Pane, m *Mapping) {
 	}
 }
 
-func (a *sumsAt) addCell(group int, payload []byte) bool {
-	a.mergeHistogram(group, a.at, payload, false)
-	return true
-}
-
 // mergeCells adds all of a pane but its floats at a time.
 func (a *sums) mergeCells(at int, p *Pane, m *Mapping) {
 	a.terms[at] = a.terms[at].Join(p.terms)
