@@ -1,6 +1,6 @@
 # The processor time of history, on a shard and on an agent
 
-**Both targets are missed.** A shard was to merge a day in 20 core-seconds, and an agent to evaluate it in 3. Two benchmarks now measure those:
+**The figures below are of 0.5.0, which missed both targets.** [A shard's merge now takes half as long](../decisions/merges-read-the-code.md). A shard was to merge a day in 20 core-seconds, and an agent to evaluate it in 3. Two benchmarks now measure those:
 
     go test ./internal/execution/evaluate -run - -bench ShardMerge/all -benchtime 4x
     go test ./internal/execution/evaluate -run - -bench Agent/rollout -hours 25 -cpu 1
