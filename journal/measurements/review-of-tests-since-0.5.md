@@ -15,7 +15,7 @@ A model that had not written the changes compared the tests and the limits at 7c
 The warning itself stays, since counts need not be known before `as_of` moves. The checker's bounds on the counts hold for a warned answer too.
 
 No correction showed a fault in the system. The history checker made eleven kinds of fault in a folder, on two cores of a busy machine, and all 13,043 answers passed.
-Among them were an aggregator that was killed, paused or isolated, a killed merger, a paused and a cloned agent, and all controllers killed. The soak was not run.
+Among them were an aggregator that was killed, paused or isolated, a killed merger, a paused and a cloned agent, and all controllers killed. One cluster on a bucket passed a paused owner, a killed merger and a return of some logs. The soak was not run.
 
 ## Left as they are
 
