@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 132 ids, 70 are fixed and 62 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
+Of 133 ids, 76 are fixed and 57 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -27,14 +27,14 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 
 | Id | State | What happens on 0.5.0 | Test | Entry | Cost, or what is left |
 |---|---|---|---|---|---|
-| 8.8 | open | An engine on an old disk answers from a generation that retired long ago. | `TestAnOldDiskBringsBackNoRetiredGeneration` | None yet |  |
+| 8.8 | open | An engine on an old disk answers from a generation that retired long ago. | `TestAnOldDiskBringsBackNoRetiredGeneration` | [Entry](bugs/plans/an-old-disk-brought-back-a-retired-generation.md) | Fixed, in the simulation, if one read of the store succeeds at the start and the catalog has no gap. The first round ends up to 4 s later while controllers hang. |
 | 30.1 | fixed | `sources_silent` is too low, and a lost region unnamed, after nodes start. Counts can also be too high. | `TestAnEngineThatCannotKnowWhoIsSilentSaysSo` | [Entry](bugs/answers/a-new-aggregator-counted-too-few-silent-sources.md) | `terrace wait` may take 10 s more. |
 | 30.2 | open | At a pair's change of leader, a label or a histogram gains or loses a round. | None yet | None yet | Marked in test/system/pairs. |
 | 30.3 | open | At a pair's change of leader, a label or a histogram gains or loses a round. | None yet | None yet | The same |
 | 30.4 | open | A cut-off region leaves every dashboard minutes behind. | `lost-region-stops-all-rounds` | None yet |  |
 | 30.5 | open | ★ Long repairs time out, lose their work and begin again, for good. | `TestRepairsThatOutlastTheirPullsCallEachAgentOnce`, `repairs-keep-timing-out` | [Entry](bugs/overload/repairs-timed-out-and-began-again.md) | No work is lost now, and that test passes. The script has not passed: on a busy machine the graph was 36 s behind and partly raw at best. |
 | 30.6 | fixed | ★ After an outage of the bucket, raw nodes have no files left, and stay down. | `TestAStoreWithoutItsBucketIsNotSwampedWithConnections`, `TestAFullPortShedsAnIdleConnectionAndNeverABusyOne` | [Entry](bugs/overload/raw-nodes-ran-out-of-files.md) | If only some raw nodes lose the bucket, a client needs seconds for each that it tries. |
-| 30.7 | open | An engine that restarts in the second pass loses the first. | `TestEnginesThatRestartInTheSecondPassKeepTheFirst` | None yet |  |
+| 30.7 | fixed | An engine that restarts in the second pass loses the first. | `TestEnginesThatRestartInTheSecondPassKeepTheFirst` | [Entry](bugs/plans/a-restart-lost-the-first-pass.md) | A checkpoint has one more optional field. |
 | 30.8 | fixed | An outage of the bucket deposes a sound owner, and outlasts itself by up to a minute. | `TestABucketThatIsAwayIsAskedLittleAndUsedAtOnceWhenItIsBack` | [Entry](bugs/overload/outage-of-the-bucket-outlasted-itself.md) | A request every 2 s while the bucket is silent. Its rest is 30.20. |
 | 30.9 | fixed | MinIO's throttle makes raw nodes ask three times as fast. | `TestEachServersThrottleIsPausedFor` | [Entry](bugs/overload/outage-of-the-bucket-outlasted-itself.md) | None measured |
 | 30.10 | open | On starved cores a planned request has no reply within 25 s. A step on an agent outlasts its timeout (5.13). | None yet | None yet |  |
@@ -65,15 +65,15 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 31.14 | open | An import doubles sums for good, if it comes before a pair writes or has another label. | `TestAnImportBeforeASlowPairHasWrittenCountsEachRoundOnce` | [Entry](bugs/exports/import-doubled-under-other-labels.md) | Other labels are now refused. An import before a slow pair writes is open. |
 | 31.15 | fixed | An owner ignores a late aggregator's report of agents. | `TestAnEmptiedAgentRecallsTheLogsThatItNoLongerWrites` | [Entry](bugs/store/agent-was-believed-before-it-had-caught-up.md) | None measured |
 | 31.16 | open | A new raw node raises a format while old ones run, which stops a log's writes. Nothing checks that releases are adjacent. | None yet | None yet |  |
-| 31.17 | open | An agent cannot resend a source that was taken off its certificate, nor open on a full disk. | None yet | None yet |  |
+| 31.17 | open | An agent cannot resend a source that was taken off its certificate, nor open on a full disk. | `TestAnAgentResendsASourceThatWasTakenOffItsCertificate` | [Entry](bugs/store/a-busy-agent-did-not-open-on-a-full-disk.md) | The full disk is fixed, for more checkpoints on busy agents. To take the resend would let a narrowed key forge history. |
 | 31.18 | open | `terrace up` on a volume that is not mounted takes writes that then vanish. | `TestAnEmptiedStoreRefusesReadersThoughOnlyNewAgentsHaveCalled` | [Entry](bugs/store/up-started-on-an-unmounted-volume.md) | Fixed only for volumes of /etc/fstab. |
 | 31.19 | fixed | An upgrade drops a block after an I/O error, and says that it is done. | `TestAFolderThatCannotBeLookedAtIsNotPassedOver` | [Entry](bugs/store/a-failed-stat-passed-for-an-absence.md) | A dangling link is refused. |
 | 31.20 | fixed | An import skips a log or a block that it cannot look at, and exits 0. | `TestWhatCannotBeLookedAtStopsTheImport` | [Entry](bugs/store/a-failed-stat-passed-for-an-absence.md) | The same |
 | 31.21 | fixed | An import into a stopped store keeps its log from opening. | `TestAStoppedStoreTakesNoMoreSourcesThanItsNodeHadRoomFor` | [Entry](bugs/exports/stopped-import-closed-the-store.md) | One more pass over the indexes. It holds once this release has served the store. |
 | 31.22 | fixed | A backup of a store that has lost its newest segments claims every write. | `TestABackupOfALogThatHasLostItsEndFails` | [Entry](bugs/store/owner-deleted-the-snapshot-under-it.md) | None measured |
-| 31.23 | open | A newer binary's backup of a 0.4.1 store cannot take the cluster back. | `new-backup-closes-the-way-back` | [Entry](measurements/testers-of-0.5/the-operators-tools.md) |  |
+| 31.23 | fixed | A newer binary's backup of a 0.4.1 store cannot take the cluster back. | `TestAnEarlierReleaseRestoresThisOnesBackupOfItsStore` | [Entry](bugs/store/a-new-backup-closed-the-way-back.md) | The old binary must make the restore. |
 | 31.24 | open | A backlog of ended pods gets 400, and so do new live pods. | `TestABacklogOfPodsThatEndedWithNoMarkerKeepsNoPodOut` | [Entry](bugs/writes/a-backlog-of-ended-pods-kept-new-ones-out.md) | Fixed for pods that ended with markers. |
-| 31.25 | open | After two losses of records, an old position can open a needless gap once the others are cleared. | None yet | [Entry](bugs/store/an-old-position-opens-a-needless-gap.md) | Seed 159 of the simulation showed it at commit 7530e762. |
+| 31.25 | fixed | After two losses of records, an old position can open a needless gap once the others are cleared. | `TestAnOldPositionOpensNoGapAfterALaterOneIsCleared` | [Entry](bugs/store/an-old-position-opens-a-needless-gap.md) | An epoch's nonce has 32 random bits, for 48. Epochs of 0.5.0 can still open a needless gap. |
 | 31.26 | open | A sound agent that restarts between two blind restores may have to be given up. Nothing is lost. **New since 0.5.0.** | `fuzz-sound-agents` | [Entry](bugs/store/agent-was-believed-before-it-had-caught-up.md) |  |
 | 32.1 | fixed | ★ A slow mend deletes right points, and right `ALERTS`. | `TestASlowMendWithdrawsOnlyTheTimeThatFails`, `TestHinderedMendsEqualPrometheusOnTheFinalSamples` | [Entry](bugs/rules/one-time-decided-anothers-mend.md) | A range that fails is halved down to instants. |
 | 32.2 | fixed | ★ One time that fails loses a late page, or raises a false `TerraceRulesFailing`. | `TestATimeThatFailsLosesNoOtherTimesPage` | [Entry](bugs/rules/one-failed-time-lost-anothers-page.md) | A rule that always fails makes a query for each open time. |
@@ -100,13 +100,14 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 32.23 | fixed | An engine that starts with a slow clock rewrites recorded history. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | None measured |
 | 32.24 | fixed | A new leader with a slow clock backdates an edit. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | An install of rules may wait 6 s after a takeover. |
 | 32.25 | fixed | A lost region pages for each instance. | `TestALostRegionPagesForNoHostByAnotherSourceLabel` | [Entry](bugs/rules/a-lost-region-paged-for-each-instance.md) | None measured |
-| 32.26 | open | An engine with a slow clock pages for no outage of the store. | `engine-with-a-slow-clock-pages-for-no-outage` | [Entry](measurements/testers-of-0.5/rules-plans-and-answers.md) |  |
+| 32.26 | fixed | An engine with a slow clock pages for no outage of the store. | `TestAnEngineThatStartsBehindWithoutTheStoreSendsNoExpiredAlerts` | [Entry](bugs/rules/a-slow-engine-sent-expired-alerts.md) | Without the store, a slow engine trusts Alertmanager's clock. |
 | 32.27 | fixed | A clock that is set back stops mends. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | None measured |
 | 32.28 | fixed | A raw node's clock that is set right hides late samples from mends. | `TestTheChangesOfTheLastWhileAllowForAClockThatWasBehind` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | An engine that starts evaluates 10 more minutes again. |
 | 32.29 | open | Once, a point of `ALERTS_FOR_STATE` stood where a marker should. | None yet | None yet | Seed 2100018 of the ruler, in 1 run of 6. Not traced. |
 | 32.30 | open | A group stays with an engine that reaches no Alertmanager, if the other is flaky or only empty posts pass. The rest of 32.8. | `routed-variants` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
-| 32.31 | open | A late page is lost if no engine reaches Alertmanager for 40 s. | `late-page-variants` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
-| 32.32 | open | A rule whose reads of raw samples break off shows as healthy, and pages after 105 s, not 75. **New since 0.5.0.** | `failing-rule-shows-ok` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
+| 32.31 | fixed | A late page is lost if no engine reaches Alertmanager for 40 s. | `TestALatePageOutlastsAnOutageOfAlertmanager` | [Entry](bugs/rules/a-late-page-was-resolved-before-it-arrived.md) | The page is sent again every 5 s, and a takeover may repeat it. |
+| 32.32 | fixed | A rule whose reads of raw samples break off shows as healthy, and pages after 105 s, not 75. **New since 0.5.0.** | `TestARuleThatFailsSlowlyHoldsUpItsGroupForTwoQueries` | [Entry](bugs/rules/a-slow-failure-held-up-its-group.md) | One more query on recovery |
+| 32.33 | open | An incident of one evaluation loses its page if the engine dies before it sends. | `TestAShortIncidentWhosePageDiesWithItsEnginePagesAfterARestart` | [Entry](bugs/rules/a-short-incidents-page-died-with-its-engine.md) | Not shown on real processes |
 | 33.1 | fixed | ★ With an HA pair, a planned query that names no metric counts a hidden series: 16 for 12. | `TestAnAgentsCopyShowsWhatTheStoreShows`, `TestSavedPanesThatMayCountBeatsAreBuiltAgain` | [Entry](bugs/pairs/planned-counts-included-beats.md) | Such summaries are built again once. |
 | 33.2 | fixed | ★ A graph of "today" halves with no warning when a region is lost. | `TestAnAnswerNamesALostRegionWhereverItsRangeEnds` | [Entry](bugs/answers/graph-of-today-named-no-lost-region.md) | None measured |
 | 33.3 | fixed | ★ After an outage of the store, answers that lack every host say that none is behind. | `TestAnswersThatWaitOutAnOutageOfTheStoreCountTheHostsThatItLacks` | [Entry](bugs/answers/answers-after-an-outage-counted-no-host.md) | With no rounds and a slow store, a raw answer may wait 4 s. |
@@ -129,7 +130,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 34.3 | fixed | So is one that could not be measured (5.9), or whose labels churn. | `TestAnInstallIsRefusedWhileNothingCanBeMeasured`, `TestSteadyChurnIsMeasuredAndOneDeploymentIsNot` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | No new summary is admitted while nothing can be measured. Churn under 30 minutes old is not seen. |
 | 34.4 | open | One graph of histograms takes an engine half as far again as its ceiling. Other paths are uncharged too (6.5, 6.6). | `histograms-pass-the-engines-ceiling` | None yet | Marked in test/system/budgets. |
 | 34.5 | open | A takeover passes the raw node's ceiling. | `takeover-passes-the-raw-nodes-ceiling` | None yet |  |
-| 34.6 | open | An aggregator passes its budget in a blow-up, and once passed its ceiling in a rollout. | `fuzz-blow-ups`, `aggregator-passes-its-ceiling-in-a-rollout` | None yet |  |
+| 34.6 | open | An aggregator passes its budget in a blow-up, and once passed its ceiling in a rollout. | `fuzz-blow-ups`, `aggregator-passes-its-ceiling-in-a-rollout` | [Entry](bugs/overload/history-on-its-way-was-not-charged.md) | History on its way is now charged, which is the likely cause in a rollout. The blow-up is untouched. |
 | 34.7 | open | An engine once took 11 GiB where others took 2. Files and connections grew in the soak (6.7). | None yet | None yet | Marked in test/faults/soak. |
 | 34.8 | open | The planner does not price the mergers' load. | None yet | None yet |  |
 | 34.9 | fixed | Pods that end without markers fill an aggregator. | `TestPodsOfOneKindShareTheirSilentMetrics` | [Entry](bugs/overload/silent-pods-filled-an-aggregator.md) | Pods with sets of their own still take 4 bytes a metric, uncounted. |

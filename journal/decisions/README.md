@@ -49,6 +49,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Whose word ends a doubt, and what the witnesses of a loss know (28.1, 29.4, the rest of 2.5)](who-may-end-a-doubt.md)
 - [A vote on a sample's time (17.7, 29.2)](a-vote-on-a-samples-time.md)
 - [A folder gets a store only at an explicit first start (1.19)](an-explicit-first-start.md)
+- [A cleared gap stands for the losses before it](a-cleared-gap-stands-for-earlier-losses.md)
 
 ## Agents and HA pairs
 
@@ -114,6 +115,11 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [Confirming agents' copies beside the calls](confirming-beside-the-calls.md)
 - [A shard keeps each evaluation of history, and paces them](a-shard-keeps-each-evaluation.md)
 - [The calls of a round](calls-of-a-round.md)
+- [A restart keeps whatever could be served at the last checkpoint](a-restart-keeps-its-checkpoint.md)
+- [An agent's day at half the cost](an-agents-day-at-half-the-cost.md)
+- [A merge of history fails by the shard, and waits for room](fail-by-the-shard.md)
+- [A merge of history reads the code, and makes no panes](merges-read-the-code.md)
+- [Shards evaluate a pass ahead of its merges](shards-build-ahead.md)
 
 ## Planning
 

@@ -6,6 +6,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 
 - [Studies of their causes](studies-of-0.5/README.md)
 - [Testers of that release, and of its fixes](testers-of-0.5/README.md)
+- [A review of the tests that changed since 0.5.0](review-of-tests-since-0.5.md)
 
 ## Targets met and missed
 
@@ -33,6 +34,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [A new plan's history, on one machine](history-on-one-machine.md)
 - [The processor time of history, on a shard and on an agent](merging-and-evaluating-history.md)
 - [The new history, timed against the old](history-timed-in-turn.md)
+- [A day's rollout, timed](a-days-rollout-timed.md)
 
 ## Fleets
 

@@ -38,3 +38,5 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [After an outage of the bucket, raw nodes had no files left (30.6)](raw-nodes-ran-out-of-files.md)
 - [Long repairs timed out, lost their work, and began again (30.5)](repairs-timed-out-and-began-again.md)
 - [Pods that ended without markers filled an aggregator (bug 34.9)](silent-pods-filled-an-aggregator.md)
+- [History on its way was not charged (a part of 34.6)](history-on-its-way-was-not-charged.md)
+- [One missed ping failed a whole merge of history](one-missed-ping-failed-a-whole-merge.md)

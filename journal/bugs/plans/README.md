@@ -32,3 +32,7 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A staged plan waited for its own second pass](a-staged-plan-waited-for-its-second-pass.md)
 - [An admitted summary of large histograms was never built or repaired (34.1)](an-admitted-summary-was-never-built.md)
 - [A plan that could not fit was admitted on an empty pane, or on none (34.2, 34.3)](sizes-came-from-an-empty-pane.md)
+- [A fold sent served edits to raw samples (33.17)](a-fold-sent-served-edits-to-raw.md)
+- [An engine that restarted in a rollout's second pass lost the first (30.7)](a-restart-lost-the-first-pass.md)
+- [A young fleet's second pass asked for the whole day at once (30.13)](a-young-fleets-second-pass-came-at-once.md)
+- [An engine on an old disk answered from a retired generation (8.8)](an-old-disk-brought-back-a-retired-generation.md)

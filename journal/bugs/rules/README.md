@@ -53,3 +53,8 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Stale times were dropped without an evaluation (32.11, 32.13)](stale-times-were-dropped-unevaluated.md)
 - [Times were skipped with no page to stand for them (32.19, 32.20)](times-were-skipped-with-no-page-for-them.md)
 - [Wrong clocks rewrote points, or stopped mends (32.23, 32.24, 32.27, 32.28)](wrong-clocks-spoilt-mends.md)
+- [A late page was resolved before it had arrived (32.31)](a-late-page-was-resolved-before-it-arrived.md)
+- [A short incident's page died with its engine (32.33, open)](a-short-incidents-page-died-with-its-engine.md)
+- [An engine with a slow clock sent only expired alerts (32.26)](a-slow-engine-sent-expired-alerts.md)
+- [A rule that failed slowly showed as healthy, and held up its group (32.32)](a-slow-failure-held-up-its-group.md)
+- [An engine kept groups that it could not page for (32.30)](an-engine-kept-groups-that-it-could-not-page-for.md)

@@ -66,4 +66,6 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [An owner deleted the snapshot that its bucket had gone back to (31.1, 31.22)](owner-deleted-the-snapshot-under-it.md)
 - [A repair dropped what an agent had just resent (31.3)](repair-dropped-what-was-just-resent.md)
 - [`terrace up` started on a volume that was not mounted (31.18)](up-started-on-an-unmounted-volume.md)
-- [An old position opens a needless gap (31.25, open)](an-old-position-opens-a-needless-gap.md)
+- [An old position opens a needless gap (31.25)](an-old-position-opens-a-needless-gap.md)
+- [An agent could not resend on a full disk, nor a source that its certificate had lost (31.17)](a-busy-agent-did-not-open-on-a-full-disk.md)
+- [A newer binary's backup could not take a cluster back (31.23)](a-new-backup-closed-the-way-back.md)
