@@ -21,6 +21,8 @@ Hosts that an autoscaler ends cost the same, every day.
 A contributor gets a forecast 15 minutes after its last sample, when only long windows still reach it. Nobody has to say that it is gone for good.
 A forecast is four times as long as the silence so far, and at most 6 hours. So a host that returns has wasted little work.
 
+[That has since changed](a-lost-host-is-read-a-few-times.md) for a host whose agent is silent: its first stand-in makes the forecast, and each is four times as long as the last.
+
 A forecast has the edition of the samples that it was made of, and serves only that. Any write ends it. A bundle comes whole from one forecast, or else from the stand-in.
 The file is unlinked at once, so there is no format to keep and nothing to resume. Each section has a checksum.
 
