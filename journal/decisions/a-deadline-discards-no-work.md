@@ -55,3 +55,4 @@ In the second run, a minute that the lanes had skipped aged into repairs 5 to 15
 In the third, pulls of 180 s of panes took 80 to 103 s in 14 merges of 16, and those of 15 s took 114 to 134. So the longer ones cost no more, but that run could not show a gain.
 
 **Wrong guess.** Memos that a lost race throws away looked like the cause. Making them was 7% of a profile of the agents.
+On a quieter machine they did turn out to be a part of it: [the next entry](catching-up-on-starved-agents.md) has that, and the runs that pass.

@@ -28,7 +28,7 @@ Classes are pulled apart so that the last minutes never wait for a stand-in that
 | **The first call carries the others' wants, and each race takes that reply as its agent's** | **Chosen.** Caches, races and stand-ins are unchanged. |
 
 The agent answers only the lists that it knows to be quick, which it has evaluated anyway. A reply serves another class only if that asks for the same newest record of each source,
-and the store has confirmed the copy, which now takes one confirmation and not three. A class waits at most 500 ms for another's call.
+and the store has confirmed the copy, which now takes one confirmation and not three. A class waits at most 500 ms for another's call, [unless that is known to be quick](catching-up-on-starved-agents.md).
 With 20 hosts, a log of the calls showed 280 joined of 280.
 
 ## An agent's aggregators
