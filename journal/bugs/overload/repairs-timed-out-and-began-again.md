@@ -17,7 +17,10 @@ The engine then looked for gaps on the context that had just expired, which fail
 `TestPanesThatHaveComeWaitForTheStoreAndAreNotPulledAgain`, `TestALaneThatStaysSlowLeavesNoHolesForRepairs` and `TestOverloadedLanesAskForTheSameTimesAndShortWindowsNeverWait` also fail without the fix.
 `TestACallerIsToldInTimeToAskAgainAndLosesNoWork`, `TestASharedFetchEndsForLackOfProgressAndNotForAge` and `TestOneSlowAgentDoesNotHoldUpARowOfRepairs` guard its parts.
 
-**Still open.** The script that showed the bug has not passed. It logs no timeout now, but its agents have almost no time to spare, and the decision has the runs.
-Panes that a live lane has skipped still become repairs a few at a time, each of which calls every agent.
+**The rest.** [A second decision](../../decisions/catching-up-on-starved-agents.md) traces why live panes took minutes to catch up, and has the runs. The script then passed three times in a row, unchanged.
+A starved agent now has one call for all classes, and keeps the memos that it has begun. A lane that catches up leaves no panes to age into repairs.
+
+`TestAfterABacklogEachAgentIsAskedOnceForEachPane` is the script's small form, on a whole simulated cluster. It fails without the change to lanes, as `TestALaneThatHasFallenBehindLeavesNoHolesForRepairs` does.
+`TestAStarvedAgentIsStillCalledOnceForAllClasses` and `TestLiveCallsThatAreAllCutShortStillLeaveTheirMemoAndSheet` fail without theirs.
 
 **Cost.** A shard may finish a fetch that nobody comes back for, within 10 minutes. While live lanes are overloaded, long windows wait for the short ones.
