@@ -46,9 +46,9 @@ The scene had its own cores, on a machine that was otherwise busy. Times are in 
 | With [stragglers' races](stragglers-are-raced.md) | 180 s | 389 s | 5,187 |
 | And the first two changes, twice | 300 and 330 s | 389 and 389 s | 2,499 and 2,991 |
 | And the third | 180 s | 299 s | 2,746 |
-| Final, three runs in a row | 150, 180 and 210 s | 239, 329 and THIRD s | 2,747, 2,749 and CALLS |
+| Final, three runs in a row | 150, 180 and 210 s | 239, 329 and 419 s | 2,747, 2,749 and 3,123 |
 
-The control, with no late samples, passed at 89 s. The script passes only after 24 s of fresh graphs, so the final runs take 2.5 to 3.5 times the limit.
+The control, with no late samples, passed at 89 s. The script passes only after 24 s of fresh graphs, so the final runs take 2.5 to 4.5 times the limit. In the third, panes were up to 70 s behind again from 270 to 360 s. That is when all agents flush their heads, five minutes after their start.
 The two runs of the third row had late panes for longer than those before, and why is not known. Both were profiled, which the others were not.
 
 **Why repairs had several times the estimated calls.** The least is one for each strand, or 2,750. In the run with 5,187 the backlog lay across a full hour, and so in two swaths of each strand. No pane was asked for twice.
