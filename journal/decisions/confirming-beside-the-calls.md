@@ -42,4 +42,7 @@ A sum cannot give a reply back. So one refused copy, or one confirmation that ti
 Three replies may wait for each place. They are charged to the node, and those of one merge take at most 1/32 of its budget. A further one keeps its place.
 With 32 agents and one refusal or one timeout, each agent now has one call (`TestOneConfirmationThatFailsHasNoAgentCalledAgain`).
 
+**Wrong guess.** At first a reply gave up its place, and its charge, when its call returned. Up to 64 then waited for the processor uncharged, where 16 had.
+It was found from a rollout whose waits to merge were five times those of 0.5.0. Both now last until the reply is merged (`TestRepliesThatWaitForTheProcessorKeepTheirPlaces`).
+
 **Cost.** A merge calls at most 64 agents while the store confirms nothing, where it called all. With the store 70 ms away that allows hundreds of replies a second. The change was not timed by itself.

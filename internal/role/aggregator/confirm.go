@@ -86,7 +86,7 @@ func (s *shard) judgeCopies(ctx context.Context, asked assignment, copies []stor
 	for _, r := range results {
 		bytes += r.Bytes()
 	}
-	defer asked.place.stepAside(bytes)()
+	asked.place.stepAside(bytes)
 	for {
 		usable, err := s.history.usable(ctx, asked.cursor, copies)
 		if err == nil || s.history.err() != nil || wire.Is(err, wire.Invalid) || !await.Sleep(ctx, raceRetryAfter) {

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -146,4 +147,29 @@ func TestOneConfirmationThatFailsHasNoAgentCalledAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepliesThatWaitForTheProcessorKeepTheirPlaces(t *testing.T) {
+	inWorld(t, func(w *world) {
+		pullSwath := w.swathsOf(3*swathFanOut, 1)
+		var taken []*schedule.Turn
+		for range max(1, runtime.GOMAXPROCS(0)/2) {
+			turn, err := w.scheduler.Processor.Enter(w.Context(), schedule.Work{})
+			require.NoError(w, err)
+			taken = append(taken, turn)
+		}
+		called := make(chan int, 1)
+		time.AfterFunc(time.Second, func() {
+			var calls int
+			for _, a := range w.agents {
+				calls += a.callsOf(pull.AgentPanes.Name)
+			}
+			called <- calls
+			for _, turn := range taken {
+				turn.Leave()
+			}
+		})
+		pullSwath(0)
+		require.Equal(w, swathFanOut, <-called)
+	})
 }

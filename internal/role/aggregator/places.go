@@ -44,6 +44,8 @@ type callPlace struct {
 	mu     sync.Mutex
 	isHeld bool
 	turn   *schedule.Turn
+	// aside is its part of places.aside.
+	aside int64
 	// hasLeft is final. The loser of a race may still be running then.
 	hasLeft bool
 }
@@ -62,7 +64,7 @@ func (p *callPlaces) around(fetch pull.Fetch) pull.Fetch {
 		if err != nil {
 			return pull.Failed(wants, err)
 		}
-		defer place.leave()
+		defer place.leave(ctx)
 		return fetch(ctx, of, wants)
 	}
 }
@@ -109,27 +111,39 @@ func (c *callPlace) resume(ctx context.Context) error {
 // isOfHistory reports whether the place is in a merge of history.
 func (c *callPlace) isOfHistory() bool { return c != nil && c.places != nil }
 
-// stepAside gives up a place in a merge of history, if there is room to hold a reply of so many bytes until done is called.
-func (c *callPlace) stepAside(bytes int64) (done func()) {
+// stepAside gives up a place in a merge of history, if there is room to hold a reply of so many bytes until it is merged.
+func (c *callPlace) stepAside(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hasLeft {
+		return
+	}
 	p := c.places
 	if p.aside.Add(bytes) > p.mostAside || p.hold.Add(bytes) != nil {
 		p.aside.Add(-bytes)
-		return func() {}
+		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.aside += bytes
 	c.release()
-	return func() {
-		p.aside.Add(-bytes)
-		_ = p.hold.Add(-bytes) // Giving back never fails.
-	}
 }
 
-func (c *callPlace) leave() {
+// leave ends the turn. In a merge of history the place, or the charge for a reply that has stepped aside, lasts until ctx ends.
+// That is the child's in pull.Room.GatherSome, and so ends once the reply is merged.
+func (c *callPlace) leave(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.hasLeft = true
-	c.release()
+	c.turn.Leave()
+	if c.places == nil {
+		return
+	}
+	context.AfterFunc(ctx, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.release()
+		c.places.aside.Add(-c.aside)
+		_ = c.places.hold.Add(-c.aside) // Giving back never fails.
+	})
 }
 
 // release needs mu.

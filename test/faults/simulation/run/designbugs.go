@@ -24,7 +24,7 @@ var designBugs = []bug{
 	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go",
 		"if c.Whole != asked.sources[i].Newest || c.Newest != c.Whole {", "if c.Whole.Seq < asked.sources[i].Newest.Seq {")},
 	// A merge of history leaves its shard with copies that nobody has confirmed.
-	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go", "defer asked.place.stepAside(bytes)()", "if bytes >= 0 { return nil, nil }")},
+	{"TestAnAgentThatIsAheadOfTheLogGivesNoPanes", inAggregator("confirm.go", "asked.place.stepAside(bytes)", "if bytes >= 0 { return nil, nil }")},
 	// An engine takes new cursors, and keeps its panes.
 	{"TestPanesGoWithTheirCursor", inCollector("collector.go", "c.dropPanes(err)", "c.update(func() { c.shards, c.reflected, c.begun = map[int]*shard{}, nil, false })")},
 
