@@ -86,7 +86,7 @@ type simulateCommand struct {
 type simulatedCounts struct {
 	// HistoryCalls are the calls for panes other than the newest.
 	HistoryCalls int64
-	// GivenUp counts the calls to copies that their aggregators did not wait for, and Unknown has their times by metric.
+	// GivenUp counts the calls to copies that failed or were not waited for, and Unknown has their times by metric.
 	// A stand-in may have answered in the copy's place, from a store that lacks its samples.
 	GivenUp int64
 	Unknown map[string]pane.Spans
@@ -350,7 +350,7 @@ func (a *simulatedAgent) panes(ctx context.Context, method string, body []byte) 
 	}
 	if a.original != nil {
 		reply, err = a.original.call(ctx, method, body)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || err != nil {
 			a.counts.noteGivenUp(p.Plan, request)
 		}
 	} else {
