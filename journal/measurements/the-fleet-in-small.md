@@ -38,6 +38,18 @@ Computing includes sending, which the rig does not measure apart. Nor does it me
 | First pass, 0.4 of a core | 66 | 52 | 0.2 | 1.1 | 75 | 0.0 | 2.2 |
 | First pass, 3 slow agents | 114 | 94 | 2.1 | 1.3 | 16 | 0.1 | 1.0 |
 
+## While the code was changed
+
+These first passes are of commits in the middle of the work, one run each. Each has several changes at once.
+
+| Commit | Slow agents | Cores of an aggregator | Took | Agents' limit | Aggregators' | Stand-ins |
+|---|---|---|---|---|---|---|
+| 3529c1bd | 0 | 0.8 | 87 | 71 | 52 | 185 |
+| 3529c1bd | 3 | 0.8 | 84 | 67 | 51 | 78 |
+| cee3cfc7 | 3 | 0.4 | 94 | 54 | 89 | 75 |
+
+The first failed its check, by the stand-ins that the last section describes. The last waited 394,000 s for turns to merge, where 0.5.0 waited 75,000. That showed that replies had lost their bound while they waited.
+
 ## What the rig shows, and what it does not
 
 **Three slow agents in 4,480 make the first pass three times as long.** Each holds one of its shard's three places for 30 s in every swath, and engines name no more swaths until those land. The review of 0.5.0 had inferred this.
@@ -56,7 +68,7 @@ And all aggregators are equally fast, where the fleet's machines differed by a f
 The agents' figure leaves out the quarter that the slower region adds. A reply's size agrees with the fleet's: 8.1 MB a host here, and about 9.6 by the machines' counters there.
 
 These are floors for the fleet, and not forecasts. Its agents took 1.3 core-s in the rehearsal, which is twice as long or more. Its aggregators spent nearly half of their busy time in the kernel, on tunnels that the rig lacks.
-With both factors, the aggregators' 49 to 79 s become about 190 to 300 s. That supports the review's 235 to 320 s, and its finding that aggregators bind there, though agents bind here. `--aggregator-cores 0.4` gives that balance.
+With both factors, the aggregators' 49 to 79 s become about 190 to 300 s. That is inferred and not measured. It agrees with the review's 235 to 320 s, and its finding that aggregators bind there, though agents bind here. `--aggregator-cores 0.4` gives that balance.
 
 The second pass costs an agent 2.1 core-s here, and aggregators 0.9 for each host.
 
@@ -68,4 +80,4 @@ The second pass costs an agent 2.1 core-s here, and aggregators 0.9 for each hos
 - **Copies with the original's name** would leave every `topk` undecided, since two series may not have the same labels. The name is replaced in the reply's bytes.
 - **A copy's writes at the clock's time gave wrong answers.** An aggregator takes a pane for blank if the source has no record within its reach. Copies now write ahead of the clock, and late agents are blank.
 - **We guessed that copies would seldom be stood in for.** Once aggregators raced stragglers, 130 of 183 answers were wrong in one run. The checker now leaves out the panes of calls that were given up.
-  One run of 0.5.0 still had a live pane that lacked 5 hosts, beside 6 stand-ins and no cancelled call. Failed calls have been counted too since then, but it is not known that they were the cause.
+  The run of 0.5.0 that has the second pass above still failed its check. A live total lacked 5 hosts, beside 6 stand-ins and no cancelled call, and 78 of 1,182 answers were rejected. Failed calls have been counted too since then, but it is not known that they were the cause.
