@@ -44,10 +44,14 @@ The script's scene, one run to a row. Other work ran on the machine's other core
 | A prototype: priorities, look-ahead and a minute of patience, on 0.5.0 | 0 | 54 s | 140 s, rising | 501 | Not noted |
 | These changes | 0 | 37 s | Under 93 s, and fresh from then on | 250 | 979 in 210 s |
 | The same, cut for 300 s | 0 | 39 s | Under 94 s | 250 | 1,166 in 300 s |
+| The unchanged script, three runs in a row | 0, 0, 0 | 45, 36, 39 s | Under 94 s | 250 | 851 to 855 in 150 s |
 
 The raw node and the aggregators were saturated from about 15 s to 90 s into the cut, against the limit of 60 s, and were at rest after that.
 After the cut of 300 s the newest pane was at most 38 s behind, and the stalest summary and an hour's graph 50 s. All were fresh 75 s after the region's return.
 Of 1,361 answers none was wrong, and no sample was lost. The checker counted 11 as refused, all within the cut's first 82 s. It counts a dated answer so too.
+In the three runs of the script, all 1,341 requests for drawing got an answer. Their p99 was 654 to 716 ms, against a target of 300. In the first run, the slow ones came while long windows were late.
+
+Three of the four scripts of earlier large failures pass. The one of [emptied agents on one core](stand-ins-yield-to-fetches.md#where-it-does-not-help) fails as it did: 105 of 150 probes were fresh, and 104 before these changes.
 
 In the simulation a lost host was read 16 times in eight minutes, and is now read 5 times, with 2 engines or 12. So the number of engines never was a cause.
 
@@ -87,5 +91,6 @@ Such a host now counts as silent by its headers.
 ## What is left
 
 - By arithmetic, 10,000 hosts with a whole day cost the raw nodes 2,300 to 8,200 core-seconds, and the aggregators 4,300. Day-long windows then fall 120 to 145 s behind, once. The fleet has not been run.
+- A dated answer takes about 0.7 s while the store is saturated. It was not traced.
 - Repairs of short windows from before the failover read each lost host once for each strand.
 - A summary that is split into parts has no forecast, and its stand-ins go with the short windows.
