@@ -76,9 +76,14 @@ func BenchmarkShardMerge(b *testing.B) {
 	}
 	require.NoError(b, evaluating.Wait())
 
+	var mostSpare int64
 	// mergeAll returns the code of the sum of some children's blocks, and how many bytes those were.
 	mergeAll := func(b *testing.B, s *plan.Summary, children []map[*plan.Summary][]byte) (sum []byte, in int) {
 		merger := summary.NewMerger(s, s.Grid.Times(pane.Span{From: end - hour + 1, To: end}), plan.Aggregator)
+		merger.Borrow(func(spare int64) bool {
+			mostSpare = max(mostSpare, spare)
+			return true
+		})
 		for _, reply := range children {
 			if data := reply[s]; data != nil {
 				block, err := summary.ReadBlock(data)
@@ -95,6 +100,7 @@ func BenchmarkShardMerge(b *testing.B) {
 	}
 	merge := func(b *testing.B, children []map[*plan.Summary][]byte, summaries ...*plan.Summary) {
 		var in, out int
+		mostSpare = 0
 		for b.Loop() {
 			in, out = 0, 0
 			for _, s := range summaries {
@@ -105,6 +111,7 @@ func BenchmarkShardMerge(b *testing.B) {
 		b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)*rolloutHours, "s/rollout")
 		b.ReportMetric(float64(in)/1e6*rolloutHours, "MB-in/rollout")
 		b.ReportMetric(float64(out)/1e6*rolloutHours, "MB-out/rollout")
+		b.ReportMetric(float64(mostSpare)/1e6, "MB-borrowed")
 	}
 	b.Run("all", func(b *testing.B) { merge(b, replies, p.Summaries...) })
 	// A region's shards are all the same one here, so it has fewer groups than a real region.

@@ -54,11 +54,7 @@ func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 }
 
 // meter counts the bytes that accumulators hold.
-type meter struct {
-	bytes int64
-	// ample is the bytes up to which they may take more memory than they need, to save time.
-	ample int64
-}
+type meter struct{ bytes int64 }
 
 // extend returns s with length n, or longer if it already was. New elements are set to fill.
 func extend[T any](m *meter, s []T, n int, fill T) []T {
@@ -72,16 +68,11 @@ func extend[T any](m *meter, s []T, n int, fill T) []T {
 }
 
 // grow returns s with room for n. Capacity grows by a quarter, so that the byte formulas can be close without being under.
-// While memory is ample it doubles.
 func grow[T any](m *meter, s []T, n int) []T {
 	if n <= cap(s) {
 		return s
 	}
-	more := cap(s)/4 + 1
-	if m.bytes < m.ample {
-		more = max(cap(s), 2)
-	}
-	grown := make([]T, len(s), max(n, cap(s)+more))
+	grown := make([]T, len(s), max(n, cap(s)+cap(s)/4+1))
 	copy(grown, s)
 	m.bytes += int64(cap(grown)-cap(s)) * int64(unsafe.Sizeof(s[0]))
 	return grown

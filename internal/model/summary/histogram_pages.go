@@ -26,21 +26,54 @@ type pageRows struct {
 	made, mostBuckets int
 }
 
-// addUsual adds a histogram's cell to the total of a group at a time. It reports false, and adds nothing, if that cannot be done in pages.
-func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
-	if a.ample == 0 || t.begun && !t.paged {
+// paging is the pages of a sum. A row has all the times, so sparse histograms take far more in pages than in lists.
+// The sum's meter therefore counts only buckets that lists would have held too. The rest is spare, and is borrowed before it is taken.
+type paging struct {
+	// lend is nil if no more rows may be made.
+	lend  func(spare int64) bool
+	spare int64
+	// groups has the pages of each group, and usual is scratch for them.
+	groups []pageRows
+	usual  *usualHistogram
+}
+
+// borrow reports whether so many more bytes may be taken, and counts them.
+func (a *paging) borrow(bytes int64) bool {
+	if a.lend == nil || !a.lend(a.spare+bytes) {
+		a.lend = nil
 		return false
 	}
-	if a.usual == nil {
-		a.usual = new(usualHistogram)
+	a.spare += bytes
+	return true
+}
+
+// setPagedBuckets moves the bytes of a total's buckets between the spare and the meter.
+func (a *sums) setPagedBuckets(t *histogramTotal, n int) {
+	bytes := int64(n-int(t.pagedBuckets)) * int64(unsafe.Sizeof(total{}))
+	t.pagedBuckets, a.bytes, a.paging.spare = uint16(n), a.bytes+bytes, a.paging.spare-bytes
+}
+
+// addUsual adds a histogram's cell to the total of a group at a time. It reports false, and adds nothing, if that cannot be done in pages.
+func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
+	if t.begun && !t.paged {
+		return false
 	}
-	h := a.usual
+	if a.paging.usual == nil {
+		if !a.paging.borrow(int64(unsafe.Sizeof(usualHistogram{}))) {
+			return false
+		}
+		a.paging.usual = new(usualHistogram)
+	}
+	h := a.paging.usual
 	if !h.read(payload) || t.begun && (h.head.Schema != t.schema || h.head.ZeroThreshold != t.zeroThreshold) {
 		return false
 	}
-	rows, ok := a.rowsFor(group, h)
+	rows, ok := a.paging.rowsFor(group, a.times, h)
 	if !ok {
 		return false
+	}
+	if h.buckets > int(t.pagedBuckets) {
+		a.setPagedBuckets(t, h.buckets)
 	}
 	addPages(rows, at, h.counts[:], t)
 	t.paged, t.several, t.merges = true, t.begun, t.merges|h.merges
@@ -51,12 +84,16 @@ func (a *sums) addUsual(t *histogramTotal, group, at int, payload []byte) bool {
 	return true
 }
 
-// rowsFor returns a group's rows for the pages of h. It makes none that would take much more memory than lists, or more than is ample.
-func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool) {
-	if group >= len(a.bucketRows) {
-		a.bucketRows = extend(a.meter, a.bucketRows, group+1, pageRows{})
+// rowsFor returns a group's rows for the pages of h. It makes none that would have far more buckets than any term, or that it cannot borrow.
+func (a *paging) rowsFor(group, times int, h *usualHistogram) (_ [][]bucketPage, ok bool) {
+	if group >= len(a.groups) {
+		more := group + 1 + group/4 - len(a.groups)
+		if !a.borrow(int64(more) * int64(unsafe.Sizeof(pageRows{}))) {
+			return nil, false
+		}
+		a.groups = slices.Concat(a.groups, make([]pageRows, more))
 	}
-	p := &a.bucketRows[group]
+	p := &a.groups[group]
 	from, lacking := h.firstPage-p.first, 0
 	for i := from; i < from+h.pages; i++ {
 		if uint(i) >= uint(len(p.rows)) || p.rows[i] == nil {
@@ -72,12 +109,12 @@ func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool)
 	case p.made == 0:
 		p.first, from = h.firstPage, 0
 	}
-	bytes := int64(lacking*a.times) * int64(unsafe.Sizeof(bucketPage{}))
 	width := max(len(p.rows), from+h.pages) - min(from, 0)
-	if p.made+lacking > 3+2*p.mostBuckets/pageBuckets || width > 2*usualPages || a.bytes+bytes > a.ample {
+	bytes := int64(lacking*times)*int64(unsafe.Sizeof(bucketPage{})) + int64(width-len(p.rows))*int64(unsafe.Sizeof(p.rows))
+	if p.made+lacking > 3+2*p.mostBuckets/pageBuckets || width > 2*usualPages || !a.borrow(bytes) {
 		return nil, false
 	}
-	p.rows = extend(a.meter, p.rows, width, nil)
+	p.rows = slices.Concat(p.rows, make([][]bucketPage, width-len(p.rows)))
 	if from < 0 {
 		copy(p.rows[-from:], p.rows)
 		clear(p.rows[:-from])
@@ -86,10 +123,10 @@ func (a *sums) rowsFor(group int, h *usualHistogram) (_ [][]bucketPage, ok bool)
 	rows := p.rows[from:][:h.pages]
 	for i := range rows {
 		if rows[i] == nil {
-			rows[i] = make([]bucketPage, a.times)
+			rows[i] = make([]bucketPage, times)
 		}
 	}
-	p.made, a.bytes = p.made+lacking, a.bytes+bytes
+	p.made += lacking
 	return rows, true
 }
 
@@ -115,7 +152,8 @@ func (a *sums) unpage(t *histogramTotal, group, at int) {
 	if !t.paged {
 		return
 	}
-	p, fresh := &a.bucketRows[group], a.adder.fresh[:0]
+	a.setPagedBuckets(t, 0)
+	p, fresh := &a.paging.groups[group], a.adder.fresh[:0]
 	for i, row := range p.rows {
 		for b := 0; b < pageBuckets && row != nil; b++ {
 			if held := (total{row[at].sums[b], row[at].compensations[b]}); held != (total{}) {
@@ -131,7 +169,7 @@ func (a *sums) unpage(t *histogramTotal, group, at int) {
 func (a *sums) appendTotal(out []byte, t *histogramTotal, group, at int) []byte {
 	h := a.adder.resultOf(t)
 	if t.paged {
-		h.PositiveSpans, h.PositiveBuckets = a.bucketRows[group].appendSide(h.PositiveSpans, h.PositiveBuckets, at)
+		h.PositiveSpans, h.PositiveBuckets = a.paging.groups[group].appendSide(h.PositiveSpans, h.PositiveBuckets, at)
 	}
 	return appendHistogram(out, h, t.merges)
 }

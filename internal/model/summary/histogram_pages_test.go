@@ -91,6 +91,7 @@ func TestPagesGiveTheBitsOfLists(t *testing.T) {
 		withAndWithoutVectors(func() {
 			rng := rand.New(rand.NewPCG(seed, 3))
 			inPages, inLists := NewMerger(s, times, plan.Aggregator), newFold(s, times, plan.Aggregator)
+			inPages.Borrow(func(spare int64) bool { return seed%4 > 0 || spare < 64<<10 })
 			for host := range 6 {
 				b := latencyBlock(t, s, times, 4, func(group, _ int) *histogram.FloatHistogram {
 					h := latencies(rng, 3, int32(-10*host*(group%2)-20), []int32{4, 4, 4, 60}[group])
@@ -106,6 +107,10 @@ func TestPagesGiveTheBitsOfLists(t *testing.T) {
 				})
 				require.NoError(t, inPages.Add(b))
 				addPlainly(inLists, b)
+				if host == 3 && seed%4 == 1 {
+					inPages.Repay()
+					require.Zero(t, inPages.Spare())
+				}
 			}
 			for _, total := range slices.Concat(inPages.totals.histograms...) {
 				if total.paged {
@@ -120,7 +125,7 @@ func TestPagesGiveTheBitsOfLists(t *testing.T) {
 	require.Greater(t, min(paged, listed), 1000)
 }
 
-func TestPagesAreChargedAndNeverCostAMergeItsCap(t *testing.T) {
+func TestPagesAreBorrowedFirstAndNeverCostAMergeItsCap(t *testing.T) {
 	s := newSummary(plan.Sum)
 	times := s.Grid.Times(pane.Span{From: 1, To: 200 * minute})
 	// Two buckets that lie on different pages are the worst for those.
@@ -132,12 +137,22 @@ func TestPagesAreChargedAndNeverCostAMergeItsCap(t *testing.T) {
 
 	before := heapBytes()
 	free := NewMerger(s, times, plan.Aggregator)
+	var lent int64
+	free.Borrow(func(spare int64) bool {
+		require.LessOrEqual(t, free.Spare(), lent)
+		lent = spare
+		return true
+	})
 	require.NoError(t, free.Add(b))
-	require.InEpsilon(t, heapBytes()-before, free.Bytes(), 0.15)
-	require.Greater(t, free.Bytes(), 2*inLists.bytes)
+	require.InEpsilon(t, heapBytes()-before, free.Bytes()+free.Spare(), 0.15)
+	require.LessOrEqual(t, free.Spare(), lent)
+	require.Greater(t, free.Bytes()+free.Spare(), 2*inLists.bytes)
 	runtime.KeepAlive(free)
 
 	capped := *s
-	capped.Reserved = map[plan.Tier]plan.Reservation{plan.Aggregator: {Bytes: inLists.bytes * 4 / 3 / int64(len(times))}}
-	require.Equal(t, encode(t, finish(t, inLists)), encode(t, merged(t, &capped, plan.Aggregator, b)))
+	capped.Reserved = map[plan.Tier]plan.Reservation{plan.Aggregator: {Bytes: inLists.bytes/int64(len(times)) + 1}}
+	tight := NewMerger(&capped, times, plan.Aggregator)
+	tight.Borrow(func(int64) bool { return true })
+	require.NoError(t, tight.Add(b))
+	require.Equal(t, encode(t, finish(t, inLists)), encode(t, finish(t, tight.fold)))
 }

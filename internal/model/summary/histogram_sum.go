@@ -23,9 +23,11 @@ type histogramTotal struct {
 	// several is set once the sum has more than one term.
 	several bool
 	// paged is set while the buckets are in the group's pages, and not in the list below.
-	paged            bool
-	hint             histogram.CounterResetHint
-	merges           native.Merges
+	paged  bool
+	hint   histogram.CounterResetHint
+	merges native.Merges
+	// pagedBuckets counts those of the largest term in pages. Its list would have had as many.
+	pagedBuckets     uint16
 	schema           int32
 	zeroThreshold    float64
 	zero, count, sum total

@@ -69,7 +69,6 @@ func (f *fold) Shed() bool {
 	rest, _ := f.block() // There is no error so far.
 	old, limit := f.keys, f.limit
 	defer func() { f.limit = limit }()
-	f.ample = 0
 	f.limit = math.MaxInt64 // If the rest is still too much, the caller sheds again.
 	f.reset()
 	if err := (&Merger{fold: f}).Add(rest); err != nil {

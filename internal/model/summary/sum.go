@@ -112,9 +112,7 @@ type sums struct {
 	firsts     firstTerms
 	term       histogram.FloatHistogram
 	adder      histogramAdder
-	// bucketRows has the pages of each group, and usual is scratch for them.
-	bucketRows []pageRows
-	usual      *usualHistogram
+	paging     paging
 	// onUndecided, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
 	onUndecided func(group, at int)
 }

@@ -21,8 +21,11 @@ type Room struct {
 	mu sync.Mutex
 	// sliced is the part of used that slices have.
 	used, sliced int64
-	// hold charges used to the node.
-	hold *memory.Hold
+	// lent is the spare memory of merges. It is no part of used, so it takes no room from any.
+	lent int64
+	// hold charges used and lent to the node's account.
+	hold    *memory.Hold
+	account *memory.Account
 }
 
 // NewRoom returns a room of limit bytes on a node of the tier. Its merges take turns at the processor.
@@ -32,6 +35,7 @@ func NewRoom(tier plan.Tier, limit int64, processor *schedule.Queue) *Room {
 
 // ChargeTo has merges compete with the node's other work for its memory. It is called before the first merge.
 func (r *Room) ChargeTo(account *memory.Account) {
+	r.account = account
 	r.hold = account.Open(memory.Upkeep, func(error) {}) // The account stops only queries, and requests that wait for a client.
 }
 
@@ -39,7 +43,7 @@ func (r *Room) ChargeTo(account *memory.Account) {
 func (r *Room) Used() int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.used
+	return r.used + r.lent
 }
 
 // roomUse says which share of the room a merge borrows from.
@@ -85,6 +89,22 @@ func (r *Room) handOver(m *merge, bytes int64) int64 {
 	bytes = min(bytes, m.held)
 	r.setHeld(m, m.held-bytes)
 	return bytes
+}
+
+// lend reports whether m may hold so many bytes that only save it time. All merges together may have a quarter as much as the room,
+// while half of the node's memory stays free. Less than before is never refused.
+func (r *Room) lend(m *merge, spare int64) bool {
+	more := spare - m.lent
+	if more == 0 {
+		return true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if more > 0 && (r.lent+more > r.limit/4 || !r.account.CanSpare(more)) || r.hold.Add(more) != nil {
+		return false
+	}
+	r.lent, m.lent = r.lent+more, spare
+	return true
 }
 
 // resize lets m hold so many bytes, or says why not.
