@@ -172,7 +172,12 @@ func (b *Builder) UndecidedGroup(ref Ref, i int) {
 }
 
 // Bytes returns the memory that the builder holds.
-func (b *Builder) Bytes() int64 { return b.bytes }
+func (b *Builder) Bytes() int64 {
+	if b.totals == nil {
+		return b.bytes
+	}
+	return b.bytes + b.totals.firsts.bytes
+}
 
 // Block returns the panes. It fails with wire.OverBudget if they outgrew Reserved[Agent].
 func (b *Builder) Block() (*Block, error) { return b.block() }

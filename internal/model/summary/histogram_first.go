@@ -19,6 +19,8 @@ const (
 
 // firstTerms has the cells of a sum's groups at the times at which they have one term.
 type firstTerms struct {
+	// meter is apart from the fold's, so that cells never cost it its cap.
+	meter
 	// room is the bytes of the whole fold up to which it keeps cells, since one that a total has replaced is not freed.
 	room int64
 	// rows has the places of a group's cells at all times, or nil. They hold no pointers for the collector to follow.
@@ -49,20 +51,20 @@ func isOwnSum(h *histogram.FloatHistogram) bool {
 
 // keepFirst keeps a group's first term at a time as a cell. It reports false if h has to go into a total.
 func (a *sums) keepFirst(group, at int, h *histogram.FloatHistogram, merges native.Merges) bool {
-	if a.bytes >= a.firsts.room || a.hasHistogram(group, at) || !isOwnSum(h) {
+	if a.bytes+a.firsts.bytes >= a.firsts.room || a.hasHistogram(group, at) || !isOwnSum(h) {
 		return false
 	}
 	f := &a.firsts
 	if !f.hasRow(group) {
-		f.rows = extend(a.meter, f.rows, group+1, nil)
-		f.rows[group] = grow(a.meter, f.rows[group], a.times)[:a.times]
+		f.rows = extend(&f.meter, f.rows, group+1, nil)
+		f.rows[group] = grow(&f.meter, f.rows[group], a.times)[:a.times]
 	}
 	f.payload = appendHistogram(f.payload[:0], h, merges)
 	last := len(f.pages) - 1
 	if last < 0 || cap(f.pages[last])-len(f.pages[last]) < len(f.payload) {
 		size := min(leastFirstPage<<min(len(f.pages), 8), mostFirstPage)
 		last++
-		f.pages = extend(a.meter, f.pages, last+1, grow(a.meter, []byte(nil), max(size, len(f.payload))))
+		f.pages = extend(&f.meter, f.pages, last+1, grow(&f.meter, []byte(nil), max(size, len(f.payload))))
 	}
 	from := len(f.pages[last])
 	f.pages[last] = append(f.pages[last], f.payload...)

@@ -3,8 +3,11 @@ package summary
 import (
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
@@ -43,4 +46,27 @@ func TestFirstTermsKeptAsCellsGiveTheBitsOfTotals(t *testing.T) {
 		require.Equal(t, build(plain), build(withCells))
 		require.NotEmpty(t, withCells.totals.firsts.pages)
 	}
+}
+
+func TestFirstTermsNeverCostABuilderItsCap(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Grouping: plan.Grouping{Labels: []string{"le"}}}
+	times := unevenTimes(rand.New(rand.NewPCG(1, 1)), 2*leastFirstTimes)
+	h := &histogram.FloatHistogram{Count: 3, Sum: 0.7, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{1.1, 1.9}}
+	build := func(b *Builder) []byte {
+		for series := range 40 {
+			ref, _ := b.Series(labels.FromStrings("le", strconv.Itoa(series/2), "pod", strconv.Itoa(series)))
+			for i := range times {
+				b.AddHistogram(ref, i, h, 0)
+			}
+		}
+		return canonical(t, finish(t, b.fold))
+	}
+	plain := NewBuilder(s, times)
+	plain.totals.firsts.room = 0
+	want := build(plain)
+
+	s.Reserved = map[plan.Tier]plan.Reservation{plan.Agent: {Bytes: plain.bytes/int64(len(times)) + 1}}
+	withCells := NewBuilder(s, times)
+	require.Equal(t, want, build(withCells))
+	require.Greater(t, withCells.Bytes(), plain.Bytes(), "the cells are charged")
 }
