@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 	"github.com/stretchr/testify/assert"
 )
@@ -24,6 +25,10 @@ func (e *engine) Send(alerts ...*notifier.Alert) {
 	if assert.NoError(e.w.t, err) {
 		_ = response.Body.Close()
 	}
+}
+
+func (e *engine) WasTaken(alert labels.Labels, starts time.Time) bool {
+	return e.ledger.hasReceipt(alert.Hash(), starts)
 }
 
 // RoundTrip serves Alertmanager's API.

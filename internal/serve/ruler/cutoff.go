@@ -35,11 +35,10 @@ func (r *Ruler) isCutOff(now time.Time, v view) bool {
 	return now.Sub(r.cutOffAt) < resendEvery
 }
 
-// isolation is what ledgers must know of their engine, and what they tell it.
+// isolation is what ledgers must know of their engine.
 type isolation struct {
 	cutOff atomic.Bool
-	takings
-	mu sync.Mutex
+	mu     sync.Mutex
 	// inherited has when the alerts that the engine has taken over were last sent before that.
 	inherited map[origin]time.Time
 	swept     time.Time
@@ -86,7 +85,8 @@ type receipt struct{ starts, ends, taken int64 }
 // ledger is what one Alertmanager should have of this engine's alerts.
 type ledger struct {
 	vouchers vouchers
-	mu       sync.Mutex
+	// mu is held throughout a request. A change of receipts also takes noting, so that they can be read meanwhile.
+	mu, noting sync.Mutex
 	// These are by the hash of the labels. active is its last list, or nil if it gave none.
 	receipts map[uint64]receipt
 	active   map[uint64]bool
@@ -104,7 +104,6 @@ func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Re
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sweep()
 	isCutOff := engine.cutOff.Load()
 	if isCutOff && time.Now().After(l.listedUntil) {
 		l.relist(ctx, client, request)
@@ -120,10 +119,10 @@ func (l *ledger) post(ctx context.Context, client *http.Client, request *http.Re
 	}
 	body := fmt.Appendf(nil, "[%s]", bytes.Join(kept, []byte(",")))
 	response, err := callLike(ctx, client, request, http.MethodPost, "alerts", body)
-	if err != nil || response.StatusCode/100 != 2 {
+	if !wasAccepted(response, err) {
 		return response, err
 	}
-	engine.noteTaken(notices)
+	l.sweep() // Receipts outlast an outage, so that a late page which was taken before it is not made up.
 	for _, n := range sent {
 		l.note(n)
 		if l.active != nil {
@@ -156,10 +155,14 @@ func (l *ledger) wasResolved(n notice, engine *isolation) bool {
 }
 
 func (l *ledger) note(n notice) {
+	l.noting.Lock()
+	defer l.noting.Unlock()
 	l.receipts[n.Labels.Hash()] = receipt{n.StartsAt.UnixMilli(), n.EndsAt.UnixMilli(), time.Now().UnixMilli()}
 }
 
 func (l *ledger) sweep() {
+	l.noting.Lock()
+	defer l.noting.Unlock()
 	now := time.Now()
 	if now.Sub(l.swept) >= resendEvery {
 		l.swept = now

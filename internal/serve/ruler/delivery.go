@@ -3,12 +3,15 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"maps"
 	"math/bits"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/notifier"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -16,6 +19,7 @@ import (
 
 // Relabelling may keep all of an engine's alerts from an Alertmanager, so alerts cannot show which it reaches.
 // Each configured set of Alertmanagers has a second notifier, with no relabelling, for errands and regular empty posts.
+// A link may lose only large packets, so each empty post goes with a padded one. All engines pad alike, so what they find can be compared.
 
 const (
 	// muteAfter is how long every Alertmanager of a set must have failed before the set counts as lost.
@@ -23,8 +27,8 @@ const (
 	probeEvery = muteAfter / 4
 	// slowDelivery is how long a request may take before alerts are taken to queue behind it.
 	slowDelivery = time.Second
-	// mostPadding is more than a packet of any link.
-	mostPadding = 16 << 10
+	// padding is more than a packet of Ethernet, and less than firewalls usually allow.
+	padding = 4 << 10
 )
 
 // Delivery is how an engine's alerts fare.
@@ -33,26 +37,61 @@ type Delivery struct {
 	Mute, Slow bool
 	// Failing is set if each Alertmanager of some set has failed its last request, or is slow to answer for alerts.
 	Failing bool
-	// Reached has the sets of Alertmanagers that are not lost, and Proven those that have lately taken every request.
-	Reached, Proven Sets
+	// Reached has the ways that are not lost, and Proven those of them that work now and have not lately been lost.
+	Reached, Proven Ways
 	// Vouched is set if each Alertmanager that takes them has shown a fresh voucher of an absent engine.
 	Vouched bool
 	// Clock is the earliest time that the Alertmanagers which answer can have now. It is zero if none has told its own.
 	Clock time.Time
 }
 
-// Sets has a bit for each of some sets of Alertmanagers, by its place in the configuration. Those from the 64th on share one.
-type Sets uint64
+// Ways has two bits for each set of Alertmanagers, by its place in the configuration: one for any request, and one for padded posts.
+// The sets from the 32nd on share theirs.
+type Ways uint64
 
-func setAt(place int) Sets { return 1 << min(place, 63) }
+func waysTo(place int) (plain, padded Ways) {
+	plain = 1 << (2 * min(place, 31))
+	return plain, plain << 1
+}
 
-func (s Sets) count() int { return bits.OnesCount64(uint64(s)) }
+func (w Ways) count() int { return bits.OnesCount64(uint64(w)) }
+
+func (d *Delivery) add(way Ways, t tries) {
+	if !t.isLost() {
+		d.Reached |= way
+	}
+	if !t.isFailing() && !t.returned.IsZero() && time.Since(t.returned) >= muteAfter { // By then every engine has seen it return.
+		d.Proven |= way
+	}
+}
+
+// tries is how one kind of request to an Alertmanager has fared.
+type tries struct {
+	// failingSince is zero unless the last one failed. returned is when one first passed, or first did after the way was lost.
+	failingSince, returned time.Time
+}
+
+func (t *tries) isFailing() bool { return !t.failingSince.IsZero() }
+
+func (t *tries) isLost() bool { return t.isFailing() && time.Since(t.failingSince) >= muteAfter }
+
+func (t *tries) note(began time.Time, hasPassed bool) {
+	if !hasPassed {
+		t.failingSince = cmp.Or(t.failingSince, began)
+		return
+	}
+	if t.returned.IsZero() || t.isLost() {
+		t.returned = began
+	}
+	t.failingSince = time.Time{}
+}
 
 // courier is Prometheus's notifier, and what its requests have shown.
 type courier struct {
 	*notifier.Manager
 	// sets has the notifier of errands of each.
-	sets []*notifier.Manager
+	sets   []*notifier.Manager
+	config *config.Config
 	isolation
 	mu sync.Mutex
 	// known is by each Alertmanager's URL.
@@ -66,14 +105,10 @@ type alertmanager struct {
 	took time.Duration
 	// posting is when the request for alerts began that it has yet to answer, or zero.
 	posting time.Time
-	// padding is the size of the last request for alerts that failed, until one as large has passed. Empty posts are padded to it,
-	// since a link may lose only large packets, and an engine that has left its groups has no alerts to try it with.
-	padding int64
 	// date is the time that its last reply stated, or zero. That reply came at datedAt.
 	date, datedAt time.Time
-	// since is when its requests began to fail, or else to succeed. It is zero before the first.
-	since     time.Time
-	isFailing bool
+	// plain is of all requests but the padded posts.
+	plain, padded tries
 }
 
 func (c *courier) postAlerts(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
@@ -85,38 +120,45 @@ func (c *courier) postAlerts(ctx context.Context, client *http.Client, request *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	to.took, to.posting = time.Since(began), time.Time{}
-	to.note(began, request.ContentLength, response, err)
-	if to.isFailing {
-		to.padding = min(request.ContentLength, mostPadding)
-	}
+	to.note(began, response, err)
 	return response, err
 }
 
 func (c *courier) postErrands(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
 	began, to := time.Now(), c.at(request.URL.String())
-	c.mu.Lock()
-	padding := to.padding
-	c.mu.Unlock()
-	response, err := to.vouchers.post(ctx, client, request, padding)
+	var padded sync.WaitGroup
+	defer padded.Wait()
+	padded.Go(func() { c.postPadded(ctx, client, request, to) })
+	response, err := to.vouchers.post(ctx, client, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	to.note(began, padding, response, err)
+	to.note(began, response, err)
 	return response, err
 }
 
-func (a *alertmanager) note(began time.Time, bytes int64, response *http.Response, err error) {
-	hasFailed := err != nil || response.StatusCode/100 != 2
-	if hasFailed {
-		a.vouchers.noteFailure()
-	} else if bytes >= a.padding {
-		a.padding = 0
+func (c *courier) postPadded(ctx context.Context, client *http.Client, like *http.Request, to *alertmanager) {
+	began := time.Now()
+	response, err := callLike(ctx, client, like, http.MethodPost, "alerts", fmt.Appendf(nil, "[%*s]", padding, ""))
+	if err == nil {
+		_, _ = io.Copy(io.Discard, response.Body) // The connection can then be used again.
+		_ = response.Body.Close()
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	to.padded.note(began, wasAccepted(response, err))
+}
+
+func wasAccepted(response *http.Response, err error) bool {
+	return err == nil && response.StatusCode/100 == 2
+}
+
+func (a *alertmanager) note(began time.Time, response *http.Response, err error) {
+	a.plain.note(began, wasAccepted(response, err))
 	a.date, a.datedAt = time.Time{}, time.Now()
-	if !hasFailed {
+	if a.plain.isFailing() {
+		a.vouchers.noteFailure()
+	} else {
 		a.date, _ = http.ParseTime(response.Header.Get("Date"))
-	}
-	if a.since.IsZero() || hasFailed != a.isFailing {
-		a.since, a.isFailing = began, hasFailed
 	}
 }
 
@@ -134,24 +176,21 @@ func (c *courier) Delivery() (d Delivery) {
 	isFound, lacksVoucher := map[string]bool{}, false
 	for place, set := range c.sets {
 		isFailing := true
+		plain, padded := waysTo(place)
 		for _, address := range set.Alertmanagers() {
 			isFound[address.String()] = true
 			a := c.at(address.String())
 			c.mu.Lock()
-			lasted, isVouched := time.Since(a.since), a.vouchers.areFresh()
-			if !a.isFailing || lasted < muteAfter {
-				d.Reached |= setAt(place)
-			}
-			if !a.isFailing && !a.since.IsZero() && lasted >= muteAfter { // By then every engine has seen it return.
-				d.Proven |= setAt(place)
-			}
-			isFailing = isFailing && (a.isFailing || !a.posting.IsZero() && time.Since(a.posting) >= slowDelivery)
+			isVouched := a.vouchers.areFresh()
+			d.add(plain, a.plain)
+			d.add(padded, a.padded)
+			isFailing = isFailing && (a.plain.isFailing() || !a.posting.IsZero() && time.Since(a.posting) >= slowDelivery)
 			if !a.date.IsZero() {
 				clock := a.date.Add(time.Since(a.datedAt))
 				d.Clock = earlier(cmp.Or(d.Clock, clock), clock)
 			}
 			d.Slow, d.Vouched = d.Slow || a.took >= slowDelivery, d.Vouched || isVouched
-			lacksVoucher = lacksVoucher || !isVouched && !a.isFailing
+			lacksVoucher = lacksVoucher || !isVouched && !a.plain.isFailing()
 			c.mu.Unlock()
 		}
 		d.Failing = d.Failing || isFailing

@@ -63,8 +63,8 @@ type Notifier interface {
 	SetCutOff(bool)
 	// Inherit says that an alert which is about to be sent only repeats another engine's, or one from before a restart.
 	Inherit(alert *notifier.Alert, sentAgo time.Duration)
-	// WasTaken reports whether any Alertmanager has taken an alert of this engine with some link and start.
-	WasTaken(link string, starts time.Time) bool
+	// WasTaken reports whether any Alertmanager has lately taken an alert of this engine with some labels and start.
+	WasTaken(alert labels.Labels, starts time.Time) bool
 }
 
 // Check fails if the flags, or the file that they name, are invalid.
@@ -174,7 +174,7 @@ func newCourier(loaded *config.Config, metrics prometheus.Registerer, log *slog.
 			return post(ctx, cmp.Or(client, own), request)
 		}
 	}
-	c := &courier{known: map[string]*alertmanager{}}
+	c := &courier{config: loaded, known: map[string]*alertmanager{}}
 	c.Manager = notifier.NewManager(&notifier.Options{QueueCapacity: queueCapacity, Do: through(c.postAlerts), Registerer: metrics}, model.UTF8Validation, log)
 	err := c.ApplyConfig(loaded)
 	for _, routed := range loaded.AlertingConfig.AlertmanagerConfigs {

@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/rules"
@@ -138,14 +137,14 @@ func (a *alerting) advanceReplays(due time.Time) {
 	defer a.mu.Unlock()
 	var changed []*alert
 	// After a failure, that is time for a repeat and its answer. What is still not taken then is routed nowhere.
-	mayBeLost, link := time.Since(a.ruler.currentView().deliveryFailed) < 2*retryEvery, sync.OnceValue(a.link)
+	mayBeLost := time.Since(a.ruler.currentView().deliveryFailed) < 2*retryEvery
 	for key, p := range a.replays {
 		shown := p.shown()
 		if shown.isUnsent { // The group's other rules are still running.
 			shown.lateBy = max(shown.lateBy, due.Sub(shown.FiredAt))
 			continue
 		}
-		if mayBeLost && shown.mayBeOwed(due) && !a.ruler.notifier.WasTaken(link(), shown.FiredAt) {
+		if mayBeLost && shown.mayBeOwed(due) && !a.ruler.notifier.WasTaken(shown.Labels, shown.FiredAt) {
 			shown.lateBy = due.Sub(shown.FiredAt)
 			if a.ruler.env.Now().Sub(shown.LastSentAt) >= retryEvery {
 				changed = append(changed, shown)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,9 +59,11 @@ func (r routes) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // startRouted starts an engine with the real notifier, and two Alertmanagers that get different alerts.
-func (w *world) startRouted(id string) routes {
+func (w *world) startRouted(id string) routes { return w.startWithAlerting(id, routedConfig) }
+
+func (w *world) startWithAlerting(id, config string) routes {
 	file := filepath.Join(w.t.TempDir(), "alerting.yaml")
-	require.NoError(w.t, os.WriteFile(file, []byte(routedConfig), 0o600))
+	require.NoError(w.t, os.WriteFile(file, []byte(config), 0o600))
 	links := routes{
 		cut:   map[string]*atomic.Bool{"pages": {}, "tickets": {}},
 		hangs: new(atomic.Bool), ahead: new(atomic.Int64), loses: new(atomic.Pointer[func(*http.Request) bool]),
@@ -141,6 +145,50 @@ func TestAnEngineWhoseLinkPassesOnlySmallRequestsLeavesItsGroupsUntilItHeals(t *
 	})
 }
 
+// awaitOnlyCandidate requires that engine 1 leaves its groups to engine 0, and does not come back for them.
+func (w *world) awaitOnlyCandidate() {
+	time.Sleep(2 * muteAfter)
+	for range 60 {
+		time.Sleep(time.Second)
+		require.Equal(w.t, []string{"0"}, slices.Collect(maps.Keys(w.engines["1"].currentView().candidates)))
+	}
+}
+
+func TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsToOneThatReachesItAtTimes(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		all := []routes{w.startRouted("0"), w.startRouted("1")}
+		all[0].loses.Store(new(func(r *http.Request) bool {
+			return r.URL.Hostname() == "pages" && time.Now().UnixNano()/int64(probeEvery)%3 == 0
+		}))
+		groups, pages := criticalGroups()
+		w.scrape(1, "broken", oneFor(time.Minute, 0))
+		w.install(time.Minute, groups...)
+		all[1].cut["pages"].Store(true)
+		w.awaitOnlyCandidate()
+		time.Sleep(time.Minute)
+		w.requirePages(pages...)
+	})
+}
+
+func TestALimitOnAllEnginesRequestsHidesNoLostAlertmanager(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []int64{1 << 10, 8 << 10} {
+		inWorld(t, 0, func(w *world) {
+			all := []routes{w.startRouted("0"), w.startRouted("1")}
+			for _, links := range all {
+				links.loses.Store(new(func(r *http.Request) bool { return r.ContentLength > limit }))
+			}
+			groups, _ := criticalGroups()
+			w.scrape(100, "broken", oneFor(time.Minute, 0))
+			w.install(2*time.Minute, groups...)
+			require.Len(t, w.engines["0"].currentView().candidates, 2)
+			all[1].cut["pages"].Store(true)
+			w.awaitOnlyCandidate()
+		})
+	}
+}
+
 func TestNoGroupMovesIfAllEnginesLoseOneAlertmanager(t *testing.T) {
 	t.Parallel()
 	inWorld(t, 0, func(w *world) {
@@ -177,7 +225,7 @@ func TestACutOffEngineFindsItsVoucherAtRoutedAlertmanagers(t *testing.T) {
 func (e *engine) SendErrand(errand Errand) {
 	body := fmt.Appendf(nil, `[{"annotations": {"errand": %q}}]`, errand.notice().Annotations.Get("errand"))
 	request := httptest.NewRequestWithContext(e.w.t.Context(), http.MethodPost, "http://alertmanager/api/v2/alerts", bytes.NewReader(body))
-	response, err := e.ledger.vouchers.post(e.w.t.Context(), &http.Client{Transport: e}, request, 0)
+	response, err := e.ledger.vouchers.post(e.w.t.Context(), &http.Client{Transport: e}, request)
 	if err == nil {
 		_ = response.Body.Close()
 	}

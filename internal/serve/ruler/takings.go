@@ -1,49 +1,42 @@
 package ruler
 
 import (
-	"maps"
-	"sync"
+	"net/url"
+	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
 )
 
-// takings has when some Alertmanager last took this engine's alerts, by their origin. It keeps that for as long as a page may be made up.
-type takings struct {
-	mu       sync.Mutex
-	byOrigin map[originHash]time.Time
-	swept    time.Time
-}
-
-// originHash is an origin with a hash for its link, which may be long.
-type originHash struct {
-	link   uint64
-	starts int64
-}
-
-func hashOrigin(link string, starts time.Time) originHash {
-	return originHash{xxhash.Sum64String(link), starts.UnixMilli()}
-}
-
-func (t *takings) noteTaken(taken []notice) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	if t.byOrigin == nil {
-		t.byOrigin = map[originHash]time.Time{}
+// WasTaken relabels the alert as the notifier does, since a receipt is of what was sent.
+func (c *courier) WasTaken(alert labels.Labels, starts time.Time) bool {
+	sent := labels.NewBuilder(alert)
+	c.config.GlobalConfig.ExternalLabels.Range(func(external labels.Label) {
+		if alert.Get(external.Name) == "" {
+			sent.Set(external.Name, external.Value)
+		}
+	})
+	if !relabel.ProcessBuilder(sent, c.config.AlertingConfig.AlertRelabelConfigs...) {
+		return false
 	}
-	if now.Sub(t.swept) >= resendEvery {
-		t.swept = now
-		maps.DeleteFunc(t.byOrigin, func(_ originHash, at time.Time) bool { return now.Sub(at) >= restoreWithin })
+	common := sent.Labels()
+	for place, set := range c.config.AlertingConfig.AlertmanagerConfigs {
+		sent.Reset(common)
+		if !relabel.ProcessBuilder(sent, set.AlertRelabelConfigs...) {
+			continue
+		}
+		key := sent.Labels().Hash()
+		hasTaken := func(address *url.URL) bool { return c.at(address.String()).hasReceipt(key, starts) }
+		if slices.ContainsFunc(c.sets[place].Alertmanagers(), hasTaken) {
+			return true
+		}
 	}
-	for _, n := range taken {
-		t.byOrigin[hashOrigin(n.GeneratorURL, n.StartsAt)] = now
-	}
+	return false
 }
 
-func (t *takings) WasTaken(link string, starts time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	_, isKnown := t.byOrigin[hashOrigin(link, starts)]
-	return isKnown
+func (l *ledger) hasReceipt(key uint64, starts time.Time) bool {
+	l.noting.Lock()
+	defer l.noting.Unlock()
+	return l.receipts[key].starts == starts.UnixMilli()
 }

@@ -70,6 +70,39 @@ func TestALatePageThatNoAlertmanagerTookIsSentByTheNextEngine(t *testing.T) {
 	}
 }
 
+func TestALatePageIsNotMistakenForAnotherWithItsExpressionAndStart(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		links := w.startRouted("0")
+		w.withLateIncident(criticalErrors + `, {alert: Ticket, expr: errors > 0, labels: {severity: warning}}`)
+		links.cut["pages"].Store(true)
+		w.set(faults{})
+		time.Sleep(40 * time.Second)
+		links.cut["pages"].Store(false)
+		time.Sleep(time.Minute)
+		w.requirePages("Errors 0 resolved", "Ticket 0 resolved")
+	})
+}
+
+func TestALatePageIsKnownAsTakenThoughItIsRelabelled(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		w.startWithAlerting("0", `
+global: {external_labels: {site: a}}
+alerting:
+  alert_relabel_configs: [{source_labels: [site], target_label: zone}]
+  alertmanagers:
+    - static_configs: [{targets: [tickets]}]
+    - static_configs: [{targets: [pages]}]
+      alert_relabel_configs: [{regex: severity, action: labeldrop}]
+`).cut["tickets"].Store(true)
+		w.withLateIncident(criticalErrors)
+		w.set(faults{})
+		time.Sleep(40 * time.Second)
+		w.requirePages("Errors 0 resolved")
+	})
+}
+
 func TestALostAlertmanagerHoldsNoLatePageThatAnotherTook(t *testing.T) {
 	t.Parallel()
 	inWorld(t, 0, func(w *world) {

@@ -104,8 +104,8 @@ func (v *vouchers) noteFailure() {
 	}
 }
 
-// post does the last errand of a request, since only that is still wanted, and then posts an empty list with some spaces in it.
-func (v *vouchers) post(ctx context.Context, client *http.Client, request *http.Request, spaces int64) (*http.Response, error) {
+// post does the last errand of a request, since only that is still wanted, and then posts no alerts.
+func (v *vouchers) post(ctx context.Context, client *http.Client, request *http.Request) (*http.Response, error) {
 	var notices []struct{ Annotations struct{ Errand string } }
 	err := json.NewDecoder(request.Body).Decode(&notices)
 	if err != nil {
@@ -118,7 +118,7 @@ func (v *vouchers) post(ctx context.Context, client *http.Client, request *http.
 			break
 		}
 	}
-	return callLike(ctx, client, request, http.MethodPost, "alerts", fmt.Appendf(nil, "[%*s]", spaces, ""))
+	return callLike(ctx, client, request, http.MethodPost, "alerts", []byte("[]"))
 }
 
 // run does an errand at the Alertmanager that a request is for. If that fails, engines do as they would without vouchers.
