@@ -12,7 +12,7 @@ though Alertmanager was up during the incident.
 **Fix.** The time begins only when the page is sent. It begins again for as long as delivery is failing and no Alertmanager has taken the page, and the page is then repeated every 5 s.
 An engine that takes such a page over sends it at once. The wait ends an hour after the incident, like all making up.
 
-- A page is known by its rule's link and its start, since relabelling changes neither.
+- A page is known by its labels, relabelled for each set, and its start. The engine already kept such a receipt for each Alertmanager, and now keeps it through an outage.
 - Delivery is failing while each Alertmanager of some set has failed its last request, or has not answered for a second, and for 10 s after.
 - A punctual alert fares as in Prometheus.
 
@@ -20,12 +20,14 @@ An engine that takes such a page over sends it at once. The wait ends an hour af
 |---|---|
 | Wait while any set is lost | Argued. A broken Alertmanager for tickets would delay resolves at the one that pages, and the pages behind them. |
 | Wait until the page is taken | Argued. One that relabelling drops would be kept for the whole hour. |
+| Know a page by its rule's link and its start, which relabelling leaves alone | Tried. A second tester lost the page again: beside a punctual host with the same incident, and beside a rule with the same expression for another Alertmanager. |
 | Leave the next engine to send it with its next evaluation | Tried. It was shown for 1 s of 15. |
 
 **Tests.** `TestALatePageOutlastsAnOutageOfAlertmanager`, `TestALatePageThatNoAlertmanagerTookIsSentByTheNextEngine` and `TestALatePageWaitsOutASlowRuleOfItsGroup` fail without the fix.
-Three more in `undelivered_test.go` bound the wait. The tester's script lost the page before the fix, and got one page after it, in one run each.
+`TestALatePageIsNotMistakenForAnotherWithItsExpressionAndStart` fails if pages are known by their link.
+Four more in `undelivered_test.go` bound the wait. The tester's script lost the page before the fix, and got one page after it, in one run each.
 
-**Cost.** During an outage of Alertmanager, late pages are sent six times as often, and keep their memory. An engine keeps about 50 bytes for an hour for each rule and start that it has delivered.
+**Cost.** During an outage of Alertmanager, late pages are sent six times as often, and keep their memory.
 Engines do not share what was taken. So one that takes a group over during such an outage shows a delivered page again, which pages twice if it had expired.
 
-**What is left.** A page counts as taken once any Alertmanager has taken any alert of its rule with the same start. It can still be lost for a second set, or in a second request of over 256 alerts.
+**What is left.** A page that is routed to two sets counts as taken once either has it.

@@ -9,14 +9,29 @@
 
 **Causes.** Engines compared counts. The sound engine had proven one set, and the other still reached one, though not the same. In the second case each empty post ended the run of failures.
 
-**Fix.** Engines tell each other which sets they reach and have proven. One leaves its groups if another reaches more sets, and has proven one that it has lost.
-Two engines cannot each do better than the other by that rule. After a request for alerts has failed, empty posts are padded with spaces to its size, up to 16 KiB, until one passes.
+**Fix.** Every 2.5 s each engine posts two empty lists to each Alertmanager, one of them padded to 4 KiB. That makes two ways to each set, and engines tell each other which they reach.
+One leaves its groups if another reaches more ways, and has proven one that it has lost. It stays away for as long as the other reaches more.
+A way is proven if its last request passed, and it has not been lost for 10 s. Two engines cannot each do better than the other by that rule.
 
-**An option that was argued.** Only a request with alerts could end a run of failures. But an engine that has left its groups sends none, so it would never return.
+**The first fix made a new bug,** which a model testing it found. It padded the only empty post to the size of the last request that had failed, up to 16 KiB, until one passed.
+Behind a proxy that refuses over 8 KiB, one storm left every engine mute for good. One that then lost Alertmanager kept its groups, with no page in 100 s.
+The wrong guess was that a size which once failed would pass again. What an engine found also depended on its past alerts, so engines could not be compared.
 
-**Tests.** `TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsThoughTheOtherIsFlaky` and `TestAnEngineWhoseLinkPassesOnlySmallRequestsLeavesItsGroupsUntilItHeals` fail without the fix.
-With a real Alertmanager, the tester's script had all 8 pages after 16 and 31 s, in one run each.
+The same tester found a third way for the old bug. A set was proven only after 10 s with no failure, so an engine that lost one request in three never took over. 5 of 8 pages were lost.
 
-**Cost.** Up to 16 KiB every 2.5 s to an Alertmanager that is failing. Two optional fields in an engine's health replace one that was never released. Sets are matched by their place, so engines need the same order of them.
+| Option | Outcome |
+|---|---|
+| Only a request with alerts ends a run of failures | Argued. An engine that has left its groups sends none, so it would never return. |
+| Pad to the size that failed | Tried, as above. |
+| One post, always padded | Argued. A limit below its size would again mute all engines. |
+| The plain post only after the padded one has failed | Argued. They would share one timeout, and a slow Alertmanager would count as lost. |
+| Require a proven way at every step | Argued. Groups would move back at each failure of the flaky engine. |
 
-**What is left.** A proxy that refuses alerts by their content, or only above 16 KiB, still passes for sound.
+**Tests.** `TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsThoughTheOtherIsFlaky` and `TestAnEngineWhoseLinkPassesOnlySmallRequestsLeavesItsGroupsUntilItHeals` fail without any fix.
+`TestALimitOnAllEnginesRequestsHidesNoLostAlertmanager` and `TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsToOneThatReachesItAtTimes` fail with the first.
+@RUNS@
+
+**Cost.** 4 KiB and one more request every 2.5 s, from each engine to each Alertmanager. A padded post that hangs delays the next vouchers by its timeout.
+An engine's health has two optional fields more. Sets are matched by their place, so engines need the same order of them.
+
+**What is left.** A proxy that refuses alerts by their content, or only above 4 KiB, still passes for sound.

@@ -70,7 +70,7 @@ func (a *alertmanager) Send(alerts ...*notifier.Alert) {
 
 func (*alertmanager) Delivery() ruler.Delivery               { return ruler.Delivery{} }
 func (*alertmanager) Inherit(*notifier.Alert, time.Duration) {}
-func (*alertmanager) WasTaken(string, time.Time) bool        { return true }
+func (*alertmanager) WasTaken(labels.Labels, time.Time) bool { return true }
 func (*alertmanager) SendErrand(ruler.Errand)                {}
 func (*alertmanager) SetCutOff(bool)                         {}
 func (*alertmanager) Alertmanagers() []*url.URL              { return nil }
