@@ -22,11 +22,13 @@ A gap warns of samples of any age, so it covers every loss before it. The hard p
 | The record's epoch began before the gap, by its nonce, and did not write the gap. | A wrong clock hides a later loss. |
 | The record is older than the gap. | A bucket that goes back, takes writes, and is then given a later snapshot hides those writes. |
 | Every log of samples has had a gap since the record. | The earlier loss may have taken all logs back, and the later only one. A new gap is how the others would hear of it. |
+| It is not an agent that shows the record, with its debt. | An agent that the store did not know resends after the clearing, and answers show a part of that with no warning. |
 | The gap's `WholeAt` is early enough for the record. | Recorded points from before it would not be made again. |
 
+The fifth was missing at first. The wrong guess was that a gap only warns: it also holds readers back while agents resend.
 The fourth was not in the fix that the bug's entry proposed. The owner learns it from the rounds in which logs already share their gaps, so there is no new call.
 
-**Costs.** A nonce has 32 random bits, where it had 48, and digests still tell two histories apart. One epoch of 0.5.0 in 65,536 matches a given era, and its record must still pass the other four conditions.
+**Costs.** A nonce has 32 random bits, where it had 48, and digests still tell two histories apart. One epoch of 0.5.0 in 65,536 matches a given era, and its record must still pass the other conditions.
 A return to before the gap and then forward again, with a clock that is wrong by more than the time between, can hide a loss. A restore's gap has always had that limit.
 
 **Left.** A needless gap can still open for an epoch that began after a gap which was then lost with it, for an epoch of 0.5.0, and once 0.5.0 has rewritten the manifest. It costs a warning, and no sample.

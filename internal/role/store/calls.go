@@ -103,7 +103,9 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 			return reply, err
 		}
 	}
+	check := log.objects.Check
 	if request.Debt != nil && log.samples != nil {
+		check = log.objects.CheckHeld
 		err = takeDebt(ctx, log.samples, request.Through, *request.Debt)
 		reply.AwaitedBy = n.rosterRelay.logsAwaiting(request.Debt.Agent)
 		for _, gap := range end.Gaps {
@@ -115,7 +117,7 @@ func (n *Node) confirm(ctx context.Context, log *ownedLog, request storeapi.Conf
 	if err != nil {
 		return reply, err
 	}
-	reply.Verdicts, err = log.objects.Check(ctx, request.Positions...)
+	reply.Verdicts, err = check(ctx, request.Positions...)
 	if err != nil {
 		return reply, err
 	}
@@ -149,7 +151,11 @@ func takeDebt(ctx context.Context, log *samplelog.Log, newest objectlog.Position
 	if err != nil {
 		return err
 	}
-	err = log.Objects().Contains(ctx, newest)
+	verdicts, err := log.Objects().CheckHeld(ctx, newest)
+	if err != nil {
+		return err
+	}
+	err = verdicts[0].Err()
 	switch {
 	case err == nil:
 		return log.NoteDebt(ctx, debt)

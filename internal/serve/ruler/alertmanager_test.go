@@ -27,8 +27,8 @@ func (e *engine) Send(alerts ...*notifier.Alert) {
 	}
 }
 
-func (e *engine) WasTaken(alert labels.Labels, starts time.Time) bool {
-	return e.ledger.hasReceipt(alert.Hash(), starts)
+func (e *engine) TakenUntil(alert labels.Labels, starts time.Time) time.Time {
+	return e.ledger.takenUntil(alert.Hash(), starts)
 }
 
 // RoundTrip serves Alertmanager's API.

@@ -49,7 +49,12 @@ type mirrored struct {
 	rules.Alert
 	lateness
 	queued []*mirrored
+	// behind is how far this engine's clock was behind the Alertmanagers' when it sent a built-in alert.
+	behind time.Duration
 }
+
+// age is the least time since it was sent. A clock that was behind may have been set right since.
+func (m *mirrored) age(now time.Time) time.Duration { return now.Sub(m.LastSentAt) - m.behind }
 
 func (m *mirrored) bytes() (total int64) {
 	if m == nil {
@@ -63,7 +68,7 @@ func (m *mirrored) bytes() (total int64) {
 
 // isSpent reports whether Alertmanager no longer has the alert, and no incident of it is still to be made up.
 func (m *mirrored) isSpent(now time.Time) bool {
-	age := now.Sub(m.LastSentAt)
+	age := m.age(now)
 	return age >= restoreWithin || age >= validFor && len(m.queued) == 0
 }
 
@@ -93,10 +98,10 @@ func (m *mirrored) encode() SentAlert {
 func (s SentAlert) decode() *mirrored {
 	at := func(nanoseconds int64) time.Time { return time.Unix(0, nanoseconds).UTC() }
 	set := func(flat []string) labels.Labels { return labels.FromStrings(flat[:len(flat)/2*2]...) }
-	m := &mirrored{s.Rule, rules.Alert{
+	m := &mirrored{rule: s.Rule, Alert: rules.Alert{
 		State: rules.StateFiring, Value: s.Value, Labels: set(s.Labels), Annotations: set(s.Annotations),
 		LastSentAt: at(s.Sent), ActiveAt: at(s.Active), FiredAt: at(s.Starts), ValidUntil: at(s.Ends),
-	}, lateness{lateBy: time.Duration(s.LateBy)}, nil}
+	}, lateness: lateness{lateBy: time.Duration(s.LateBy)}}
 	if s.Ended != 0 {
 		m.ended = at(s.Ended)
 	}
@@ -162,12 +167,12 @@ func (m *mirror) sentAt(key uint64) time.Time {
 	return m.lastSent[key]
 }
 
-func (m *mirror) noteSent(rule string, last rules.Alert, late lateness, queued []*alert) *mirrored {
+func (m *mirror) noteSent(rule string, last rules.Alert, late lateness, queued []*alert, behind time.Duration) *mirrored {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	sent := &mirrored{rule, last, late, nil}
+	sent := &mirrored{rule: rule, Alert: last, lateness: late, behind: behind}
 	for _, echo := range queued {
-		next := &mirrored{rule, echo.Alert, echo.lateness, nil}
+		next := &mirrored{rule: rule, Alert: echo.Alert, lateness: echo.lateness}
 		next.LastSentAt, next.ValidUntil = last.LastSentAt, last.LastSentAt.Add(validFor)
 		sent.queued = append(sent.queued, next)
 	}
@@ -385,7 +390,7 @@ func (m *mirrored) incidents(now time.Time) (all []*alert) {
 		incident.LastSentAt = time.Time{}
 		all = append(all, incident)
 	}
-	if m.State == rules.StateFiring && now.Sub(m.LastSentAt) >= validFor { // It has expired, and must not page again.
+	if m.State == rules.StateFiring && m.age(now) >= validFor { // It has expired, and must not page again.
 		all[0].resolve(m.ended)
 	}
 	return all

@@ -63,8 +63,9 @@ type Notifier interface {
 	SetCutOff(bool)
 	// Inherit says that an alert which is about to be sent only repeats another engine's, or one from before a restart.
 	Inherit(alert *notifier.Alert, sentAgo time.Duration)
-	// WasTaken reports whether any Alertmanager has lately taken an alert of this engine with some labels and start.
-	WasTaken(alert labels.Labels, starts time.Time) bool
+	// TakenUntil returns the earliest end with which an Alertmanager has this engine's alert of some labels and start.
+	// It is zero if none has lately taken it.
+	TakenUntil(alert labels.Labels, starts time.Time) time.Time
 }
 
 // Check fails if the flags, or the file that they name, are invalid.

@@ -11,7 +11,7 @@ import (
 // Alertmanager has one state for each alert, and notifies nobody of one that passes before it looks. So incidents that are
 // found late are shown to it one after another, each with its true start and end, and with a rest between them.
 // No incident and no rest is shown for longer than it truly lasted, so a replay never falls further behind.
-// The exception is a late incident that no Alertmanager has taken: its turn begins only once one has.
+// The exception is a late incident that no Alertmanager has taken: its turn begins only once one has. So does the rest after it, for its resolve.
 
 // replayWithin is the most by which an alert's earlier incidents put off its newest. They share it equally, and a quarter
 // of each one's turn is its rest. That shows a single one for longer than Alertmanager's default group_wait.
@@ -131,6 +131,21 @@ func (a *alert) mayBeOwed(due time.Time) bool {
 	return a.State == rules.StateFiring && a.lateBy > 0 && !a.doubtful && due.Sub(a.ended) < restoreWithin
 }
 
+// beginAgainIfOwed begins a late incident's turn again if no Alertmanager has taken it, and its rest if none has taken its resolve.
+// The next incident would otherwise pass for the same one. It reports whether it did.
+func (a *alerting) beginAgainIfOwed(p *replay, live *alert, due time.Time) bool {
+	shown, told := p.shown(), a.ruler.notifier
+	switch {
+	case shown.mayBeOwed(due) && told.TakenUntil(shown.Labels, shown.FiredAt).IsZero():
+		shown.lateBy = due.Sub(shown.FiredAt)
+	case shown == p.resting && shown.lateBy > 0 && len(p.following(live)) > 0 && told.TakenUntil(shown.Labels, shown.FiredAt).After(a.ruler.env.Now()):
+		p.restsSince = due
+	default:
+		return false
+	}
+	return true
+}
+
 // advanceReplays sends what they have come to once the evaluation for a time is due.
 func (a *alerting) advanceReplays(due time.Time) {
 	a.mu.Lock()
@@ -144,8 +159,7 @@ func (a *alerting) advanceReplays(due time.Time) {
 			shown.lateBy = max(shown.lateBy, due.Sub(shown.FiredAt))
 			continue
 		}
-		if mayBeLost && shown.mayBeOwed(due) && !a.ruler.notifier.WasTaken(shown.Labels, shown.FiredAt) {
-			shown.lateBy = due.Sub(shown.FiredAt)
+		if mayBeLost && a.beginAgainIfOwed(p, a.alerts.active(key), due) {
 			if a.ruler.env.Now().Sub(shown.LastSentAt) >= retryEvery {
 				changed = append(changed, shown)
 			}

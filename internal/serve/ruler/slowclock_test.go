@@ -28,6 +28,26 @@ func TestAnEngineThatStartsBehindWithoutTheStoreSendsNoExpiredAlerts(t *testing.
 	})
 }
 
+func TestAnAlertThatASlowEngineSentIsResolvedOnceItsClockIsRight(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		w.startRouted("0")
+		w.scrape(1, "errors", one)
+		w.install(time.Minute, groupOf("g", criticalErrors))
+		w.set(faults{storeDown: true})
+		w.stop("0")
+		w.ahead.Store(int64(-10 * time.Minute))
+		w.startRouted("0")
+		time.Sleep(80 * time.Second)
+		require.Equal(t, 1, w.pagesOf(storeDownAlert))
+		w.ahead.Store(0)
+		w.set(faults{})
+		time.Sleep(time.Minute)
+		require.Len(t, w.firing(time.Now()), 1, "only Errors")
+		require.Equal(t, 1, w.pagesOf("Errors"))
+	})
+}
+
 func TestAnAlertmanagersClockDatesNoAlertWhileTheStoreAnswers(t *testing.T) {
 	t.Parallel()
 	inWorld(t, 0, func(w *world) {

@@ -1,16 +1,15 @@
 package ruler
 
 import (
-	"net/url"
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 )
 
-// WasTaken relabels the alert as the notifier does, since a receipt is of what was sent.
-func (c *courier) WasTaken(alert labels.Labels, starts time.Time) bool {
+// TakenUntil relabels the alert as the notifier does, since a receipt is of what was sent.
+func (c *courier) TakenUntil(alert labels.Labels, starts time.Time) (until time.Time) {
 	sent := labels.NewBuilder(alert)
 	c.config.GlobalConfig.ExternalLabels.Range(func(external labels.Label) {
 		if alert.Get(external.Name) == "" {
@@ -18,7 +17,7 @@ func (c *courier) WasTaken(alert labels.Labels, starts time.Time) bool {
 		}
 	})
 	if !relabel.ProcessBuilder(sent, c.config.AlertingConfig.AlertRelabelConfigs...) {
-		return false
+		return time.Time{}
 	}
 	common := sent.Labels()
 	for place, set := range c.config.AlertingConfig.AlertmanagerConfigs {
@@ -27,16 +26,21 @@ func (c *courier) WasTaken(alert labels.Labels, starts time.Time) bool {
 			continue
 		}
 		key := sent.Labels().Hash()
-		hasTaken := func(address *url.URL) bool { return c.at(address.String()).hasReceipt(key, starts) }
-		if slices.ContainsFunc(c.sets[place].Alertmanagers(), hasTaken) {
-			return true
+		for _, address := range c.sets[place].Alertmanagers() {
+			if ends := c.at(address.String()).takenUntil(key, starts); !ends.IsZero() {
+				until = earlier(cmp.Or(until, ends), ends)
+			}
 		}
 	}
-	return false
+	return until
 }
 
-func (l *ledger) hasReceipt(key uint64, starts time.Time) bool {
+func (l *ledger) takenUntil(key uint64, starts time.Time) time.Time {
 	l.noting.Lock()
 	defer l.noting.Unlock()
-	return l.receipts[key].starts == starts.UnixMilli()
+	last := l.receipts[key]
+	if last.starts != starts.UnixMilli() {
+		return time.Time{}
+	}
+	return timeOf(last.ends)
 }

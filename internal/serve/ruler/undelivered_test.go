@@ -103,6 +103,29 @@ alerting:
 	})
 }
 
+func TestALateIncidentWaitsUntilTheResolveBeforeItIsTaken(t *testing.T) {
+	t.Parallel()
+	inWorld(t, 0, func(w *world) {
+		links := w.startRouted("0")
+		in := func(seconds time.Duration) time.Time { return time.Now().Add(seconds * time.Second) }
+		first, second := between(in(70), in(85)), between(in(100), in(115))
+		w.scrape(1, "errors", func(host int) float64 { return first(host) + second(host) })
+		w.install(time.Minute+time.Second, groupOf("g", criticalErrors))
+		w.set(faults{stalled: true})
+		time.Sleep(90 * time.Second)
+		w.set(faults{})
+		for w.pagesOf("Errors") == 0 {
+			time.Sleep(step)
+		}
+		links.cut["pages"].Store(true)
+		time.Sleep(time.Minute)
+		links.cut["pages"].Store(false)
+		time.Sleep(time.Minute)
+		require.Equal(t, 2, w.pagesOf("Errors"))
+		require.Empty(t, w.firing(time.Now()))
+	})
+}
+
 func TestALostAlertmanagerHoldsNoLatePageThatAnotherTook(t *testing.T) {
 	t.Parallel()
 	inWorld(t, 0, func(w *world) {

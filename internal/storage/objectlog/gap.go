@@ -207,8 +207,8 @@ func (l *Log) Repairs() (repairs []Gap) {
 }
 
 // recordLoss returns once the log has a durable gap for a record that it lacks.
-func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
-	pending, err := l.enqueueLoss(lost)
+func (l *Log) recordLoss(ctx context.Context, lost RecordID, needsNoGap func(RecordID) bool) error {
+	pending, err := l.enqueueLoss(lost, needsNoGap)
 	if pending == nil {
 		return err
 	}
@@ -217,10 +217,10 @@ func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
 }
 
 // enqueueLoss returns the gap's record, or nil if that is durable already.
-func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
+func (l *Log) enqueueLoss(lost RecordID, needsNoGap func(RecordID) bool) (*Pending, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.manifest.hasGapForDisowned(lost) || l.hasClearedGapFor(lost) {
+	if l.manifest.hasGapForDisowned(lost) || needsNoGap(lost) {
 		return nil, nil
 	}
 	pending, found := l.findGapRecord(func(g storedGap) bool { return g.explains(lost) })

@@ -62,6 +62,17 @@ func newPageCache() pageCache {
 //
 // Invariant 6 of docs/design.md: only the owner can say this, since a restored log uses sequence numbers again.
 func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, error) {
+	return l.check(ctx, positions, l.hasClearedGapFor)
+}
+
+// CheckHeld is Check for a caller that holds the records' samples, and will resend those that are lost.
+// Readers must wait for that resend, so the cleared gap of a later loss does not stand for them.
+func (l *Log) CheckHeld(ctx context.Context, positions ...Position) ([]Verdict, error) {
+	return l.check(ctx, positions, func(RecordID) bool { return false })
+}
+
+// check calls needsNoGap with l.mu held.
+func (l *Log) check(ctx context.Context, positions []Position, needsNoGap func(lost RecordID) bool) ([]Verdict, error) {
 	err := l.Err()
 	if err != nil {
 		return nil, err
@@ -83,7 +94,7 @@ func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, erro
 		if verdict != Lacking {
 			continue
 		}
-		err := l.recordLoss(ctx, positions[i].RecordID)
+		err := l.recordLoss(ctx, positions[i].RecordID, needsNoGap)
 		if err != nil {
 			return nil, err
 		}

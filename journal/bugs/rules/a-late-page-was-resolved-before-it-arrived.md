@@ -14,6 +14,7 @@ An engine that takes such a page over sends it at once. The wait ends an hour af
 
 - A page is known by its labels, relabelled for each set, and its start. The engine already kept such a receipt for each Alertmanager, and now keeps it through an outage.
 - Delivery is failing while each Alertmanager of some set has failed its last request, or has not answered for a second, and for 10 s after.
+- If another incident of the alert follows, the rest before it likewise begins once an Alertmanager has taken the resolve. The second tester had two incidents page as one, as they do in 0.5.0.
 - A punctual alert fares as in Prometheus.
 
 | Option | Outcome |
@@ -25,9 +26,10 @@ An engine that takes such a page over sends it at once. The wait ends an hour af
 
 **Tests.** `TestALatePageOutlastsAnOutageOfAlertmanager`, `TestALatePageThatNoAlertmanagerTookIsSentByTheNextEngine` and `TestALatePageWaitsOutASlowRuleOfItsGroup` fail without the fix.
 `TestALatePageIsNotMistakenForAnotherWithItsExpressionAndStart` fails if pages are known by their link.
+`TestALateIncidentWaitsUntilTheResolveBeforeItIsTaken` fails without the wait for a resolve. @A@
 Four more in `undelivered_test.go` bound the wait. The tester's script lost the page before the fix, and got one page after it, in one run each.
 
-**Cost.** During an outage of Alertmanager, late pages are sent six times as often, and keep their memory.
+**Cost.** During an outage of Alertmanager, late pages are sent six times as often, and keep their memory. After it, an incident that follows a late one may wait 20 s more, while Alertmanager still has the first as firing.
 Engines do not share what was taken. So one that takes a group over during such an outage shows a delivered page again, which pages twice if it had expired.
 
 **What is left.** A page that is routed to two sets counts as taken once either has it.

@@ -15,4 +15,9 @@
 So does `TestAClearedGapStandsForEarlierLosses`. The other tests in `objectlog/earlierloss_test.go` demand a gap for each kind of later loss. Those of a wrong clock and of a later fork were seen to fail without their conditions.
 Seed 159 was not run again, since the code has changed. Nothing proves that seed 10 had this cause.
 
+**That made a new bug,** which a model testing the fix found. An agent that the store did not know returned after the clearing, and resent 1.5 million samples with no gap.
+In two runs, 10 and 12 answers showed a part of them with no warning, where 0.5.0 gave 503. A lost record that an agent shows now opens a gap as it did in 0.5.0.
+`TestAnAgentThatShowsAnOldPositionOpensAGapThoughALaterOneIsCleared` fails without that. @C@
+As in 0.5.0, such an agent opens no gap if the cleared one was for its records' own epoch.
+
 **Cost.** Two optional fields in a gap, and 16 of a nonce's random bits.

@@ -12,12 +12,14 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 	"github.com/pellucid-freight/terrace/test/support/longtest"
 )
 
@@ -301,29 +303,33 @@ func TestARestoresWarningStaysCleared(t *testing.T) {
 	}
 }
 
-// The second return takes the first one's gap. The old heads stand for the archive of an aggregator that loads a shard later.
+// loseTwiceAndClear returns the heads that were lost. The second return takes the first one's gap.
+func (s *story) loseTwiceAndClear() (lost []objectlog.Position) {
+	s.burst(0, 0)
+	before := s.copyStore()
+	for range 2 {
+		s.crashRawNodes(s.rng)
+		s.startRawNodes()
+		time.Sleep(time.Minute)
+		s.writeNow(0, 0)
+		heads, err := s.admin.Heads(s.ctx)
+		require.NoError(s.t, err)
+		for _, head := range heads {
+			lost = append(lost, head.Position)
+		}
+		s.revertSamples(before)
+		time.Sleep(time.Minute)
+	}
+	s.endGaps()
+	return lost
+}
+
+// The old heads stand for the archive of an aggregator that loads a shard later.
 func TestAnOldPositionOpensNoGapAfterALaterOneIsCleared(t *testing.T) {
 	for name, layout := range map[string]layout{"in a folder": inFolder, "in a bucket": inBucket} {
 		t.Run(name, func(t *testing.T) {
 			tellOn(t, layout, func(s *story) {
-				s.burst(0, 0)
-				before := s.copyStore()
-				var lost []objectlog.Position
-				for range 2 {
-					s.crashRawNodes(s.rng)
-					s.startRawNodes()
-					time.Sleep(time.Minute)
-					s.writeNow(0, 0)
-					heads, err := s.admin.Heads(s.ctx)
-					require.NoError(s.t, err)
-					for _, head := range heads {
-						lost = append(lost, head.Position)
-					}
-					s.revertSamples(before)
-					time.Sleep(time.Minute)
-				}
-				s.endGaps()
-				for _, p := range lost {
+				for _, p := range s.loseTwiceAndClear() {
 					reply, err := s.admin.Confirm(s.ctx, p.Log, storeapi.ConfirmRequest{Positions: []objectlog.Position{p}})
 					require.NoError(s.t, err)
 					require.Equal(s.t, []objectlog.Verdict{objectlog.Lacking}, reply.Verdicts)
@@ -333,6 +339,18 @@ func TestAnOldPositionOpensNoGapAfterALaterOneIsCleared(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without a gap, answers would show a part of its resend and not warn.
+func TestAnAgentThatShowsAnOldPositionOpensAGapThoughALaterOneIsCleared(t *testing.T) {
+	tell(t, func(s *story) {
+		lost := s.loseTwiceAndClear()[0]
+		request := storeapi.ConfirmRequest{Positions: []objectlog.Position{lost}, Debt: &header.Debt{Agent: "unknown", Owes: true}}
+		agent := s.storeClient(s.newLife("unknown", "unknown", wire.Identity{Role: wire.Agent, ID: "unknown"}), nil)
+		_, err := agent.Confirm(s.ctx, lost.Log, request)
+		require.NoError(s.t, err)
+		require.NotEmpty(s.t, s.gaps())
+	})
 }
 
 // Only a read has seen the write that the snapshot takes, and no query follows.

@@ -68,13 +68,13 @@ func (a *alertmanager) Send(alerts ...*notifier.Alert) {
 	}
 }
 
-func (*alertmanager) Delivery() ruler.Delivery               { return ruler.Delivery{} }
-func (*alertmanager) Inherit(*notifier.Alert, time.Duration) {}
-func (*alertmanager) WasTaken(labels.Labels, time.Time) bool { return true }
-func (*alertmanager) SendErrand(ruler.Errand)                {}
-func (*alertmanager) SetCutOff(bool)                         {}
-func (*alertmanager) Alertmanagers() []*url.URL              { return nil }
-func (*alertmanager) DroppedAlertmanagers() []*url.URL       { return nil }
+func (*alertmanager) Delivery() ruler.Delivery                      { return ruler.Delivery{} }
+func (*alertmanager) Inherit(*notifier.Alert, time.Duration)        {}
+func (*alertmanager) TakenUntil(labels.Labels, time.Time) time.Time { return time.Time{} }
+func (*alertmanager) SendErrand(ruler.Errand)                       {}
+func (*alertmanager) SetCutOff(bool)                                {}
+func (*alertmanager) Alertmanagers() []*url.URL                     { return nil }
+func (*alertmanager) DroppedAlertmanagers() []*url.URL              { return nil }
 
 // ruled is a story in two regions whose engines run storyRules, and whose hosts write every 15 s and keep a backlog.
 type ruled struct {
