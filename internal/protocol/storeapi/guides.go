@@ -32,6 +32,9 @@ type guides struct {
 	// replaceAt is zero unless the last search failed.
 	replaceAt time.Time
 	pause     time.Duration
+	// silent is the last node that lost a log for not answering, which this client found at silentAt.
+	silent   string
+	silentAt time.Time
 	// conns has the connection on which each node was last asked, if all calls to it share that.
 	conns map[string]net.Conn
 }
@@ -66,10 +69,26 @@ func (c *Client) leaveFormerGuides(suspect string) {
 	}
 }
 
-// next returns whom a search asks after some others, or nothing. The suspect comes last.
+// next returns whom a search asks after some others, or nothing. The suspect comes last, but for a node that has just fallen silent.
 func (g *guides) next(addresses, asked []string, suspect string) string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if time.Since(g.silentAt) < heardFor && g.silent != suspect {
+		if guide := g.choose(addresses, append(slices.Clone(asked), g.silent), suspect); guide != "" {
+			return guide
+		}
+	}
+	return g.choose(addresses, asked, suspect)
+}
+
+func (g *guides) noteSilence(address string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.silent, g.silentAt = address, time.Now()
+}
+
+// choose is next with no regard to silence. The caller holds the lock.
+func (g *guides) choose(addresses, asked []string, suspect string) string {
 	for {
 		for _, guide := range g.held {
 			if guide != suspect && slices.Contains(addresses, guide) && !slices.Contains(asked, guide) {
