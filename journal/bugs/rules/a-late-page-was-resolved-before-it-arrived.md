@@ -26,7 +26,7 @@ An engine that takes such a page over sends it at once. The wait ends an hour af
 
 **Tests.** `TestALatePageOutlastsAnOutageOfAlertmanager`, `TestALatePageThatNoAlertmanagerTookIsSentByTheNextEngine` and `TestALatePageWaitsOutASlowRuleOfItsGroup` fail without the fix.
 `TestALatePageIsNotMistakenForAnotherWithItsExpressionAndStart` fails if pages are known by their link.
-`TestALateIncidentWaitsUntilTheResolveBeforeItIsTaken` fails without the wait for a resolve. @A@
+`TestALateIncidentWaitsUntilTheResolveBeforeItIsTaken` fails without the wait for a resolve. That tester's three scripts each got their pages after these changes.
 Four more in `undelivered_test.go` bound the wait. The tester's script lost the page before the fix, and got one page after it, in one run each.
 
 **Cost.** During an outage of Alertmanager, late pages are sent six times as often, and keep their memory. After it, an incident that follows a late one may wait 20 s more, while Alertmanager still has the first as firing.

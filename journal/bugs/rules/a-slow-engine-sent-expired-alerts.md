@@ -16,7 +16,7 @@
 **That made a new bug,** which a model testing the fix found. When the store returned and a round corrected the clock, `TerraceRawStoreDown` got no resolve, and expired 220 s later.
 Only the mirror has built-in alerts, and by the corrected clock this one had long expired. The mirror now takes how far the clock was behind off such an alert's age.
 Doing so for all alerts was tried. A firing one was then taken up with the start that the slow clock had given it, and was resolved and paged again.
-`TestAnAlertThatASlowEngineSentIsResolvedOnceItsClockIsRight` fails both without this and with that. @B@
+`TestAnAlertThatASlowEngineSentIsResolvedOnceItsClockIsRight` fails both without this and with that. The tester's script then got the resolve, in one run.
 
 **Tests.** `TestAnEngineThatStartsBehindWithoutTheStoreSendsNoExpiredAlerts` fails without the fix. `TestAnAlertmanagersClockDatesNoAlertWhileTheStoreAnswers` bounds it.
 In one run of the tester's script, the outage paged once and nothing was resolved.

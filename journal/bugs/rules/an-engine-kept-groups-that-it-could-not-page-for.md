@@ -29,7 +29,7 @@ The same tester found a third way for the old bug. A set was proven only after 1
 
 **Tests.** `TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsThoughTheOtherIsFlaky` and `TestAnEngineWhoseLinkPassesOnlySmallRequestsLeavesItsGroupsUntilItHeals` fail without any fix.
 `TestALimitOnAllEnginesRequestsHidesNoLostAlertmanager` and `TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsToOneThatReachesItAtTimes` fail with the first.
-@RUNS@
+With a real Alertmanager, in one run each, the testers' three cases had all 8 pages within 18 s. The case of the proxy paged after 43 s.
 
 **Cost.** 4 KiB and one more request every 2.5 s, from each engine to each Alertmanager. A padded post that hangs delays the next vouchers by its timeout.
 An engine's health has two optional fields more. Sets are matched by their place, so engines need the same order of them.

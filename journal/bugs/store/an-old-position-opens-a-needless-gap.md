@@ -17,7 +17,8 @@ Seed 159 was not run again, since the code has changed. Nothing proves that seed
 
 **That made a new bug,** which a model testing the fix found. An agent that the store did not know returned after the clearing, and resent 1.5 million samples with no gap.
 In two runs, 10 and 12 answers showed a part of them with no warning, where 0.5.0 gave 503. A lost record that an agent shows now opens a gap as it did in 0.5.0.
-`TestAnAgentThatShowsAnOldPositionOpensAGapThoughALaterOneIsCleared` fails without that. @C@
+`TestAnAgentThatShowsAnOldPositionOpensAGapThoughALaterOneIsCleared` fails without that. The tester's script then got 503 in 3 runs of 4, and in 3 of 3 with 0.5.0.
+In the fourth, a second gap had been found and cleared, probably for the agent's own epoch.
 As in 0.5.0, such an agent opens no gap if the cleared one was for its records' own epoch.
 
 **Cost.** Two optional fields in a gap, and 16 of a nonce's random bits.
