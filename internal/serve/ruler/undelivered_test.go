@@ -107,7 +107,7 @@ func TestALateIncidentWaitsUntilTheResolveBeforeItIsTaken(t *testing.T) {
 	t.Parallel()
 	inWorld(t, 0, func(w *world) {
 		links := w.startRouted("0")
-		in := func(seconds time.Duration) time.Time { return time.Now().Add(seconds * time.Second) }
+		in := func(seconds int) time.Time { return time.Now().Add(time.Duration(seconds) * time.Second) }
 		first, second := between(in(70), in(85)), between(in(100), in(115))
 		w.scrape(1, "errors", func(host int) float64 { return first(host) + second(host) })
 		w.install(time.Minute+time.Second, groupOf("g", criticalErrors))
