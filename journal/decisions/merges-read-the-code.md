@@ -30,7 +30,8 @@ That is about 3.5 s, by arithmetic. The merge took ten times as long, and now ta
 4. **Usual native histograms go into pages of eight buckets,** which a group's times share. A total that meets another schema, negative buckets or custom bounds moves to its list with its compensations.
 5. **The loops over floats have twins for AVX-512.** Tests hold each to the bits of its loop in Go, which all other processors run.
 
-A long merge may take extra memory for pages and for lists that double, while it is within a quarter of its cap.
+A long merge borrows the extra memory of its pages from the node. At first it took that, and room for lists that double, up to a quarter of its cap.
+[That was no bound](../bugs/overload/pages-passed-the-aggregators-ceiling.md). Lists no longer double, and the figures below are from before that fix, which costs up to 8%.
 
 ## Each change's own gain
 
@@ -83,8 +84,7 @@ The same seed with the narrower rule and the mended check had no stand-in, and a
 ## What it costs
 
 - 600 lines of assembly, for one kind of processor.
-- A merge of sketches, rankings or extremes holds 30% more. All merges together hold 3% more.
-- Sparse histograms can take over twice the memory in pages. That is charged, and stops at a quarter of the cap.
+- Sparse histograms can take many times the memory in pages. That is charged first, and all merges together stop at an eighth of an aggregator's `--memory`.
 - A coded block keeps the whole reply that it came in. Caches therefore copy it, with `Unshare`.
 - Each merge under way has about 1 MiB of scratch, or two columns if those are more, that is not charged by itself. Making a sum's cells takes sixteen panes more.
 - Patches, blocks with an undecided pane, and histograms with negative buckets or custom bounds gain little. What a root takes from other regions comes as patches.

@@ -27,7 +27,9 @@ type pageRows struct {
 }
 
 // paging is the pages of a sum. A row has all the times, so sparse histograms take far more in pages than in lists.
-// The sum's meter therefore counts only buckets that lists would have held too. The rest is spare, and is borrowed before it is taken.
+//
+// Invariant 24 of docs/design.md: the sum's meter counts only buckets that lists would have held too.
+// The rest is spare, and is borrowed before it is taken.
 type paging struct {
 	// lend is nil if no more rows may be made.
 	lend  func(spare int64) bool

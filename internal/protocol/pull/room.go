@@ -91,7 +91,7 @@ func (r *Room) handOver(m *merge, bytes int64) int64 {
 	return bytes
 }
 
-// lend reports whether m may hold so many bytes that only save it time. All merges together may have a quarter as much as the room,
+// lend reports whether m may hold so many bytes that only save it time (Invariant 24 of docs/design.md). All merges together may have a quarter as much as the room,
 // while half of the node's memory stays free. Less than before is never refused.
 func (r *Room) lend(m *merge, spare int64) bool {
 	more := spare - m.lent
