@@ -22,6 +22,8 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [The newest true answer, at once (5.11, 21.1, 25.2)](dated-answers.md)
 - [After an outage, the newest pane comes first (25.1, 5.11)](newest-pane-first.md)
 - [The census names suspects, and the store decides (3.13, 25.3)](the-census-names-suspects.md)
+- [A lost host is read a few times, and no round waits for that (30.4)](a-lost-host-is-read-a-few-times.md)
+- [Catching up on agents that are short of cores](catching-up-on-starved-agents.md)
 
 ## The store
 
@@ -120,6 +122,7 @@ Each entry has a problem, the options that were tried with their numbers, and wh
 - [A merge of history fails by the shard, and waits for room](fail-by-the-shard.md)
 - [A merge of history reads the code, and makes no panes](merges-read-the-code.md)
 - [Shards evaluate a pass ahead of its merges](shards-build-ahead.md)
+- [An agent that is left far behind at history is raced](stragglers-are-raced.md)
 
 ## Planning
 

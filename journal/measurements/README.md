@@ -35,6 +35,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [The processor time of history, on a shard and on an agent](merging-and-evaluating-history.md)
 - [The new history, timed against the old](history-timed-in-turn.md)
 - [A day's rollout, timed](a-days-rollout-timed.md)
+- [The fleet in small: where release 0.5.0's rollout spends its time](the-fleet-in-small.md)
 
 ## Fleets
 

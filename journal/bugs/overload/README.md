@@ -40,3 +40,6 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [Pods that ended without markers filled an aggregator (bug 34.9)](silent-pods-filled-an-aggregator.md)
 - [History on its way was not charged (a part of 34.6)](history-on-its-way-was-not-charged.md)
 - [One missed ping failed a whole merge of history](one-missed-ping-failed-a-whole-merge.md)
+- [A lost region left every dashboard minutes behind (bug 30.4)](a-lost-region-left-every-dashboard-behind.md)
+- [The metric of lag said 8 s while graphs were 9 minutes behind (30.14)](lag-counted-only-the-newest-panes.md)
+- [After a restart, no aggregator could load a shard of many ended pods (bug 30.19)](no-aggregator-could-load-a-shard-of-pods.md)
