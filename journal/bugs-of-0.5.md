@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 133 ids, 76 are fixed and 57 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
+Of 133 ids, 78 are fixed and 55 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -32,7 +32,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.2 | open | At a pair's change of leader, a label or a histogram gains or loses a round. | None yet | None yet | Marked in test/system/pairs. |
 | 30.3 | open | At a pair's change of leader, a label or a histogram gains or loses a round. | None yet | None yet | The same |
 | 30.4 | open | A cut-off region leaves every dashboard minutes behind. | `lost-region-stops-all-rounds` | None yet |  |
-| 30.5 | open | ★ Long repairs time out, lose their work and begin again, for good. | `TestRepairsThatOutlastTheirPullsCallEachAgentOnce`, `repairs-keep-timing-out` | [Entry](bugs/overload/repairs-timed-out-and-began-again.md) | No work is lost now, and that test passes. The script has not passed: on a busy machine the graph was 36 s behind and partly raw at best. |
+| 30.5 | fixed | ★ Long repairs time out, lose their work and begin again, for good. | `TestAfterABacklogEachAgentIsAskedOnceForEachPane`, `TestRepairsThatOutlastTheirPullsCallEachAgentOnce` | [Entry](bugs/overload/repairs-timed-out-and-began-again.md) | The script passed three times running, in 239 to 419 s of its 540. If an agent and its stand-in both fail, the whole shard is asked again. |
 | 30.6 | fixed | ★ After an outage of the bucket, raw nodes have no files left, and stay down. | `TestAStoreWithoutItsBucketIsNotSwampedWithConnections`, `TestAFullPortShedsAnIdleConnectionAndNeverABusyOne` | [Entry](bugs/overload/raw-nodes-ran-out-of-files.md) | If only some raw nodes lose the bucket, a client needs seconds for each that it tries. |
 | 30.7 | fixed | An engine that restarts in the second pass loses the first. | `TestEnginesThatRestartInTheSecondPassKeepTheFirst` | [Entry](bugs/plans/a-restart-lost-the-first-pass.md) | A checkpoint has one more optional field. |
 | 30.8 | fixed | An outage of the bucket deposes a sound owner, and outlasts itself by up to a minute. | `TestABucketThatIsAwayIsAskedLittleAndUsedAtOnceWhenItIsBack` | [Entry](bugs/overload/outage-of-the-bucket-outlasted-itself.md) | A request every 2 s while the bucket is silent. Its rest is 30.20. |
@@ -41,7 +41,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.11 | open | An engine that loses the controllers leaves summaries at the next install, and stays ready. | `engine-without-controllers-leaves-summaries-at-an-install` | None yet |  |
 | 30.12 | open | A backlog of writes does not drain, since they time out and are repeated. Logs change hands again and again under load. | None yet | [Entry](bugs/overload/a-backlog-of-writes-did-not-drain.md) | Writes that time out are fixed. Logs that change hands were not reproduced. |
 | 30.13 | fixed | A young fleet's second pass asks for the whole day at once. | `TestAYoungFleetsSecondPassComesInSwaths` | [Entry](bugs/plans/a-young-fleets-second-pass-came-at-once.md) | A new metric's blank past goes swath by swath. |
-| 30.14 | open | The metric of lag says 8 s while graphs are 9 minutes behind. | None yet | None yet |  |
+| 30.14 | fixed | The metric of lag says 8 s while graphs are 9 minutes behind. | `TestTheLagCountsOlderPanesThatWaitForARepair` | [Entry](bugs/overload/lag-counted-only-the-newest-panes.md) | `TerraceSummariesStale` also fires for a repair of over three minutes. Readiness still goes by rounds. |
 | 30.15 | open | Panes stand still while nodes flap, or while emptied agents are short of cores (25.4). | None yet | None yet |  |
 | 30.16 | open | While the bucket is down, a planned panel that agents serve has no dated answer. | None yet | None yet |  |
 | 30.17 | open | On a bucket at its quota, a restart of a raw node ends reads, and retention can free nothing. | `full-bucket-ends-reads-at-a-restart` | [Entry](measurements/testers-of-0.5/the-operators-tools.md) |  |

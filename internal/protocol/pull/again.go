@@ -25,6 +25,8 @@ const (
 	shardPatience = 30 * time.Second
 	// mergerPatience is shorter, since any other aggregator can merge at once. It only lacks the sum so far.
 	mergerPatience = 10 * time.Second
+	// repairPatience takes the place of both for a repair. Queries lack its panes meanwhile, and each further way waits again.
+	repairPatience = MinHedgeDelay
 	// The pause before a child is asked again doubles from firstPause to longestPause.
 	firstPause, longestPause = 250 * time.Millisecond, 2 * time.Second
 )
@@ -83,6 +85,9 @@ type ask func(context.Context) (PanesReply, error)
 // insist makes the calls that asks lists, over and over, until one has an outcome that asking again would not mend.
 // Once the callee has failed for as long as patience, it returns the first outcome of the last list.
 func (u *Puller) insist(ctx context.Context, c callee, patience time.Duration, mayMend func(PanesReply, error) bool, asks func(failedFor time.Duration) []ask) (PanesReply, error) {
+	if schedule.PriorityOf(ctx) == schedule.Repair {
+		patience = repairPatience
+	}
 	var failedFor time.Duration
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var first PanesReply

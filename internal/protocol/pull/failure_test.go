@@ -210,3 +210,19 @@ func TestNoMergeOutlastsTheLossOfARecordThatItHas(t *testing.T) {
 		require.Equal(t, leastCost(2), f.cost())
 	})
 }
+
+// Queries lack a repair's panes, and leave summaries once those are a minute old.
+func TestARepairGoesAroundACutSoonerThanARollout(t *testing.T) {
+	took := map[schedule.Priority]time.Duration{}
+	for _, priority := range []schedule.Priority{schedule.Repair, schedule.History} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptedFleet(t, 1, ampleRoom)
+			f.lose(0, time.Hour, func(from, to string) bool { return from != "engine" && to != "engine" })
+			want, began := f.slicesWanted(1), time.Now()
+			reply := f.newEngine().Pull(schedule.With(t.Context(), priority), f.plan, ShardPanesRequest{Wants: []Want{want}}, f.known())
+			f.check(want, reply.Results[0])
+			took[priority] = time.Since(began)
+		})
+	}
+	require.Greater(t, took[schedule.History]-took[schedule.Repair], mergerPatience/2)
+}
