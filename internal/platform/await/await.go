@@ -9,9 +9,19 @@ import (
 // Sleep waits for d. It reports false if ctx has ended.
 func Sleep(ctx context.Context, d time.Duration) bool { return SleepUnless(ctx, d, nil) }
 
+// After is time.After for a duration that may have passed. Under testing/synctest, the race detector can crash on a timer that is due at once.
+func After(d time.Duration) <-chan time.Time {
+	if d > 0 {
+		return time.After(d)
+	}
+	passed := make(chan time.Time)
+	close(passed)
+	return passed
+}
+
 // SleepUnless is a Sleep that wake cuts short.
 func SleepUnless(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
-	if d <= 0 { // Under testing/synctest, the race detector crashes on a timer that is due at once.
+	if d <= 0 { // See After.
 		return ctx.Err() == nil
 	}
 	select {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
@@ -234,7 +235,7 @@ func (a *Agents) linkTo(ctx context.Context, agent wire.Peer) (*agentLink, error
 		}
 		select {
 		case <-absent.over:
-		case <-time.After(time.Until(absent.until)):
+		case <-await.After(time.Until(absent.until)):
 			return nil, errNoLink
 		case <-ctx.Done():
 			return nil, ctx.Err()

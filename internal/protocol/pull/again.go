@@ -25,17 +25,14 @@ const (
 	shardPatience = 30 * time.Second
 	// mergerPatience is shorter, since any other aggregator can merge at once. It only lacks the sum so far.
 	mergerPatience = 10 * time.Second
-	// repairPatience takes the place of both for a repair. Queries lack its panes meanwhile, and each further way waits again.
-	repairPatience = MinHedgeDelay
 	// The pause before a child is asked again doubles from firstPause to longestPause.
 	firstPause, longestPause = 250 * time.Millisecond, 2 * time.Second
 )
 
-// isDear reports whether a request is for so much history that a child which fails is asked again. Other pulls fail at once, and
-// their engine tries another way.
-func (request ShardPanesRequest) isDear(ctx context.Context, p *plan.Plan) bool {
-	priority := schedule.PriorityOf(ctx)
-	return request.Plan == nil && !priority.Newest() && (priority.Unhurried() || isLong(p, request.Wants))
+// isDear reports whether a request is for a rollout, so that a child which fails is asked again. Queries wait for any other pull,
+// so that fails at once, and its engine tries another way.
+func (request ShardPanesRequest) isDear(ctx context.Context) bool {
+	return request.Plan == nil && schedule.PriorityOf(ctx).Unhurried()
 }
 
 // withCursor returns a floor in the form that any aggregator understands. Its Cursor is nil if the floor has only a stamp.
@@ -85,9 +82,6 @@ type ask func(context.Context) (PanesReply, error)
 // insist makes the calls that asks lists, over and over, until one has an outcome that asking again would not mend.
 // Once the callee has failed for as long as patience, it returns the first outcome of the last list.
 func (u *Puller) insist(ctx context.Context, c callee, patience time.Duration, mayMend func(PanesReply, error) bool, asks func(failedFor time.Duration) []ask) (PanesReply, error) {
-	if schedule.PriorityOf(ctx) == schedule.Repair {
-		patience = repairPatience
-	}
 	var failedFor time.Duration
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var first PanesReply

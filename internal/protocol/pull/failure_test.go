@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/platform/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -225,4 +226,29 @@ func TestARepairGoesAroundACutSoonerThanARollout(t *testing.T) {
 		})
 	}
 	require.Greater(t, took[schedule.History]-took[schedule.Repair], mergerPatience/2)
+}
+
+func TestAShortMergeOfARolloutTakesNoRoomFromShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptedFleet(t, 1, ampleRoom)
+		var ofMergers, ofShards int64
+		f.answer = func(ctx context.Context, shard int, _ []Want) error {
+			if shard != lastShard {
+				return nil
+			}
+			await.Sleep(ctx, 2*time.Second) // The merger has added other shards by then.
+			for _, a := range f.nodes {
+				room := a.puller.room
+				room.mu.Lock()
+				ofMergers, ofShards = max(ofMergers, room.sliced), max(ofShards, room.used-room.sliced)
+				room.mu.Unlock()
+			}
+			return nil
+		}
+		want := Want{Key: f.plan.Summaries[0].Key, Span: pane.Span{From: 1, To: scriptedStep}}
+		require.False(t, isLong(f.plan, []Want{want}))
+		f.check(want, f.pullBy(f.newEngine(), want))
+		require.Positive(t, ofMergers)
+		require.Zero(t, ofShards)
+	})
 }

@@ -79,6 +79,7 @@ func (r *Room) setHeld(m *merge, bytes int64) {
 	if m.use == forSlices {
 		r.sliced += bytes - m.held
 	}
+	m.heldTogether += bytes - m.held
 	r.used, m.held = r.used-m.held+bytes, bytes
 }
 
@@ -121,7 +122,7 @@ func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 		}
 	case len(m.times) == 1 && bytes > room.Cap(0):
 		return wire.ErrorOf(summary.OverBytes(m.summary, r.tier, max(own, room.Cap(0))))
-	case bytes > room.Cap(0):
+	case len(m.times) > 1 && bytes > room.Cap(m.heldTogether-m.held): // It would not fit though its call had the room to itself.
 		return wire.Errorf(wire.TooLarge, "an %s cannot merge %d panes of %s at once", r.tier, len(m.times), m.summary.Input)
 	}
 	if m.use == forSlices {

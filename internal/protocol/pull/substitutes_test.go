@@ -121,3 +121,14 @@ func TestAShardMovesForLackOfReadsOnlyToAnAggregatorThatHasThem(t *testing.T) {
 		require.Equal(t, "a", id)
 	})
 }
+
+func TestAShardLeavesItsListIfNoneOfThatCanRead(t *testing.T) {
+	withOneShard(t, func(t *testing.T, s *oneShard) {
+		s.catalog().Nodes = append(s.catalog().Nodes, plan.Node{ID: "d", Tier: plan.Aggregator})
+		cut := scriptedRound{reply: ShardChangesReply{CannotRead: true}}
+		for _, want := range []string{"a", "d", "d"} {
+			id, _ := s.round(t, map[string]scriptedRound{"a": cut, "b": cut, "c": cut})
+			require.Equal(t, want, id)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -118,5 +119,32 @@ func TestARequestToBuildMustNameSwathsOfAShardThatIsServed(t *testing.T) {
 		request.Shard = 3
 		_, err := w.build(w.Context(), request)
 		require.True(t, wire.Is(err, wire.Unavailable))
+	})
+}
+
+func TestSwathsThatFitOnlyOneAtATimeTakeTurns(t *testing.T) {
+	inWorld(t, func(w *world) {
+		request, agents := w.withSwaths(2, 1+swathsAtOnce)
+		agents[0].afterEvaluating = nil // Each merge then holds its sums while it waits for the other.
+		pullSwath := func(swath pull.Swath) pull.Result {
+			reply, err := w.panes(schedule.With(w.Context(), schedule.History), w.requestFor(pane.Span{From: swath.End - 60*minute + 1, To: swath.End}))
+			require.NoError(w, err)
+			return reply.Results[0]
+		}
+		go pullSwath(request.Swaths[0])
+		time.Sleep(swathTime / 2)
+		oneMerge := w.room.Used()
+		time.Sleep(swathTime)
+		w.room = pull.NewRoom(plan.Aggregator, 4*oneMerge, w.scheduler.Processor)
+
+		results := make([]pull.Result, swathsAtOnce)
+		var pulls sync.WaitGroup
+		for i := range results {
+			pulls.Go(func() { results[i] = pullSwath(request.Swaths[1+i]) })
+		}
+		pulls.Wait()
+		for _, result := range results {
+			require.Nil(t, result.Err)
+		}
 	})
 }

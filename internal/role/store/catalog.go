@@ -258,7 +258,7 @@ func (c *catalogLog) follow(ctx context.Context, request storeapi.CatalogFollow)
 	if state.last().id.Seq <= after.Seq {
 		select {
 		case <-changed:
-		case <-time.After(min(request.Wait, longestFollow)):
+		case <-await.After(min(request.Wait, longestFollow)):
 		case <-c.objects.Done():
 		case <-ctx.Done():
 		}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
 const (
@@ -83,7 +85,7 @@ func (b *brake) awaitTurn(ctx context.Context) error {
 	select {
 	case <-back:
 		return nil
-	case <-time.After(wait):
+	case <-await.After(wait):
 		return outcome
 	case <-ctx.Done():
 		return fmt.Errorf("%w: %w", ctx.Err(), awayError{last})
