@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 133 ids, 78 are fixed and 55 are open. None is a checked limit. Testers of 0.5.0 and of its fixes found 36 of them after the first list was made.
+Of 137 ids, 85 are fixed and 52 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -16,12 +16,12 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 - **Scripts.** Most passed once, on a machine whose load was 300 to 800. Four of the export's have successors in test/faults/open/testdata/clients/passing, which a tester found as strict but for the accepted prices.
   That of 34.3 under churn passes only with its label `pod` renamed. That of a stuck edit, from 0.4, cannot set its scene, since an install is now refused while nothing can be measured.
 - **Open bugs with no test** say "None yet" below.
-- **Tests that are looser.** The history checker accepts the new warning that counts may be too low during any fault that downs or cuts a node. Two testers found that wider than needed.
+- **Tests that are looser.** [A review](measurements/review-of-tests-since-0.5.md) found seven files weaker. Four tests are as strict again, and [a second review](measurements/review-of-the-rollouts-tests.md) checked those.
   `Lasting` in the ruler's test of the patience had to page promptly, and must now be 100 s late. That is the accepted price of 32.15.
   `TestHinderedMendsEqualPrometheusOnTheFinalSamples` ignores all markers of a renamed group, and lifts every hindrance for its last 10 minutes. Both changes came after seeds had failed.
   `TestOwnersAndTheirRules` now turns the patience of its alert off. No reviewer has checked these.
 - **Runs against 0.5.0** in the testers' first minutes used a wrong binary, for six minutes.
-- **CI** took 2,397 s at aff3cf34, and failed in three tests. Two are mended: the probe of a silent bucket, and the seeds of a planted bug. The third is probably 31.25, and can recur.
+- **CI** once failed in `TestNoFaultGivesAWrongAnswer/10`, with a needless gap. That this was 31.25 is not proven. [The race detector crashed once](bugs/tests/the-race-detector-crashed.md).
 
 ## The ledger
 
@@ -31,7 +31,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.1 | fixed | `sources_silent` is too low, and a lost region unnamed, after nodes start. Counts can also be too high. | `TestAnEngineThatCannotKnowWhoIsSilentSaysSo` | [Entry](bugs/answers/a-new-aggregator-counted-too-few-silent-sources.md) | `terrace wait` may take 10 s more. |
 | 30.2 | open | At a pair's change of leader, a label or a histogram gains or loses a round. | None yet | None yet | Marked in test/system/pairs. |
 | 30.3 | open | At a pair's change of leader, a label or a histogram gains or loses a round. | None yet | None yet | The same |
-| 30.4 | open | A cut-off region leaves every dashboard minutes behind. | `lost-region-stops-all-rounds` | None yet |  |
+| 30.4 | fixed | A cut-off region leaves every dashboard minutes behind. | `TestALostHostIsReadAFewTimesWhateverTheNumberOfEngines`, `TestRoundsGoOnThoughNoSampleOfALostRegionCanBeRead` | [Entry](bugs/overload/a-lost-region-left-every-dashboard-behind.md) | The script passed three times running. Drawing's p99 in it is 654 to 716 ms, for a target of 300. Counts stay unconfirmed a round longer after a failover. |
 | 30.5 | fixed | ★ Long repairs time out, lose their work and begin again, for good. | `TestAfterABacklogEachAgentIsAskedOnceForEachPane`, `TestRepairsThatOutlastTheirPullsCallEachAgentOnce` | [Entry](bugs/overload/repairs-timed-out-and-began-again.md) | The script passed three times running, in 239 to 419 s of its 540. If an agent and its stand-in both fail, the whole shard is asked again. |
 | 30.6 | fixed | ★ After an outage of the bucket, raw nodes have no files left, and stay down. | `TestAStoreWithoutItsBucketIsNotSwampedWithConnections`, `TestAFullPortShedsAnIdleConnectionAndNeverABusyOne` | [Entry](bugs/overload/raw-nodes-ran-out-of-files.md) | If only some raw nodes lose the bucket, a client needs seconds for each that it tries. |
 | 30.7 | fixed | An engine that restarts in the second pass loses the first. | `TestEnginesThatRestartInTheSecondPassKeepTheFirst` | [Entry](bugs/plans/a-restart-lost-the-first-pass.md) | A checkpoint has one more optional field. |
@@ -46,9 +46,12 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.16 | open | While the bucket is down, a planned panel that agents serve has no dated answer. | None yet | None yet |  |
 | 30.17 | open | On a bucket at its quota, a restart of a raw node ends reads, and retention can free nothing. | `full-bucket-ends-reads-at-a-restart` | [Entry](measurements/testers-of-0.5/the-operators-tools.md) |  |
 | 30.18 | fixed | An aggregator that has fallen behind on a large shard never catches up. | `TestTheHeadersOfALongLagTakeNoMoreThanOneForEachSource` | [Entry](bugs/overload/an-aggregator-that-was-behind-never-caught-up.md) | Large replies have coarser headers. |
-| 30.19 | open | After a restart, no aggregator can load a shard of many ended pods. | `restarted-aggregator-cannot-load-its-sources` | [Entry](measurements/testers-of-0.5/the-limits.md) |  |
+| 30.19 | fixed | After a restart, no aggregator can load a shard of many ended pods. | `TestAShardsTableLoadsWithinTheRoomThatItsSourcesCountFor` | [Entry](bugs/overload/no-aggregator-could-load-a-shard-of-pods.md) | One more optional field of a call |
 | 30.20 | open | An outage of the bucket that swallows only writes outlasts itself. The rest of 30.8. | `TestAnOutageThatSwallowsOnlyWritesDoesNotOutlastItself` | [Entry](bugs/overload/outage-of-the-bucket-outlasted-itself.md) |  |
 | 30.21 | open | A log stays with a raw node that can read the bucket and cannot write to it. | `log-stays-with-a-node-that-cannot-write` | [Entry](measurements/testers-of-0.5/fixes-of-overload-and-budgets.md) |  |
+| 30.22 | fixed | A long repair waits out a cut between aggregators, and its graph leaves summaries. **New since 0.5.0.** | `TestARepairGoesAroundACutSoonerThanARollout` | [Entry](bugs/overload/a-repair-waited-out-a-cut.md) | A rebuild after a restore still fails by the slice. |
+| 30.23 | fixed | With little memory a rollout takes three times as long. **New since 0.5.0.** | `TestAShortMergeOfARolloutTakesNoRoomFromShards` | [Entry](bugs/overload/a-merger-took-its-own-shards-room.md) | A swath that found no room makes the others wait. |
+| 30.24 | fixed | All summaries stand still if no aggregator of a shard's list can read samples. **New since 0.5.0.** | `TestAShardLeavesItsListIfNoneOfThatCanRead` | [Entry](bugs/overload/a-shard-stayed-on-a-list-that-could-not-read.md) | An engine of 0.5.0 does not leave a new aggregator that cannot read. |
 | 31.1 | fixed | ★ After a bucket goes back to a snapshot, its running owner deletes the snapshot's blocks and its only manifest. | None yet | [Entry](bugs/store/owner-deleted-the-snapshot-under-it.md) | A read of one byte for each segment, and two round trips for each checkpoint. |
 | 31.2 | fixed | ★ Agents that are deployed by the manual lose every scrape, and status shows nothing. | `TestAFleetThatIsDeployedByTheManualStoresItsScrapes` | [Entry](bugs/security/deployed-agents-lost-their-scrapes.md) | Scrapes' `host` follows the certificate. |
 | 31.3 | fixed | ★ `repair-block` drops what agents have just resent. | `TestAResendAtAnyStepOfARepairIsKept` | [Entry](bugs/store/repair-dropped-what-was-just-resent.md) | One more checkpoint. |
@@ -75,6 +78,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 31.24 | open | A backlog of ended pods gets 400, and so do new live pods. | `TestABacklogOfPodsThatEndedWithNoMarkerKeepsNoPodOut` | [Entry](bugs/writes/a-backlog-of-ended-pods-kept-new-ones-out.md) | Fixed for pods that ended with markers. |
 | 31.25 | fixed | After two losses of records, an old position can open a needless gap once the others are cleared. | `TestAnOldPositionOpensNoGapAfterALaterOneIsCleared` | [Entry](bugs/store/an-old-position-opens-a-needless-gap.md) | An epoch's nonce has 32 random bits, for 48. Epochs of 0.5.0 can still open a needless gap. |
 | 31.26 | open | A sound agent that restarts between two blind restores may have to be given up. Nothing is lost. **New since 0.5.0.** | `fuzz-sound-agents` | [Entry](bugs/store/agent-was-believed-before-it-had-caught-up.md) |  |
+| 31.27 | fixed | After a takeover, a client asks the silent raw node first, and loses 4 s. **New since 0.5.0.** | `TestAClientDoesNotAskASilentNodeWhereItsLogHasMovedNext` | [Entry](bugs/store/a-client-asked-the-silent-node-again.md) | None known |
 | 32.1 | fixed | ★ A slow mend deletes right points, and right `ALERTS`. | `TestASlowMendWithdrawsOnlyTheTimeThatFails`, `TestHinderedMendsEqualPrometheusOnTheFinalSamples` | [Entry](bugs/rules/one-time-decided-anothers-mend.md) | A range that fails is halved down to instants. |
 | 32.2 | fixed | ★ One time that fails loses a late page, or raises a false `TerraceRulesFailing`. | `TestATimeThatFailsLosesNoOtherTimesPage` | [Entry](bugs/rules/one-failed-time-lost-anothers-page.md) | A rule that always fails makes a query for each open time. |
 | 32.3 | fixed | ★ One failing time, or one refused series, stops a rule's other mends. | `TestHinderedMendsEqualPrometheusOnTheFinalSamples` | [Entry](bugs/rules/one-time-decided-anothers-mend.md) | A refused series is not filled in later. |
@@ -104,8 +108,8 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 32.27 | fixed | A clock that is set back stops mends. | `TestAnEngineThatStartsWithASlowClockRewritesNoPoint`, `TestALeaderThatHasHeardFromNoEngineWaitsForTheirTimeBeforeItDatesRules` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | None measured |
 | 32.28 | fixed | A raw node's clock that is set right hides late samples from mends. | `TestTheChangesOfTheLastWhileAllowForAClockThatWasBehind` | [Entry](bugs/rules/wrong-clocks-spoilt-mends.md) | An engine that starts evaluates 10 more minutes again. |
 | 32.29 | open | Once, a point of `ALERTS_FOR_STATE` stood where a marker should. | None yet | None yet | Seed 2100018 of the ruler, in 1 run of 6. Not traced. |
-| 32.30 | open | A group stays with an engine that reaches no Alertmanager, if the other is flaky or only empty posts pass. The rest of 32.8. | `routed-variants` | [Entry](measurements/testers-of-0.5/more-fixes-of-the-ruler.md) |  |
-| 32.31 | fixed | A late page is lost if no engine reaches Alertmanager for 40 s. | `TestALatePageOutlastsAnOutageOfAlertmanager` | [Entry](bugs/rules/a-late-page-was-resolved-before-it-arrived.md) | The page is sent again every 5 s, and a takeover may repeat it. |
+| 32.30 | fixed | A group stays with an engine that reaches no Alertmanager, if the other is flaky or only empty posts pass. The rest of 32.8. | `TestAnEngineThatLosesAnAlertmanagerLeavesItsGroupsThoughTheOtherIsFlaky` | [Entry](bugs/rules/an-engine-kept-groups-that-it-could-not-page-for.md) | A 4 KiB post every 2.5 s. A proxy that refuses by content, or only above 4 KiB, passes for sound. |
+| 32.31 | fixed | A late page is lost if no engine reaches Alertmanager for 40 s. | `TestALatePageOutlastsAnOutageOfAlertmanager` | [Entry](bugs/rules/a-late-page-was-resolved-before-it-arrived.md) | The page is sent again every 5 s, and a takeover may repeat it. One that is routed to two sets counts as taken once either has it. |
 | 32.32 | fixed | A rule whose reads of raw samples break off shows as healthy, and pages after 105 s, not 75. **New since 0.5.0.** | `TestARuleThatFailsSlowlyHoldsUpItsGroupForTwoQueries` | [Entry](bugs/rules/a-slow-failure-held-up-its-group.md) | One more query on recovery |
 | 32.33 | open | An incident of one evaluation loses its page if the engine dies before it sends. | `TestAShortIncidentWhosePageDiesWithItsEnginePagesAfterARestart` | [Entry](bugs/rules/a-short-incidents-page-died-with-its-engine.md) | Not shown on real processes |
 | 33.1 | fixed | ★ With an HA pair, a planned query that names no metric counts a hidden series: 16 for 12. | `TestAnAgentsCopyShowsWhatTheStoreShows`, `TestSavedPanesThatMayCountBeatsAreBuiltAgain` | [Entry](bugs/pairs/planned-counts-included-beats.md) | Such summaries are built again once. |

@@ -51,7 +51,7 @@ Each is one run on 8 cores of a busy machine. The two commits also differ by che
 | A merger cannot reach a shard that the engine can | The engine, by another way | Once for each way |
 | A shard is still evaluating, or a pull is too large | The engine's lane, for the slices that failed | Until it lands |
 
-All calls of one callee share its patience, so only the first slices of a lasting cut wait. Live panes, queries and short repairs still fail at once: they are cheap, and someone waits for them.
+All calls of one callee share its patience, so only the first slices of a lasting cut wait. Live panes, queries and repairs still fail at once, since someone waits for them. [Long repairs at first did not](../bugs/overload/a-repair-waited-out-a-cut.md).
 
 ## Finding a shard that has moved
 
@@ -103,8 +103,8 @@ In the run with no stop, the last engine ended 1 s after the last agent. So merg
 
 ## Costs
 
-- The first slices that meet a lasting cut between aggregators wait 10 to 30 s before another way is tried. Those of a repair [wait 3 s](../bugs/overload/a-repair-waited-out-a-cut.md).
-- A shard that never has room for a swath is asked for 30 s before the engine asks for less.
+- The first slices that meet a lasting cut between aggregators wait 10 to 30 s before another way is tried.
+- A shard that never has room for a swath is asked for 30 s before the engine asks for less. [A merger could itself be the cause](../bugs/overload/a-merger-took-its-own-shards-room.md).
 - A summary that keeps failing on one shard holds up the others of its request for as long.
 - A request for history has a cursor for each shard.
 - The largest slice that a merger takes is a quarter of its room, and was a third. Slices and swaths together may now take seven eighths of it, where they had half.

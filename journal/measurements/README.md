@@ -7,6 +7,7 @@ Each entry has the method and the figures of its day. [The manual](../../docs/pe
 - [Studies of their causes](studies-of-0.5/README.md)
 - [Testers of that release, and of its fixes](testers-of-0.5/README.md)
 - [A review of the tests that changed since 0.5.0](review-of-tests-since-0.5.md)
+- [A second review of the tests that changed since 0.5.0](review-of-the-rollouts-tests.md)
 
 ## Targets met and missed
 

@@ -43,3 +43,6 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A lost region left every dashboard minutes behind (bug 30.4)](a-lost-region-left-every-dashboard-behind.md)
 - [The metric of lag said 8 s while graphs were 9 minutes behind (30.14)](lag-counted-only-the-newest-panes.md)
 - [After a restart, no aggregator could load a shard of many ended pods (bug 30.19)](no-aggregator-could-load-a-shard-of-pods.md)
+- [A merger took the room of a shard that it waited for (30.23)](a-merger-took-its-own-shards-room.md)
+- [A repair waited out a cut between aggregators (30.22)](a-repair-waited-out-a-cut.md)
+- [A shard stayed on a list of aggregators that could not read (30.24)](a-shard-stayed-on-a-list-that-could-not-read.md)

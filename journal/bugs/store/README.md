@@ -69,3 +69,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [An old position opens a needless gap (31.25)](an-old-position-opens-a-needless-gap.md)
 - [An agent could not resend on a full disk, nor a source that its certificate had lost (31.17)](a-busy-agent-did-not-open-on-a-full-disk.md)
 - [A newer binary's backup could not take a cluster back (31.23)](a-new-backup-closed-the-way-back.md)
+- [A client asked the silent node where its log had moved (31.27)](a-client-asked-the-silent-node-again.md)

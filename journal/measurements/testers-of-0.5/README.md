@@ -12,3 +12,6 @@ Each report is by a model that had not written the code, and had half an hour to
 - [More fixes of the ruler](more-fixes-of-the-ruler.md)
 - [The fixes of the store](fixes-of-the-store.md)
 - [The fixes of overload and budgets](fixes-of-overload-and-budgets.md)
+- [Late fixes of gaps and pages](late-fixes-of-gaps-and-pages.md)
+- [Rollouts after the redesign](rollouts-after-the-redesign.md)
+- [Values after the rewrite of evaluating and merging history](values-after-the-rewrite.md)
