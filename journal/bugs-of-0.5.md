@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 137 ids, 85 are fixed and 52 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
+Of 139 ids, 87 are fixed and 52 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -140,6 +140,8 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 34.9 | fixed | Pods that end without markers fill an aggregator. | `TestPodsOfOneKindShareTheirSilentMetrics` | [Entry](bugs/overload/silent-pods-filled-an-aggregator.md) | Pods with sets of their own still take 4 bytes a metric, uncounted. |
 | 34.10 | open | A plan that cannot fit is admitted for a host that is over an hour late, or an agent that can never be measured. The rest of 34.2 and 34.3. | `TestAHostThatIsOverAnHourLateIsMeasured`, `TestAYoungMetricThatWillNotFitIsRejectedThoughItsAgentIsNeverMeasured`, `plan-too-large-is-admitted-for-a-host-an-hour-late` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) |  |
 | 34.11 | open | For an hour after hosts are replaced without markers, an install that fits may be refused. **New since 0.5.0.** | `TestAHostThatWasReplacedWithinTheHourIsNotCounted`, `one-deployment-doubles-a-size` | [Entry](bugs/plans/sizes-came-from-an-empty-pane.md) | The price of 34.2's fix. |
+| 34.12 | fixed | Pages of buckets take an aggregator past its ceiling. **New since 0.5.0.** | `TestMemoryThatOnlySavesTimeIsLentAndCostsNoMergeItsRoom` | [Entry](bugs/overload/pages-passed-the-aggregators-ceiling.md) | Up to 8% of a shard's merge |
+| 34.13 | fixed | First terms cost an agent's summary its cap. **New since 0.5.0.** | `TestFirstTermsNeverCostABuilderItsCap` | [Entry](bugs/overload/pages-passed-the-aggregators-ceiling.md) | None known |
 | 35.1 | fixed | ★ It gives up sound samples after its own crash, to a flaky receiver, while only probes pass, or while Cortex answers 202. | `TestNoSampleIsForgottenWhateverTheReceiverDoes`, `TestARefusalOfUnderFiveMinutesCostsAnOrderedReceiverNothing` | [Entry](bugs/exports/export-gave-up-sound-samples.md) | A bad sample delays its series by 5 minutes. A backlog that is too old waits for the operator. See 35.8. |
 | 35.2 | fixed | A backlog loses a pair's surviving replica at Cortex, in silence. | `TestABacklogWaitsForTheSurvivorsElection` | [Entry](bugs/exports/export-took-a-202-for-delivery.md) | A follower's samples are read twice. See 35.7. |
 | 35.3 | fixed | A restore or a long stop ends it, and that time is never sent. | `TestAStopThatTheLogsHaveForgottenLosesNothing`, `TestNoSampleIsForgottenWhateverTheReceiverDoes` | [Entry](bugs/exports/export-ended-at-a-restore.md) | A stop of over 51 hours can repeat 50. |

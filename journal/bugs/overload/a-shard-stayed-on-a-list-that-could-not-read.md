@@ -7,7 +7,7 @@ All four aggregators of a shard's list got the store's headers and no samples, a
 
 **Fix.** The trial is offered to the same aggregators as a round: the list, and then others.
 
-**Test.** `TestAShardLeavesItsListIfNoneOfThatCanRead` failed before the fix.
+**Test.** `TestAShardLeavesItsListIfNoneOfThatCanRead` failed before the fix. The finder's script then passed once, with the newest pane at most 20 s old.
 
 **Cost.** While no aggregator can read, two more are tried for each such shard.
 

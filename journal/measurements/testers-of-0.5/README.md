@@ -15,3 +15,4 @@ Each report is by a model that had not written the code, and had half an hour to
 - [Late fixes of gaps and pages](late-fixes-of-gaps-and-pages.md)
 - [Rollouts after the redesign](rollouts-after-the-redesign.md)
 - [Values after the rewrite of evaluating and merging history](values-after-the-rewrite.md)
+- [Fixes of a lost region, backlogs, lag, tables of sources and an old disk](lost-regions-and-backlogs.md)

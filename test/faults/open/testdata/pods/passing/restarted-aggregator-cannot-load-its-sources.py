@@ -1,4 +1,4 @@
-"""P11, W11, W12: an aggregator that serves a shard of many ended pods can never take it up again after a restart, and nor can another. All summaries stop.
+"""Showed 30.19 (P11, W11, W12): an aggregator that served a shard of many ended pods could never take it up again after a restart.
 An aggregator with a ceiling of 192 MiB is sent 20,000 pods of 400 metrics over 46 hours, which all ended with staleness markers. That is 72% of the stated 160,000 a day
 for 2,112 MiB. It serves them, and is restarted, and a second one is added. The control's pods have 40 metrics. It takes five minutes and 3.5 GiB."""
 from lab import *
