@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 139 ids, 87 are fixed and 52 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
+Of 140 ids, 87 are fixed and 53 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -112,6 +112,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 32.31 | fixed | A late page is lost if no engine reaches Alertmanager for 40 s. | `TestALatePageOutlastsAnOutageOfAlertmanager` | [Entry](bugs/rules/a-late-page-was-resolved-before-it-arrived.md) | The page is sent again every 5 s, and a takeover may repeat it. One that is routed to two sets counts as taken once either has it. |
 | 32.32 | fixed | A rule whose reads of raw samples break off shows as healthy, and pages after 105 s, not 75. **New since 0.5.0.** | `TestARuleThatFailsSlowlyHoldsUpItsGroupForTwoQueries` | [Entry](bugs/rules/a-slow-failure-held-up-its-group.md) | One more query on recovery |
 | 32.33 | open | An incident of one evaluation loses its page if the engine dies before it sends. | `TestAShortIncidentWhosePageDiesWithItsEnginePagesAfterARestart` | [Entry](bugs/rules/a-short-incidents-page-died-with-its-engine.md) | Not shown on real processes |
+| 32.34 | open | A late incident does not page if Alertmanager is away when the resolve of the one before it is due. | `two-late-incidents` | [Entry](bugs/rules/a-late-page-was-resolved-before-it-arrived.md) | The rest of 32.31 |
 | 33.1 | fixed | ★ With an HA pair, a planned query that names no metric counts a hidden series: 16 for 12. | `TestAnAgentsCopyShowsWhatTheStoreShows`, `TestSavedPanesThatMayCountBeatsAreBuiltAgain` | [Entry](bugs/pairs/planned-counts-included-beats.md) | Such summaries are built again once. |
 | 33.2 | fixed | ★ A graph of "today" halves with no warning when a region is lost. | `TestAnAnswerNamesALostRegionWhereverItsRangeEnds` | [Entry](bugs/answers/graph-of-today-named-no-lost-region.md) | None measured |
 | 33.3 | fixed | ★ After an outage of the store, answers that lack every host say that none is behind. | `TestAnswersThatWaitOutAnOutageOfTheStoreCountTheHostsThatItLacks` | [Entry](bugs/answers/answers-after-an-outage-counted-no-host.md) | With no rounds and a slow store, a raw answer may wait 4 s. |

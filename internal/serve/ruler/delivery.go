@@ -54,7 +54,11 @@ func waysTo(place int) (plain, padded Ways) {
 	return plain, plain << 1
 }
 
-func (w Ways) count() int { return bits.OnesCount64(uint64(w)) }
+// worth counts padded posts only among equals in plain requests. Most pages are small, and pass where those do.
+func (w Ways) worth() int {
+	const plainWays = 0x5555_5555_5555_5555
+	return 64*bits.OnesCount64(uint64(w&plainWays)) + bits.OnesCount64(uint64(w&^plainWays))
+}
 
 func (d *Delivery) add(way Ways, t tries) {
 	if !t.isLost() {

@@ -11,3 +11,5 @@ Paging was the other option. Pages of different positions would have to be joine
 **Test.** `TestAShardsTableLoadsWithinTheRoomThatItsSourcesCountFor`.
 
 **Left.** Pods that each have a set of their own still take 5 bytes for each metric in the reply, which the room does not count.
+
+The script is kept as `restarted-aggregator-cannot-load-its-sources.py`. It passed twice after the fix.

@@ -33,3 +33,6 @@ Four more in `undelivered_test.go` bound the wait. The tester's script lost the 
 Engines do not share what was taken. So one that takes a group over during such an outage shows a delivered page again, which pages twice if it had expired.
 
 **What is left.** A page that is routed to two sets counts as taken once either has it.
+
+**Open, as 32.34.** A later tester found that the second of two incidents never pages, if Alertmanager is away when the first one's resolve is due. The first must have paged on time, or the group must move meanwhile.
+Only a late first incident is waited for (`replay.go`), and an engine with no receipt takes the resolve as delivered. No fix was tried. The script is `two-late-incidents.py`.

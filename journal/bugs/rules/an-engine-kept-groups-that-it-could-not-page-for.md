@@ -34,4 +34,7 @@ With a real Alertmanager, in one run each, the testers' three cases had all 8 pa
 **Cost.** 4 KiB and one more request every 2.5 s, from each engine to each Alertmanager. A padded post that hangs delays the next vouchers by its timeout.
 An engine's health has two optional fields more. Sets are matched by their place, so engines need the same order of them.
 
+**A third tester's find.** Padded posts counted as much as plain ones. So an engine behind a proxy for small bodies lost to one that had lost the pager: of 8 pages none came, and on 0.5.0 three did.
+Plain ways are now compared first. `TestAnEngineThatReachesEverySetOutdoesOneThatPassesLargerPosts` failed before that, and the finder's script now has all 8.
+
 **What is left.** A proxy that refuses alerts by their content, or only above 4 KiB, still passes for sound.
