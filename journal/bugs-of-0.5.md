@@ -22,6 +22,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
   `TestOwnersAndTheirRules` now turns the patience of its alert off. No reviewer has checked these.
 - **Runs against 0.5.0** in the testers' first minutes used a wrong binary, for six minutes.
 - **CI** once failed in `TestNoFaultGivesAWrongAnswer/10`, with a needless gap. That this was 31.25 is not proven. [The race detector crashed once](bugs/tests/the-race-detector-crashed.md).
+  In the same run an upgrade's test drew 12 answers with warnings, since its raw store was overloaded. A tester's clusters shared its four cores then.
 
 ## The ledger
 

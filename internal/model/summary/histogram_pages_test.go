@@ -149,6 +149,11 @@ func TestPagesAreBorrowedFirstAndNeverCostAMergeItsCap(t *testing.T) {
 	require.Greater(t, free.Bytes()+free.Spare(), 2*inLists.bytes)
 	runtime.KeepAlive(free)
 
+	refused, most := NewMerger(s, times, plan.Aggregator), free.Spare()/2
+	refused.Borrow(func(spare int64) bool { return spare <= most })
+	require.NoError(t, refused.Add(b))
+	require.LessOrEqual(t, refused.Spare(), most)
+
 	capped := *s
 	capped.Reserved = map[plan.Tier]plan.Reservation{plan.Aggregator: {Bytes: inLists.bytes/int64(len(times)) + 1}}
 	tight := NewMerger(&capped, times, plan.Aggregator)
