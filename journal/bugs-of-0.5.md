@@ -1,6 +1,6 @@
 # The bugs of 0.5.0
 
-Of 140 ids, 87 are fixed and 53 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
+Of 141 ids, 87 are fixed and 54 are open. None is a checked limit. The first list had 96, and testers of 0.5.0 and of its fixes found the others.
 ★ marks the worst of that list. All finders and reviewers are models.
 
 "Fixed" means merged, with a Go test, and with its script or a successor passing once. A bug that is fixed in part is open.
@@ -9,6 +9,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 ## What the fixes still owe
 
 - **No second tester** has tried the mends of the testers' own finds in keys and counts (twelve), the export's third standing, the narrowed fix of 31.24, the last mend of 36.1, the mends of 34.2, or the last two changes to the roster.
+  The mend of 34.13 was only read, and that which puts plain requests first in 32.30 had no tester. No tester starved the cores for 30.5.
   Nor has one tried 30.9, 30.12, 31.6, 31.8, 31.18, 34.1 or 34.9. Of 32.19 to 32.28 and 33.10 to 33.12, count as tried only what a report names. Each report lists what else it did not try.
 - **Seeded tests.** The history checker and the simulations were not widened with the triggers of part 31. The ruler's seeded tests have had 16 to 80 fresh seeds each, and not 500.
 - **Tests that were not seen to fail** on the unfixed code: most of those of keys and counts, and those of 31.14, 31.18 and 31.21. Their scripts failed on 0.5.0.
@@ -53,6 +54,7 @@ The scripts of open bugs are in test/faults/open/testdata. [The testers' reports
 | 30.22 | fixed | A long repair waits out a cut between aggregators, and its graph leaves summaries. **New since 0.5.0.** | `TestARepairGoesAroundACutSoonerThanARollout` | [Entry](bugs/overload/a-repair-waited-out-a-cut.md) | A rebuild after a restore still fails by the slice. |
 | 30.23 | fixed | With little memory a rollout takes three times as long. **New since 0.5.0.** | `TestAShortMergeOfARolloutTakesNoRoomFromShards` | [Entry](bugs/overload/a-merger-took-its-own-shards-room.md) | A swath that found no room makes the others wait. |
 | 30.24 | fixed | All summaries stand still if no aggregator of a shard's list can read samples. **New since 0.5.0.** | `TestAShardLeavesItsListIfNoneOfThatCanRead` | [Entry](bugs/overload/a-shard-stayed-on-a-list-that-could-not-read.md) | An engine of 0.5.0 does not leave a new aggregator that cannot read. |
+| 30.25 | open | A cut between aggregators adds a minute or more to a rollout. **New since 0.5.0.** | `rollout-under-a-cut` | [Entry](bugs/overload/a-rollout-waits-out-a-cut.md) | The price of asking a shard again |
 | 31.1 | fixed | ★ After a bucket goes back to a snapshot, its running owner deletes the snapshot's blocks and its only manifest. | None yet | [Entry](bugs/store/owner-deleted-the-snapshot-under-it.md) | A read of one byte for each segment, and two round trips for each checkpoint. |
 | 31.2 | fixed | ★ Agents that are deployed by the manual lose every scrape, and status shows nothing. | `TestAFleetThatIsDeployedByTheManualStoresItsScrapes` | [Entry](bugs/security/deployed-agents-lost-their-scrapes.md) | Scrapes' `host` follows the certificate. |
 | 31.3 | fixed | ★ `repair-block` drops what agents have just resent. | `TestAResendAtAnyStepOfARepairIsKept` | [Entry](bugs/store/repair-dropped-what-was-just-resent.md) | One more checkpoint. |

@@ -103,7 +103,7 @@ In the run with no stop, the last engine ended 1 s after the last agent. So merg
 
 ## Costs
 
-- The first slices that meet a lasting cut between aggregators wait 10 to 30 s before another way is tried.
+- The first slices that meet a lasting cut between aggregators wait 10 to 30 s before another way is tried. [Those waits add up](../bugs/overload/a-rollout-waits-out-a-cut.md).
 - A shard that never has room for a swath is asked for 30 s before the engine asks for less. [A merger could itself be the cause](../bugs/overload/a-merger-took-its-own-shards-room.md).
 - A summary that keeps failing on one shard holds up the others of its request for as long.
 - A request for history has a cursor for each shard.

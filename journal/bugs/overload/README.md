@@ -47,3 +47,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A repair waited out a cut between aggregators (30.22)](a-repair-waited-out-a-cut.md)
 - [A shard stayed on a list of aggregators that could not read (30.24)](a-shard-stayed-on-a-list-that-could-not-read.md)
 - [Pages of buckets took an aggregator past its ceiling (bugs 34.12 and 34.13)](pages-passed-the-aggregators-ceiling.md)
+- [A rollout waits out a cut between aggregators (30.25, open)](a-rollout-waits-out-a-cut.md)

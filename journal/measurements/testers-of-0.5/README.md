@@ -16,3 +16,4 @@ Each report is by a model that had not written the code, and had half an hour to
 - [Rollouts after the redesign](rollouts-after-the-redesign.md)
 - [Values after the rewrite of evaluating and merging history](values-after-the-rewrite.md)
 - [Fixes of a lost region, backlogs, lag, tables of sources and an old disk](lost-regions-and-backlogs.md)
+- [The mends of the last testers' finds](the-mends-of-the-rollout.md)
