@@ -440,6 +440,7 @@ func TestAGenerationsNumberIsUsedTwice(t *testing.T) {
 					s.crash(m, s.rng)
 					m.disk = disks[m]
 				}
+				time.Sleep(time.Second) // A request that is still on its way would be a witness too.
 				s.revert(s.rng, before, objectlog.Catalog)
 				for _, m := range s.machines {
 					s.start(m)
