@@ -26,7 +26,7 @@ The median fell from 90 to 61 s. In the first run the machine waited 54 core-s f
 
     go run ./test/fleet/compare run fleet --rounds 1 --seed N --terrace PATH
 
-These are of eb6cbbca. Day graphs took 60 and 61 s, where one run of 0.5.0 took 352. Every step took 321 and 329 s. One run of 0.5.0 took 486 with no slow agent, and none was made with them.
+These are of eb6cbbca. Day graphs took 60 and 61 s, where one run of 0.5.0 took 352. Every step took 321 and 329 s. One run of 0.5.0 took 486 with no slow agent, and failed its check. None was made with them.
 
 The limit is the largest of the agents' cores, the aggregators' and the link. Half, 90% and last are of agents, from the start of the phase. Aggregators and engines ended within 3 s of the last agent.
 
@@ -74,9 +74,43 @@ This is one run of eb6cbbca, with 3 slow agents. It took 582 s in all, and the m
 
 **The p99 is 9 times the usual, which misses the target of 1.5.** The engines and the client share 16 cores with the rig's agents, and 12.3 of those were in use. How much of the delay that causes was not measured. There is no such run of 0.5.0.
 
+## Each change by itself
+
+    go run ./test/fleet/compare run fleet --rounds 1 --seed N --terrace PATH --first-pass --regions 2 --aggregators 2
+
+This is the small form: 896 agents and 4 aggregators, with 3 slow agents. Four rigs ran side by side, on 8 cores each. The first four rows ran together, in turn with the last four.
+Each cell has seeds 31, 32 and 33. From 99f4d25e on, each commit has those above it.
+
+| Commit | What it adds | Day graphs | Agents' limit | Half of the agents done | Aggregators' core-s | Stand-ins |
+|---|---|---|---|---|---|---|
+| 5524e0d2, no slow agent | | 83, 83, 86 | 73, 72, 76 | 70, 66, 74 | 172, 175, 181 | 0, 0, 0 |
+| 5524e0d2 | | 348, 373, stopped | 76, 70 | 252, 190 | 289, 293 | 88, 90 |
+| 99f4d25e | History yields only to work | 349, 409, stopped | 75, 74 | 248, 263 | 286, 301 | 90, 64 |
+| b22c6828 | Shards build ahead | 312, 394, stopped | 73, 72 | 57, 68 | 275, 300 | 75, 54 |
+| b6e0e9c7 | Stragglers are raced | 138, 95, 97 | 100, 82, 84 | 92, 76, 78 | 247, 198, 199 | 211, 75, 80 |
+| 8c35b1f2 | A merge fails by the shard | 116, 96, 95 | 96, 82, 82 | 95, 76, 77 | 247, 196, 199 | 294, 213, 78 |
+| d686ca55 | Merges read the code | 116, 96, 98 | 97, 84, 84 | 86, 77, 77 | 228, 186, 192 | 280, 75, 181 |
+| 3ddcb5e5 | Cheaper agents, and all the rest | 64, 66, 68 | 51, 54, 54 | 49, 50, 51 | 146, 152, 159 | 75, 75, 79 |
+
+Three runs were stopped unfinished after 3 minutes, when the time for measuring ended. During seed 31 of the last four rows the machine waited 430 core-s for its host, and otherwise 8 to 68.
+The 21 runs that ended had no wrong answer. In five of them most values of the panels were left out of the check, for calls that were given up. One run of 0.5.0 with no slow agent had 34 merges with no root.
+
+| Change | Its gain here |
+|---|---|
+| History yields only to work | None. |
+| Shards build ahead | None that two runs can show for the pass. Half of the agents are done three to four times as soon, but the pass still waits for the slow ones. |
+| Stragglers are raced | The largest: from 312 to 394 s, to 95 to 138. It was not timed without building ahead. |
+| A merge fails by the shard | None. No merge lacked a root before it either. |
+| Merges read the code | None in time, since agents bind. The aggregators' core-seconds fall by 4 to 8%. |
+| Cheaper agents, and all the rest | From a median of 98 s to 66. The agents' limit falls by 36% in the two quieter rounds. The aggregators' core-seconds fall by 18% in them, partly as the pass is shorter. |
+
+The agents' limit rises from about 73 to 83 s at b6e0e9c7. The two groups ran apart, and the second kept the machine busier. So this does not tell whether that commit costs agents more.
+
+Sound agents were raced too. Six of the nine runs from b6e0e9c7 to d686ca55 gave up calls to them, at most 208. The three runs of 3ddcb5e5 gave up none.
+
 ## What was checked
 
-No answer was wrong or failed in any run. The checker leaves out the values that a stand-in may have given, and that was much in some runs.
+No answer was wrong or failed in any run at full size. The checker leaves out the values that a stand-in may have given, and that was much in some runs.
 
 | Runs | Values compared of the live total, meanwhile | Of the panels |
 |---|---|---|
