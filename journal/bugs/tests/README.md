@@ -24,3 +24,4 @@ Whatever an entry's title says, only the bugs in [the known issues](../../../doc
 - [A failover and a pair raced their tests](a-failover-and-a-pair-raced-their-tests.md)
 - [Two tests that missed what they were for](a-growth-and-a-copy-passed-their-tests-by.md)
 - [The race detector crashed in a test of the controller](the-race-detector-crashed.md)
+- [A story had a witness that was still on its way](a-story-had-a-witness-on-its-way.md)
