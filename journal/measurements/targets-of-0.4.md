@@ -130,7 +130,7 @@ Each of these was to be measured on a running cluster of at least 1,000 agents.
 | With one query in twenty unplanned, and the rate tripled in a rollout, none times out and planned p99 is within twice its usual | [None of 19,586 timed out](../decisions/unplanned-queries-stay-on-the-store.md#what-was-measured), on the earlier store | not measured |
 | Dashboard p99 under faults is back at 8b12857's | [63 to 78 ms for 70 to 74](last-comparison.md#the-final-commit). The first round of queries is 4 to 7% slower. | missed, narrowly |
 | It is a fifth of VictoriaMetrics's on recording rules: 51 to 60 ms | [0.23 to 0.30](last-comparison.md#over-links-with-030-and-victoriametrics) | missed |
-| In a rollout or a takeover it is within 1.5 times its usual | [0.97, 1.42 and 1.13 times in a rollout](../../docs/performance.md#rollouts) of 250 hosts. [31 ms for 37 with a raw node down](fleet-run-of-a-day.md#targets) under 40,000, whose first rollout collapsed. | met at 250 hosts; missed at 40,000 |
+| In a rollout or a takeover it is within 1.5 times its usual | 0.97, 1.42 and 1.13 times in a rollout of 250 hosts. [31 ms for 37 with a raw node down](fleet-run-of-a-day.md#targets) under 40,000, whose first rollout collapsed. | met at 250 hosts; missed at 40,000 |
 | Each of these is measured against 8b12857, alternately and three times | [The costs, the unplanned queries and the dashboard's p99 were](last-comparison.md) | met, but for the fleet's |
 
 ## Paging, the console, and ways in and out

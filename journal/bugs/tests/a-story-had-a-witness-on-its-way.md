@@ -13,3 +13,5 @@ The story's agents are paused, so nobody mended that, and `Wait` had no time lim
 | 7cd8f19c, before the new rollout | 5 of 218 |
 | d08bdf4a | 10 of 262 |
 | With the second | 0 of 458 |
+
+A model that did not write the change read it, and found the test as strict.
